@@ -1,0 +1,1 @@
+//! Signed formats, wire messages and their verification.
