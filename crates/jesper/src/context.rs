@@ -1,0 +1,44 @@
+//! The global options, which every command receives.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+
+use crate::exit::ExitCode;
+
+/// Options that are valid before or after any subcommand.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Global options")]
+pub struct Context {
+    /// Client config file (TOML)
+    #[arg(long, global = true, env = "JESPER_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Print results as JSON, one object per line
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Timeout of each request to the pool, such as 5s
+    #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub timeout: Option<Duration>,
+}
+
+impl Context {
+    /// Returns the path from `--config` or `JESPER_CONFIG`, or a usage error.
+    pub fn get_config_path(&self) -> Result<&Path> {
+        self.config.as_deref().ok_or_else(|| {
+            ExitCode::Usage.with_message(
+                "no client config: pass --config FILE or set JESPER_CONFIG \
+                 (`jesper dev up --dir D` writes D/lab-00/client.toml)",
+            )
+        })
+    }
+}
+
+/// Runs `future` to completion on a new multi-threaded runtime.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
+    let result = runtime.block_on(future);
+    // A blocking read of stdin must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

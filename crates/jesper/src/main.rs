@@ -1,0 +1,29 @@
+//! The `jesper` binary: parses the command line, runs one command and maps its error to an exit code.
+
+mod commands;
+mod context;
+mod exit;
+mod output;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::context::Context;
+
+/// Verifiable shared storage and batch compute for labs that do not trust each other.
+#[derive(Parser)]
+#[command(name = "jesper", version, after_help = exit::EXIT_CODE_HELP)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+fn main() -> std::process::ExitCode {
+    let CommandLine { command, context } = CommandLine::parse();
+    match command.run(&context) {
+        Ok(()) => std::process::ExitCode::SUCCESS,
+        Err(error) => exit::report_error(&error, context.json),
+    }
+}
