@@ -1,0 +1,54 @@
+//! Size limits and background work thresholds.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// `has_space` is false once the data directory would exceed this size.
+    pub disk_limit_bytes: u64,
+    /// File system space that `has_space` keeps free for checkpoints, compaction and purges.
+    pub reserved_bytes: u64,
+    /// A segment is sealed at the first batch boundary past this size.
+    pub segment_bytes: u64,
+    /// Zeros written after a small batch that extends the file, so that later syncs change no metadata.
+    pub prewrite_bytes: usize,
+    /// The least log growth between two checkpoints that growth alone triggers.
+    pub checkpoint_interval_bytes: u64,
+    /// The least time from a purge or another release of space to the checkpoint that reclaims it.
+    pub reclaim_delay: Duration,
+    /// Bytes that one background step encodes or copies.
+    pub step_bytes: usize,
+    /// Read rate of the scrubber. Zero disables it.
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            disk_limit_bytes: u64::MAX,
+            reserved_bytes: 64 << 20,
+            segment_bytes: 32 << 20,
+            prewrite_bytes: 512 << 10,
+            checkpoint_interval_bytes: 64 << 20,
+            reclaim_delay: Duration::from_secs(2),
+            step_bytes: 512 << 10,
+            scrub_bytes_per_second: 2 << 20,
+        }
+    }
+}
+
+impl StoreConfig {
+    /// Thresholds so low that a few dozen commits exercise checkpoints and compaction.
+    pub fn for_simulation() -> Self {
+        Self {
+            disk_limit_bytes: u64::MAX,
+            reserved_bytes: 16 << 10,
+            segment_bytes: 8 << 10,
+            prewrite_bytes: 2 << 10,
+            checkpoint_interval_bytes: 16 << 10,
+            reclaim_delay: Duration::from_millis(500),
+            step_bytes: 2 << 10,
+            scrub_bytes_per_second: 64 << 10,
+        }
+    }
+}

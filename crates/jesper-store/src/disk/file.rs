@@ -1,0 +1,109 @@
+//! A data directory on the local file system, locked against other processes.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile, FileInfo};
+use crate::StoreError;
+
+pub struct FileDisk {
+    path: PathBuf,
+    /// Holds the lock until it is closed.
+    directory: File,
+}
+
+impl FileDisk {
+    /// Creates the directory `path` if necessary, and locks it.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            File::open(parent)?.sync_all()?;
+        }
+        let directory = File::open(&path)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    fn open_with_mode(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(is_new).truncate(is_new).mode(0o600);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+}
+
+impl Disk for FileDisk {
+    fn list_files(&self) -> io::Result<Vec<FileInfo>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            if let (true, Ok(name)) = (metadata.is_file(), entry.file_name().into_string()) {
+                files.push(FileInfo { name, length: metadata.len() });
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_with_mode(name, true)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_with_mode(name, false)
+    }
+
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        fs::rename(self.path.join(source), self.path.join(destination))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
+}
+
+impl DiskFile for File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_writeback(&self) {
+        use std::os::fd::AsRawFd;
+        // SAFETY: the descriptor is open and the call takes no pointers. `sync` reports any write error.
+        unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
+}

@@ -1,0 +1,46 @@
+//! One flat data directory, real or simulated.
+//!
+//! File contents are durable after [`DiskFile::sync`]. Creations, renames and removals are durable
+//! after [`Disk::sync_directory`].
+
+mod file;
+mod memory;
+
+use std::io;
+use std::sync::Arc;
+
+pub use file::FileDisk;
+pub use memory::MemoryDisk;
+
+pub trait Disk: Send + Sync {
+    /// Lists the files, sorted by name.
+    fn list_files(&self) -> io::Result<Vec<FileInfo>>;
+    /// Creates an empty file, replacing any file named `name`.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Atomically replaces `destination` with `source`.
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the free space of the file system.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+    /// Returns a number that the authors of stored values cannot predict.
+    fn generate_salt(&self) -> u64;
+}
+
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `bytes`. A full disk fails with `StorageFull`, possibly after writing a prefix.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn truncate(&self, length: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+    /// Starts writing dirty pages without waiting, which shortens a later `sync`.
+    fn start_writeback(&self) {}
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileInfo {
+    pub name: String,
+    pub length: u64,
+}

@@ -1,0 +1,133 @@
+//! Compaction: copies the live extents of adjacent sealed segments into one packed segment.
+//!
+//! It parses no entry and changes no position. The packed file replaces its sources when it is
+//! renamed; recovery deletes any source that a crash left behind.
+
+use std::ops::Range;
+
+use super::frame::encode_file_part;
+use super::segment::{Extent, Segment, normalize_extents};
+use super::{FileOperation, SegmentLog};
+use crate::StoreError;
+
+/// A segment is compacted when it holds at most this many live bytes per byte of garbage.
+const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 7;
+/// Less than `segment_bytes` divided by this is too little to compact, and always cheap enough to merge.
+const NEGLIGIBLE_SIZE_DIVISOR: u64 = 64;
+
+/// A compaction in progress. No garbage may be released until it ends.
+pub struct Compaction {
+    source_indexes: Range<usize>,
+    /// The extents still to copy, the next one last. None spans two source segments.
+    remaining: Vec<Extent>,
+    output: Segment,
+    written_bytes: u64,
+    is_published: bool,
+}
+
+impl SegmentLog {
+    /// Starts to compact the segment with the most garbage, if any segment needs it.
+    pub fn start_compaction(&mut self) -> Option<Compaction> {
+        let source_indexes = self.select_sources()?;
+        let sources = &self.segments[source_indexes.clone()];
+        let mut remaining: Vec<Extent> = sources.iter().flat_map(Segment::list_live_extents).collect();
+        let mut extents = remaining.clone();
+        normalize_extents(&mut extents);
+        remaining.reverse();
+        let bytes = encode_file_part(&extents, 0);
+        let written_bytes = bytes.len() as u64;
+        let range = sources[0].name.get_start()..sources[sources.len() - 1].end;
+        let output = Segment::new_packed(range, &extents, written_bytes);
+        self.submit_operation(FileOperation::WriteTemporary { offset: 0, bytes });
+        Some(Compaction { source_indexes, remaining, output, written_bytes, is_published: false })
+    }
+
+    /// Does the next step, after the previous file operation has succeeded. Returns `None` at the end.
+    pub fn continue_compaction(
+        &mut self,
+        mut compaction: Compaction,
+    ) -> Result<Option<Compaction>, StoreError> {
+        if compaction.is_published {
+            self.replace_sources(compaction);
+            return Ok(None);
+        }
+        let operation = if compaction.remaining.is_empty() {
+            compaction.is_published = true;
+            FileOperation::PublishTemporary(compaction.output.name.to_string())
+        } else {
+            let bytes = self.read_live_bytes(&mut compaction.remaining)?;
+            let offset = compaction.written_bytes;
+            compaction.written_bytes += bytes.len() as u64;
+            FileOperation::WriteTemporary { offset, bytes }
+        };
+        self.submit_operation(operation);
+        Ok(Some(compaction))
+    }
+
+    fn select_sources(&mut self) -> Option<Range<usize>> {
+        let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
+        let needs_compaction = |segment: &Segment| {
+            let threshold = negligible_bytes.max(segment.get_live_bytes() / MAX_LIVE_BYTES_PER_GARBAGE_BYTE);
+            segment.purged_location.is_some() || segment.garbage_bytes > threshold
+        };
+        let (sealed, active) =
+            self.segments.split_at(self.segments.len() - usize::from(self.active_file.is_some()));
+        self.is_seal_requested |= active.iter().any(needs_compaction);
+        let candidates = sealed.iter().enumerate().filter(|(_, segment)| needs_compaction(segment));
+        let (index, selected) = candidates
+            .max_by_key(|(_, segment)| (segment.purged_location.is_some(), segment.garbage_bytes))?;
+
+        // Merging only neighbours of comparable size copies each byte a logarithmic number of times.
+        let mut live_bytes = selected.get_live_bytes();
+        let mut try_merge = |neighbour: &&Segment| {
+            let added_bytes = neighbour.get_live_bytes();
+            let is_merged = added_bytes <= live_bytes.max(negligible_bytes)
+                && live_bytes + added_bytes <= self.config.segment_bytes;
+            live_bytes += if is_merged { added_bytes } else { 0 };
+            is_merged
+        };
+        let earlier_count = sealed[..index].iter().rev().take_while(&mut try_merge).count();
+        let later_count = sealed[index + 1..].iter().take_while(&mut try_merge).count();
+        Some(index - earlier_count..index + 1 + later_count)
+    }
+
+    /// Reads one block of a source file, and moves the live bytes in it from `remaining` to the result.
+    fn read_live_bytes(&self, remaining: &mut Vec<Extent>) -> Result<Vec<u8>, StoreError> {
+        let first_position = remaining[remaining.len() - 1].start;
+        let segment = &self.segments[self.find_segment_index(first_position)];
+        let find_offset = |position| segment.find_offsets(position).expect("a live extent is stored").start;
+        let block_offset = find_offset(first_position);
+        let mut live_ranges = Vec::new();
+        while let Some(extent) = remaining.last_mut().filter(|extent| extent.start < segment.end) {
+            let start = (find_offset(extent.start) - block_offset) as usize;
+            let end = self.config.step_bytes.min(start + (extent.end - extent.start) as usize);
+            if start >= end {
+                break;
+            }
+            live_ranges.push(start..end);
+            extent.start += (end - start) as u64;
+            remaining.pop_if(|extent| extent.is_empty());
+        }
+        let mut block = vec![0; live_ranges.last().map_or(0, |range| range.end)];
+        self.read_file(segment.name, block_offset, &mut block)?;
+        let mut length = 0;
+        for range in live_ranges {
+            block.copy_within(range.clone(), length);
+            length += range.len();
+        }
+        block.truncate(length);
+        Ok(block)
+    }
+
+    fn replace_sources(&mut self, compaction: Compaction) {
+        self.segment_file_bytes += compaction.output.file_length;
+        let mut names = Vec::new();
+        for source in self.segments.splice(compaction.source_indexes, [compaction.output]) {
+            self.segment_file_bytes -= source.file_length;
+            // Closing before the unlink leaves the slow release of the blocks to the disk thread.
+            self.open_files.get_mut().close_file(source.name);
+            names.push(source.name.to_string());
+        }
+        self.submit_operation(FileOperation::Remove(names));
+    }
+}

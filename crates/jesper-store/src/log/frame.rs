@@ -1,0 +1,116 @@
+//! The checksummed frame around every stored entry.
+//!
+//! Layout: payload length (u32), kind (u8), payload CRC-32, header CRC-32, payload. The header
+//! checksum also covers the entry's position, so a misplaced or stale entry is never accepted.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{DiskFile, StoreError};
+
+pub const FRAME_HEADER_BYTES: usize = 13;
+pub(crate) const SYNC_MARKER_BYTES: usize = FRAME_HEADER_BYTES + size_of::<u64>();
+const CHECKED_HEADER_BYTES: usize = FRAME_HEADER_BYTES - size_of::<u32>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum EntryKind {
+    /// States that all earlier entries were synced. Its payload is the store's salt.
+    SyncMarker = 1,
+    /// A state change. Recovery replays it, and the next checkpoint frees it.
+    Event = 2,
+    /// A record header, kept until it is freed.
+    Record = 3,
+    /// A record's value, kept until it is freed. Recovery does not read it.
+    Value = 4,
+    /// A part of a file other than the log: the identity, a checkpoint or an extent map.
+    FilePart = 5,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FrameHeader {
+    pub payload_length: u32,
+    pub kind: EntryKind,
+    payload_checksum: u32,
+}
+
+impl FrameHeader {
+    /// Decodes the header at the start of `bytes`. Returns `None` if it is incomplete or corrupt.
+    pub fn decode(bytes: &[u8], position: u64) -> Option<Self> {
+        let (fields, checksum) = bytes.get(..FRAME_HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
+        (checksum == compute_header_checksum(fields, position)).then(|| borsh::from_slice(fields).ok())?
+    }
+
+    pub fn get_frame_length(&self) -> usize {
+        FRAME_HEADER_BYTES + self.payload_length as usize
+    }
+
+    /// Returns the payload of the frame at the start of `bytes`, if it is complete and intact.
+    pub fn check_payload<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let payload = bytes.get(FRAME_HEADER_BYTES..self.get_frame_length())?;
+        (crc32fast::hash(payload) == self.payload_checksum).then_some(payload)
+    }
+}
+
+/// Appends to `buffer` a frame for `position` whose payload `write_payload` appends.
+pub(crate) fn append_frame(
+    buffer: &mut Vec<u8>,
+    position: u64,
+    kind: EntryKind,
+    write_payload: impl FnOnce(&mut Vec<u8>),
+) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+    write_payload(buffer);
+    let (header_bytes, payload) = buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
+    let payload_length = u32::try_from(payload.len()).expect("an entry is shorter than 4 GiB");
+    let header = FrameHeader { payload_length, kind, payload_checksum: crc32fast::hash(payload) };
+    let (fields, checksum) = header_bytes.split_at_mut(CHECKED_HEADER_BYTES);
+    header.serialize(&mut &mut *fields).expect("the fields fit in the frame header");
+    checksum.copy_from_slice(&compute_header_checksum(fields, position));
+}
+
+pub(crate) fn append_sync_marker(buffer: &mut Vec<u8>, position: u64, salt: u64) {
+    append_frame(buffer, position, EntryKind::SyncMarker, |payload| append_encoded(payload, &salt));
+}
+
+pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(buffer).expect("writing to a Vec cannot fail");
+}
+
+/// Encodes `value` as a frame to be stored at `offset` of a file.
+pub(crate) fn encode_file_part(value: &impl BorshSerialize, offset: u64) -> Vec<u8> {
+    let mut frame = Vec::new();
+    append_frame(&mut frame, offset, EntryKind::FilePart, |payload| append_encoded(payload, value));
+    frame
+}
+
+/// Decodes the frame at `offset` of the file `name`, and advances `offset` past it.
+pub(crate) fn read_file_part<T: BorshDeserialize>(
+    file: &dyn DiskFile,
+    name: &str,
+    offset: &mut u64,
+) -> Result<T, StoreError> {
+    let start = *offset;
+    let describe_damage = || StoreError::Damaged(format!("file {name} is corrupt at offset {start}"));
+    let read_bytes = |length| {
+        let mut bytes = vec![0; length];
+        match file.read_at(&mut bytes, start) {
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => Err(describe_damage()),
+            result => Ok(result.map(|()| bytes)?),
+        }
+    };
+    let header = FrameHeader::decode(&read_bytes(FRAME_HEADER_BYTES)?, start).ok_or_else(describe_damage)?;
+    let frame = read_bytes(header.get_frame_length())?;
+    *offset += frame.len() as u64;
+    header
+        .check_payload(&frame)
+        .and_then(|payload| borsh::from_slice(payload).ok())
+        .ok_or_else(describe_damage)
+}
+
+fn compute_header_checksum(fields: &[u8], position: u64) -> [u8; 4] {
+    let mut input = [0; CHECKED_HEADER_BYTES + size_of::<u64>()];
+    input[..CHECKED_HEADER_BYTES].copy_from_slice(fields);
+    input[CHECKED_HEADER_BYTES..].copy_from_slice(&position.to_le_bytes());
+    crc32fast::hash(&input).to_le_bytes()
+}

@@ -1,0 +1,141 @@
+//! The segment log: one append-only sequence of checksummed entries for the whole node.
+//!
+//! An entry's location is its position, a virtual byte offset that survives compaction. An entry is
+//! readable once appended, and durable once `durable_position` has passed it. A crash keeps a prefix
+//! of the entries that includes all durable ones.
+
+mod batch;
+mod compaction;
+pub(crate) mod frame;
+mod garbage;
+pub(crate) mod identity;
+mod read;
+mod recovery;
+mod segment;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+pub(crate) use batch::FileOperation;
+pub use batch::{WriteBatch, WriteResult};
+pub use compaction::Compaction;
+pub use frame::{EntryKind, FRAME_HEADER_BYTES};
+pub use garbage::Garbage;
+pub use identity::{FORMAT_VERSION, format_disk};
+pub use recovery::{ReplayCursor, ReplayedEntry};
+pub use segment::Extent;
+
+use crate::{Disk, DiskFile, StoreConfig};
+
+pub struct SegmentLog {
+    disk: Arc<dyn Disk>,
+    config: StoreConfig,
+    identity: identity::Identity,
+    /// Contiguous from position 0 to `durable_position`.
+    segments: Vec<segment::Segment>,
+    segment_file_bytes: u64,
+    /// The last segment's file, unless that segment is sealed.
+    active_file: Option<Arc<dyn DiskFile>>,
+    is_seal_requested: bool,
+    open_files: RefCell<read::FileCache>,
+    durable_position: u64,
+    /// The bytes from `durable_position` on that a batch is writing.
+    writing: Arc<Vec<u8>>,
+    /// The bytes after `writing`.
+    buffer: Vec<u8>,
+    is_batch_in_flight: bool,
+    is_waiting_for_space: bool,
+    available_bytes: u64,
+    queued_operation: Option<FileOperation>,
+    operation_status: OperationStatus,
+    /// Freed extents that recovery from the durable checkpoint may still read.
+    pending_garbage: Garbage,
+}
+
+/// The state of the last submitted [`FileOperation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OperationStatus {
+    Pending,
+    Succeeded,
+    OutOfSpace,
+}
+
+impl SegmentLog {
+    /// Appends an entry whose payload `write_payload` appends to its argument.
+    pub fn append_entry(&mut self, kind: EntryKind, write_payload: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        if self.buffer.is_empty() {
+            let position = self.appended_position();
+            frame::append_sync_marker(&mut self.buffer, position, self.identity.salt);
+            self.free_extent(position..self.appended_position());
+        }
+        let location = self.appended_position();
+        frame::append_frame(&mut self.buffer, location, kind, write_payload);
+        let extent = location..self.appended_position();
+        if kind == EntryKind::Event {
+            self.free_extent(extent.clone());
+        }
+        extent
+    }
+
+    /// The position after the last appended entry.
+    pub fn appended_position(&self) -> u64 {
+        self.durable_position + (self.writing.len() + self.buffer.len()) as u64
+    }
+
+    /// The position up to which entries survive a power loss. It never decreases, even across restarts.
+    pub fn durable_position(&self) -> u64 {
+        self.durable_position
+    }
+
+    pub fn incarnation(&self) -> u64 {
+        self.identity.incarnation
+    }
+
+    pub fn config(&self) -> &StoreConfig {
+        &self.config
+    }
+
+    /// Returns the size of all segments, including entries that are not yet written.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.segment_file_bytes + self.get_unwritten_bytes()
+    }
+
+    /// Returns whether the file system can take `byte_count` more bytes and keep the reserve.
+    pub fn has_space(&self, byte_count: u64) -> bool {
+        let spare_bytes =
+            self.available_bytes.checked_sub(self.config.reserved_bytes + self.get_unwritten_bytes());
+        !self.is_waiting_for_space && spare_bytes.is_some_and(|spare_bytes| byte_count <= spare_bytes)
+    }
+
+    /// Measures the free space again, and allows one retry of a write that found the disk full.
+    pub fn refresh_available_space(&mut self) {
+        self.available_bytes = self.disk.get_available_bytes().unwrap_or(self.available_bytes);
+        self.is_waiting_for_space = false;
+    }
+
+    pub fn operation_status(&self) -> OperationStatus {
+        self.operation_status
+    }
+
+    /// Makes every later `open` fail with `Damaged`.
+    pub fn mark_damaged(&self) -> std::io::Result<()> {
+        self.disk.create_file(identity::DAMAGE_FILE)?;
+        self.disk.sync_directory()
+    }
+
+    /// Adds `operation` to the next write batch.
+    pub(crate) fn submit_operation(&mut self, operation: FileOperation) {
+        assert_ne!(self.operation_status, OperationStatus::Pending, "one file operation runs at a time");
+        self.queued_operation = Some(operation);
+        self.operation_status = OperationStatus::Pending;
+    }
+
+    fn get_unwritten_bytes(&self) -> u64 {
+        self.appended_position() - self.durable_position
+    }
+
+    /// Returns the index of the segment that covers `position`, or the segment count if none does.
+    fn find_segment_index(&self, position: u64) -> usize {
+        self.segments.partition_point(|segment| segment.end <= position)
+    }
+}

@@ -1,0 +1,107 @@
+//! Synchronous reads of entries, from the write buffers or the segment files.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::SegmentLog;
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
+use super::segment::SegmentName;
+use crate::{Disk, DiskFile, StoreError};
+
+const MAX_OPEN_SEGMENTS: usize = 256;
+
+impl SegmentLog {
+    /// Returns the checked payload of the entry at `location`. It takes one disk read if the payload
+    /// is at most `length_hint` bytes long.
+    pub fn read_entry(
+        &self,
+        location: u64,
+        kind: EntryKind,
+        length_hint: usize,
+    ) -> Result<Bytes, StoreError> {
+        let mut frame = Vec::new();
+        self.read_bytes(location, FRAME_HEADER_BYTES + length_hint, &mut frame)?;
+        let header = FrameHeader::decode(&frame, location).filter(|header| header.kind == kind);
+        let header = header.ok_or_else(|| describe_corrupt_entry(location))?;
+        if frame.len() < header.get_frame_length() {
+            self.read_bytes(location, header.get_frame_length(), &mut frame)?;
+        }
+        header.check_payload(&frame).ok_or_else(|| describe_corrupt_entry(location))?;
+        Ok(Bytes::from(frame).slice(FRAME_HEADER_BYTES..header.get_frame_length()))
+    }
+
+    /// Replaces `output` with up to `max_length` bytes from `position`. It stops early only at the
+    /// end of a buffer or a stored extent, which is always the end of an entry.
+    pub(super) fn read_bytes(
+        &self,
+        position: u64,
+        max_length: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        output.clear();
+        if let Some(offset) = position.checked_sub(self.durable_position) {
+            let source = match (offset as usize).checked_sub(self.writing.len()) {
+                Some(buffer_offset) => self.buffer.get(buffer_offset..).unwrap_or_default(),
+                None => &self.writing[offset as usize..],
+            };
+            output.extend_from_slice(&source[..max_length.min(source.len())]);
+            return Ok(());
+        }
+        let segment = &self.segments[self.find_segment_index(position)];
+        let offsets = segment.find_offsets(position).ok_or_else(|| describe_corrupt_entry(position))?;
+        output.resize(max_length.min((offsets.end - offsets.start) as usize), 0);
+        self.read_file(segment.name, offsets.start, output)
+    }
+
+    pub(super) fn read_file(
+        &self,
+        name: SegmentName,
+        offset: u64,
+        output: &mut [u8],
+    ) -> Result<(), StoreError> {
+        let mut open_files = self.open_files.borrow_mut();
+        let result = open_files.open_file(&*self.disk, name).and_then(|file| file.read_at(output, offset));
+        result.map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
+                StoreError::Damaged(format!("segment {name} is truncated or missing"))
+            }
+            _ => error.into(),
+        })
+    }
+}
+
+pub(super) fn describe_corrupt_entry(location: u64) -> StoreError {
+    StoreError::Damaged(format!("the log entry at position {location} is corrupt or missing"))
+}
+
+/// The most recently used segment files, by start position, each with the time of its last use.
+#[derive(Default)]
+pub(super) struct FileCache {
+    files: BTreeMap<u64, (Arc<dyn DiskFile>, u64)>,
+    use_count: u64,
+}
+
+impl FileCache {
+    pub fn close_file(&mut self, name: SegmentName) {
+        self.files.remove(&name.get_start());
+    }
+
+    fn open_file(&mut self, disk: &dyn Disk, name: SegmentName) -> std::io::Result<&dyn DiskFile> {
+        let start = name.get_start();
+        if !self.files.contains_key(&start) {
+            if self.files.len() >= MAX_OPEN_SEGMENTS
+                && let Some((&oldest, _)) = self.files.iter().min_by_key(|(_, (_, last_use))| *last_use)
+            {
+                self.files.remove(&oldest);
+            }
+            self.files.insert(start, (disk.open_file(&name.to_string())?, 0));
+        }
+        self.use_count += 1;
+        let (file, last_use) = self.files.get_mut(&start).expect("the file is open");
+        *last_use = self.use_count;
+        Ok(&**file)
+    }
+}
