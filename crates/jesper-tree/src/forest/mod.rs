@@ -1,0 +1,110 @@
+//! All tree versions of one process, in one arena. Nothing here is durable: the store rebuilds
+//! its trees after a restart.
+
+mod arena;
+mod dirty;
+mod iter;
+pub(crate) mod nodes;
+mod rank;
+mod update;
+
+use std::fmt;
+
+pub use iter::Iter;
+
+use self::nodes::{NodeId, Nodes};
+use crate::hashing::{BatchHasher, Commitment, hash_root};
+use crate::{Hash, Leaf, Summary};
+
+/// The number of references that one `release` subtracts, which takes about a millisecond.
+const RELEASE_BUDGET: usize = 1 << 16;
+
+/// The owner of the nodes of any number of trees and their versions.
+#[derive(Default)]
+pub struct Forest {
+    pub(crate) nodes: Nodes,
+    dirty: dirty::DirtyNodes,
+}
+
+/// A handle to one immutable tree version in a [`Forest`].
+///
+/// Every method that returns a `Root` gives the caller one reference, to be passed to
+/// [`Forest::release`] exactly once. Copying the handle adds no reference; [`Forest::retain`] does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Root(pub(crate) Option<NodeId>);
+
+impl Root {
+    /// The empty tree. It is valid in every forest and needs no release.
+    pub const EMPTY: Self = Self(None);
+
+    /// Returns the root hash of the empty tree.
+    pub fn get_empty_hash() -> Hash {
+        hash_root(&Commitment::default())
+    }
+}
+
+impl Forest {
+    /// Creates a forest without allocating.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds a reference to `root` and returns it.
+    pub fn retain(&mut self, root: Root) -> Root {
+        Root(root.0.map(|id| self.nodes.retain(id)))
+    }
+
+    /// Gives up one reference to `root`. A large tree is freed in steps, during later calls.
+    pub fn release(&mut self, root: Root) {
+        if let Some(id) = root.0 {
+            self.nodes.queue_release(id);
+        }
+        self.nodes.process_releases(RELEASE_BUDGET);
+    }
+
+    /// Frees all released nodes at once.
+    pub fn collect_garbage(&mut self) {
+        self.nodes.process_releases(usize::MAX);
+    }
+
+    /// Returns the size of all nodes that are not freed.
+    pub fn get_used_bytes(&self) -> usize {
+        self.nodes.used_bytes()
+    }
+
+    /// Returns the leaf of `key`, also if it is a tombstone.
+    pub fn get(&self, root: Root, key: &[u8]) -> Option<Leaf> {
+        self.find_leaf(root, key).map(|id| self.nodes.get_leaf(id))
+    }
+
+    /// Overwrites the `location` of `key` in `root` and in all versions that share that leaf.
+    /// No hash changes. Returns false if `key` is absent.
+    pub fn set_location(&mut self, root: Root, key: &[u8], location: u64) -> bool {
+        self.find_leaf(root, key).map(|id| self.nodes.set_location(id, location)).is_some()
+    }
+
+    /// Returns the hash that commits to all leaves and to the summary. It depends on the contents alone.
+    pub fn get_root_hash(&self, root: Root) -> Hash {
+        let Some(id) = root.0 else { return Root::get_empty_hash() };
+        if let Some(inner) = self.nodes.get_inner(id) {
+            return hash_root(&inner.commitment);
+        }
+        let mut hasher = BatchHasher::default();
+        hasher.add_leaf(self.nodes.get_key(id), &self.nodes.get_leaf(id));
+        hash_root(&Commitment::new(hasher.hash_batch()[0], self.nodes.get_summary(id)))
+    }
+
+    pub fn get_summary(&self, root: Root) -> Summary {
+        root.0.map_or_else(Summary::default, |id| self.nodes.get_summary(id))
+    }
+
+    fn find_leaf(&self, root: Root, key: &[u8]) -> Option<NodeId> {
+        Some(self.nodes.find_nearest_leaf(root.0?, key)).filter(|&id| self.nodes.get_key(id) == key)
+    }
+}
+
+impl fmt::Debug for Forest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Forest").field("used_bytes", &self.get_used_bytes()).finish_non_exhaustive()
+    }
+}

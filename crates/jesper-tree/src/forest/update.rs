@@ -1,0 +1,211 @@
+//! Batch updates by path copying.
+//!
+//! The sorted batch is merged into the old version from the top. Groups of keys first descend in
+//! lockstep, so that their cache misses overlap and the merge finds its nodes in the cache.
+
+use super::dirty::{DirtyNodes, Subtree};
+use super::nodes::{NodeId, Nodes};
+use super::{Forest, Root};
+use crate::key_bits::{BitIndex, NO_DIVERGENCE, find_divergence, get_bit};
+use crate::{Leaf, MAX_BYTE_COUNT, MAX_DEPTH, MAX_KEY_BYTES, MAX_SEQUENCE, UpdateError};
+
+/// The maximum number of keys that descend in lockstep.
+const LOCKSTEP_KEY_COUNT: usize = 128;
+/// New nodes are hashed once this many are pending, while they are still in the L2 cache.
+const MAX_DIRTY_NODES: usize = 2048;
+/// The number of leaves that `build` buffers.
+const BUILD_BATCH_LEAVES: usize = 4096;
+/// Exceeds the references that an update of a typical key creates, so freeing keeps up with allocation.
+const RELEASE_BUDGET_PER_KEY: usize = 128;
+
+impl Forest {
+    /// Returns a new version with `updates` inserted or overwritten. `root` stays valid.
+    ///
+    /// `updates` may be in any order. Of several with one key, the last applies.
+    pub fn update<K: AsRef<[u8]>>(&mut self, root: Root, updates: &[(K, Leaf)]) -> Result<Root, UpdateError> {
+        let changes = updates.iter().zip(0..).map(|((key, leaf), index)| Change {
+            key: key.as_ref(),
+            leaf,
+            index,
+            divergence: None,
+        });
+        self.apply_changes(root, changes.collect())
+    }
+
+    /// Builds a tree from a stream of leaves. Any order is correct; key order is fastest.
+    pub fn build<K: AsRef<[u8]>>(
+        &mut self,
+        leaves: impl IntoIterator<Item = (K, Leaf)>,
+    ) -> Result<Root, UpdateError> {
+        let mut leaves = leaves.into_iter().peekable();
+        let mut root = Root::EMPTY;
+        while leaves.peek().is_some() {
+            let batch: Vec<_> = leaves.by_ref().take(BUILD_BATCH_LEAVES).collect();
+            let result = self.update(root, &batch);
+            self.release(root);
+            root = result?;
+        }
+        Ok(root)
+    }
+
+    fn apply_changes(&mut self, root: Root, mut changes: Vec<Change<'_>>) -> Result<Root, UpdateError> {
+        if changes.is_empty() {
+            return Ok(self.retain(root));
+        }
+        changes.iter().try_for_each(Change::check_limits)?;
+        if !self.nodes.has_capacity(changes.iter().map(|change| change.key.len())) {
+            return Err(UpdateError::ForestFull);
+        }
+        self.nodes.process_releases(changes.len() * RELEASE_BUDGET_PER_KEY);
+        let keys: Vec<_> = changes.iter().map(|change| change.key).collect();
+        changes
+            .sort_unstable_by(|first, second| first.key.cmp(second.key).then(second.index.cmp(&first.index)));
+        changes.dedup_by_key(|change| change.key);
+
+        let mut merge =
+            Merge { nodes: &mut self.nodes, dirty: &mut self.dirty, keys: &keys, too_deep_key: None };
+        let top = match root.0 {
+            Some(id) => merge.merge_subtree(id, &mut changes, 0),
+            None => merge.build_subtree(&changes, 0),
+        };
+        let too_deep_key = merge.too_deep_key;
+        self.dirty.hash_nodes(&mut self.nodes, &keys);
+        let new_root = Root(Some(top.id));
+        if let Some(key) = too_deep_key {
+            self.release(new_root);
+            return Err(UpdateError::TooDeep { key: key.to_vec() });
+        }
+        Ok(new_root)
+    }
+}
+
+struct Change<'a> {
+    key: &'a [u8],
+    leaf: &'a Leaf,
+    /// The index in the caller's batch.
+    index: u32,
+    /// The first bit in which `key` differs from its nearest leaf in the old version, once known.
+    divergence: Option<BitIndex>,
+}
+
+impl Change<'_> {
+    fn check_limits(&self) -> Result<(), UpdateError> {
+        let Leaf { sequence, byte_count, .. } = *self.leaf;
+        if self.key.len() > MAX_KEY_BYTES {
+            return Err(UpdateError::KeyTooLong { key: self.key.to_vec() });
+        }
+        if sequence > MAX_SEQUENCE || byte_count > MAX_BYTE_COUNT {
+            return Err(UpdateError::LeafOutOfRange { key: self.key.to_vec(), sequence, byte_count });
+        }
+        Ok(())
+    }
+}
+
+struct Merge<'a, 'k> {
+    nodes: &'a mut Nodes,
+    dirty: &'a mut DirtyNodes,
+    keys: &'a [&'k [u8]],
+    /// Once set, the merge still completes, so that releasing its result frees every new node.
+    too_deep_key: Option<&'k [u8]>,
+}
+
+impl<'k> Merge<'_, 'k> {
+    /// Merges the sorted `changes`, whose keys all descend to `id`, into that subtree.
+    #[inline(always)]
+    fn merge_subtree(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+        if changes.is_empty() || self.too_deep_key.is_some() {
+            return Subtree::from_hashed(self.nodes.retain(id));
+        }
+        self.merge_changes(id, changes, depth)
+    }
+
+    fn merge_changes(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+        // The subtree covers an interval of keys, so the first or the last key leaves it earliest.
+        let last_index = changes.len() - 1;
+        let (divergence, outermost_index) = (self.get_divergence(id, changes, 0), 0)
+            .min((self.get_divergence(id, changes, last_index), last_index));
+        let key_index = changes[0].index;
+        match self.nodes.get_inner(id) {
+            Some(inner) if inner.split_bit() < divergence => {
+                let (split_bit, [left, right]) = (inner.split_bit(), inner.children);
+                let (left_changes, right_changes) =
+                    changes.split_at_mut(count_left_changes(changes, split_bit));
+                let left = self.merge_subtree(left, left_changes, depth + 1);
+                let right = self.merge_subtree(right, right_changes, depth + 1);
+                self.join_children(split_bit, [left, right], key_index)
+            }
+            None if divergence == NO_DIVERGENCE => self.build_subtree(changes, depth),
+            _ => {
+                let new_key = changes[outermost_index].key;
+                if depth + 1 + self.nodes.get_height(id) > MAX_DEPTH {
+                    self.too_deep_key.get_or_insert(new_key);
+                }
+                let (left, right) = changes.split_at_mut(count_left_changes(changes, divergence));
+                let children = match get_bit(new_key, divergence) {
+                    0 => [self.build_subtree(left, depth + 1), self.merge_subtree(id, right, depth + 1)],
+                    _ => [self.merge_subtree(id, left, depth + 1), self.build_subtree(right, depth + 1)],
+                };
+                self.join_children(divergence, children, key_index)
+            }
+        }
+    }
+
+    /// Builds a subtree that holds only the sorted, non-empty `changes`.
+    fn build_subtree(&mut self, changes: &[Change<'k>], depth: usize) -> Subtree {
+        let first = &changes[0];
+        if let [_, .., last] = changes {
+            if depth < MAX_DEPTH {
+                let split_bit = find_divergence(first.key, last.key);
+                let (left, right) = changes.split_at(count_left_changes(changes, split_bit));
+                let children = [self.build_subtree(left, depth + 1), self.build_subtree(right, depth + 1)];
+                return self.join_children(split_bit, children, first.index);
+            }
+            self.too_deep_key.get_or_insert(last.key);
+        }
+        Subtree::from_hashed(self.nodes.create_leaf(first.key, first.leaf))
+    }
+
+    #[inline(always)]
+    fn join_children(&mut self, split_bit: BitIndex, children: [Subtree; 2], key_index: u32) -> Subtree {
+        if self.dirty.node_count() >= MAX_DIRTY_NODES {
+            self.dirty.hash_nodes(self.nodes, self.keys);
+        }
+        self.dirty.join_children(self.nodes, split_bit, children, key_index)
+    }
+
+    #[inline(always)]
+    fn get_divergence(&self, id: NodeId, changes: &mut [Change<'k>], index: usize) -> BitIndex {
+        if changes[index].divergence.is_none() {
+            let group = if changes.len() <= LOCKSTEP_KEY_COUNT { 0..changes.len() } else { index..index + 1 };
+            self.find_divergences(id, &mut changes[group]);
+        }
+        changes[index].divergence.expect("find_divergences sets divergence")
+    }
+
+    /// Descends from `id` with all `changes` in lockstep and prefetches their paths and siblings.
+    #[inline(never)]
+    fn find_divergences(&self, id: NodeId, changes: &mut [Change<'k>]) {
+        let mut cursors: [(u32, NodeId); LOCKSTEP_KEY_COUNT] =
+            std::array::from_fn(|index| (index as u32, id));
+        let mut cursor_count = changes.len();
+        while cursor_count > 0 {
+            for cursor_index in 0..std::mem::take(&mut cursor_count) {
+                let (change_index, id) = cursors[cursor_index];
+                let change = &mut changes[change_index as usize];
+                if let Some(inner) = self.nodes.get_inner(id) {
+                    self.nodes.prefetch_children(inner);
+                    cursors[cursor_count] = (change_index, inner.select_child(change.key));
+                    cursor_count += 1;
+                } else {
+                    change.divergence = Some(find_divergence(change.key, self.nodes.get_key(id)));
+                }
+            }
+        }
+    }
+}
+
+/// The keys of `changes` must be sorted and share all bits before `split_bit`.
+#[inline(always)]
+fn count_left_changes(changes: &[Change<'_>], split_bit: BitIndex) -> usize {
+    changes.partition_point(|change| get_bit(change.key, split_bit) == 0)
+}
