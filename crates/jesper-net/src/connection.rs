@@ -1,0 +1,175 @@
+//! The task of one established connection: exchanges hellos, dispatches received frames and writes the queue.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::{Buf, Bytes};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::endpoint::LinkGuard;
+use crate::frame::{
+    Frame, FrameDecoder, FrameSink, Hello, Kind, MAX_HELLO_BYTES, append_frame, decode_payload,
+    measure_payload,
+};
+use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
+use crate::{MAX_FRAME_BYTES, NetError, Rejection, Responder, Session};
+
+/// A dialer closes a connection after one to two such periods without traffic. An acceptor waits three times
+/// as long, so that its close does not race with a request.
+const IDLE_PERIOD: Duration = Duration::from_secs(300);
+/// The time allowed for the remote endpoint's hello.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time allowed for the remote endpoint to read a final frame.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves the connection until it fails or is closed.
+pub(crate) async fn run_connection(stream: Box<SecureStream>, guard: LinkGuard) {
+    let is_dialer = guard.lane.is_some();
+    let mut connection = Connection {
+        stream,
+        decoder: FrameDecoder::default(),
+        dispatcher: Dispatcher { guard, is_dialer, has_hello: false, session: None },
+        unsent: Bytes::new(),
+        has_recent_traffic: false,
+    };
+    let reason = connection.transfer_frames().await;
+    let reason = connection.dispatcher.guard.close(reason);
+    let _ = match reason {
+        NetError::Violation(rejection) => {
+            tracing::debug!(%rejection, "rejected a connection");
+            connection.dispatcher.guard.shared.counters.rejected_connections.fetch_add(1, Relaxed);
+            timeout(LINGER_TIMEOUT, connection.send_final_frame(Kind::Reject, rejection)).await
+        }
+        NetError::Idle => timeout(LINGER_TIMEOUT, connection.send_final_frame(Kind::IdleClose, ())).await,
+        _ => return,
+    };
+}
+
+struct Connection {
+    stream: Box<SecureStream>,
+    decoder: FrameDecoder,
+    dispatcher: Dispatcher,
+    /// The part of the current segment that is not encrypted yet.
+    unsent: Bytes,
+    has_recent_traffic: bool,
+}
+
+impl Connection {
+    async fn transfer_frames(&mut self) -> NetError {
+        let idle_period = if self.dispatcher.is_dialer { IDLE_PERIOD } else { 3 * IDLE_PERIOD };
+        let mut timer = pin!(sleep(HELLO_TIMEOUT));
+        loop {
+            tokio::select! {
+                biased;
+                result = poll_fn(|context| self.poll_quantum(context)) => match result {
+                    Ok(()) => tokio::task::yield_now().await,
+                    Err(error) => return error,
+                },
+                () = &mut timer => {
+                    if !self.dispatcher.has_hello {
+                        return NetError::ConnectionLost(format!("no hello within {HELLO_TIMEOUT:?}"));
+                    }
+                    if !self.has_recent_traffic && !self.dispatcher.guard.link.has_pending_requests() {
+                        return NetError::Idle;
+                    }
+                    self.has_recent_traffic = false;
+                    timer.as_mut().reset(Instant::now() + idle_period);
+                }
+            }
+        }
+    }
+
+    /// Reads and writes until both would block. Ready means that a quantum is used up and more work remains.
+    fn poll_quantum(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        let mut read_bytes = 0;
+        while read_bytes < IO_QUANTUM_BYTES {
+            let consume = |plaintext: &[u8]| self.decoder.decode_input(plaintext, &mut self.dispatcher);
+            let Poll::Ready(length) = self.stream.poll_read(context, consume)? else { break };
+            read_bytes += length;
+        }
+
+        let link = &self.dispatcher.guard.link;
+        link.register_waker(context.waker())?;
+        let mut written_bytes = 0;
+        while self.stream.poll_flush(context)?.is_ready() && written_bytes < IO_QUANTUM_BYTES {
+            if self.unsent.is_empty() {
+                self.unsent = link.take_segment().map(Bytes::from).unwrap_or_default();
+            }
+            let length = self.unsent.len().min(IO_QUANTUM_BYTES);
+            if length == 0 {
+                break;
+            }
+            self.stream.write_plaintext(&self.unsent[..length])?;
+            self.unsent.advance(length);
+            written_bytes += length;
+        }
+
+        self.has_recent_traffic |= read_bytes + written_bytes > 0;
+        if read_bytes.max(written_bytes) < IO_QUANTUM_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    async fn send_final_frame(&mut self, kind: Kind, payload: impl BorshSerialize) -> Result<(), NetError> {
+        let mut plaintext = Vec::from(std::mem::take(&mut self.unsent));
+        append_frame(&mut plaintext, kind, 0, measure_payload(&payload)?, &payload);
+        self.stream.write_plaintext(&plaintext)?;
+        poll_fn(|context| self.stream.poll_flush(context)).await?;
+        // Closing a socket with unread input resets the connection, which can discard the final frame.
+        loop {
+            poll_fn(|context| self.stream.poll_read(context, |_| Ok(()))).await?;
+        }
+    }
+}
+
+struct Dispatcher {
+    guard: LinkGuard,
+    is_dialer: bool,
+    has_hello: bool,
+    /// Absent on a client endpoint, which receives only responses.
+    session: Option<Box<dyn Session>>,
+}
+
+impl Dispatcher {
+    fn handle_hello(&mut self, payload: &[u8]) -> Result<(), NetError> {
+        let shared = &self.guard.shared;
+        let hello = Hello::decode(payload, &shared.identity.pool_id)?;
+        if let Some(handler) = &shared.handler {
+            self.session = Some(handler.authorize(&self.guard.key, &hello.credential)?);
+        }
+        if !self.is_dialer {
+            self.guard.link.send_frame(Kind::Hello, 0, &shared.build_hello(hello.lane))?;
+        }
+        if let Some(instance_id) = hello.instance_id {
+            self.guard.register_established(hello.lane, instance_id);
+        }
+        self.has_hello = true;
+        Ok(())
+    }
+}
+
+impl FrameSink for Dispatcher {
+    fn get_payload_limit(&self) -> usize {
+        if self.has_hello { MAX_FRAME_BYTES } else { MAX_HELLO_BYTES }
+    }
+
+    fn handle_frame(&mut self, Frame { kind, request_id, payload }: Frame<'_>) -> Result<(), NetError> {
+        self.guard.shared.counters.received_frames.fetch_add(1, Relaxed);
+        let link = &self.guard.link;
+        match (kind, &mut self.session) {
+            (Kind::Hello, _) if !self.has_hello => self.handle_hello(payload)?,
+            (Kind::Message, Some(session)) => session.handle_message(payload)?,
+            (Kind::Request, Some(session)) => {
+                session.handle_request(payload, Responder::new(link.clone(), request_id))?;
+            }
+            (Kind::Response, _) if self.has_hello => link.complete_request(request_id, Ok(payload)),
+            (Kind::Dropped, _) if self.has_hello => link.complete_request(request_id, Err(NetError::Dropped)),
+            (Kind::Reject, _) => return Err(NetError::Rejected(decode_payload(payload)?)),
+            (Kind::IdleClose, _) => return Err(NetError::Idle),
+            _ => return Err(Rejection::Malformed(format!("unexpected {kind:?} frame")).into()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,294 @@
+//! The table of links: dials on first use, backs off after failures, and adopts accepted connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use parking_lot::RwLock;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::connection::run_connection;
+use crate::frame::{Hello, Kind};
+use crate::link::Link;
+use crate::statistics::Counters;
+use crate::stream::{SecureStream, configure_socket};
+use crate::{Handler, Identity, KeyBytes, Lane, NetError, PROTOCOL_VERSION, PendingResponse, Statistics};
+
+/// The time allowed for name resolution and the TCP and TLS handshakes together.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further connections wait in the listen backlog.
+const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+/// The backoff doubles with each consecutive failed dial, within these bounds.
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+/// A remote node: the key that it must prove, and the `host:port` that is dialed if there is no link to it.
+#[derive(Clone, Copy, Debug)]
+pub struct Target<'a> {
+    pub key: KeyBytes,
+    pub address: &'a str,
+}
+
+/// One identity's links. Its methods need a tokio runtime. Dropping it closes the links.
+pub struct Endpoint {
+    shared: Arc<Shared>,
+}
+
+impl Endpoint {
+    /// An endpoint that only sends requests.
+    pub fn new_client(identity: Identity) -> Self {
+        Self::new(identity, None)
+    }
+
+    /// An endpoint that also receives messages and requests, over dialed and accepted connections alike.
+    pub fn new_node(identity: Identity, handler: Arc<dyn Handler>) -> Self {
+        Self::new(identity, Some(handler))
+    }
+
+    /// Queues a one-way message. A later loss is reported through [`Handler::handle_link_down`].
+    pub fn send_message(
+        &self,
+        target: Target<'_>,
+        lane: Lane,
+        message: &impl BorshSerialize,
+    ) -> Result<(), NetError> {
+        self.get_or_dial_link(target, lane)?.send_frame(Kind::Message, 0, message)
+    }
+
+    /// Queues a request at once. The response returns on the same lane.
+    pub fn send_request(
+        &self,
+        target: Target<'_>,
+        lane: Lane,
+        request: &impl BorshSerialize,
+    ) -> PendingResponse {
+        self.get_or_dial_link(target, lane)
+            .and_then(|link| link.send_request(request))
+            .unwrap_or_else(PendingResponse::from_error)
+    }
+
+    /// Accepts connections until the future is dropped, which closes them.
+    pub fn accept_connections(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
+        let shared = self.shared.clone();
+        async move {
+            let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+            let mut tasks = JoinSet::new();
+            while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+                tokio::select! {
+                    Some(_) = tasks.join_next() => {}
+                    accepted = listener.accept() => match accepted {
+                        Ok((socket, _)) => drop(tasks.spawn(run_acceptor(shared.clone(), socket, permit))),
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot accept a connection");
+                            sleep(MAX_BACKOFF).await;
+                        }
+                    },
+                }
+            }
+        }
+    }
+
+    pub fn read_statistics(&self) -> Statistics {
+        self.shared.counters.read_statistics()
+    }
+
+    fn new(identity: Identity, handler: Option<Arc<dyn Handler>>) -> Self {
+        let (slots, counters) = Default::default();
+        Self { shared: Arc::new(Shared { identity, handler, counters, instance_id: rand::random(), slots }) }
+    }
+
+    fn get_or_dial_link(&self, target: Target<'_>, lane: Lane) -> Result<Arc<Link>, NetError> {
+        let slot_key = (target.key, lane);
+        if let Some(result) = self.shared.slots.read().get(&slot_key).and_then(Slot::get_link) {
+            return result;
+        }
+        let mut slots = self.shared.slots.write();
+        let previous = slots.get(&slot_key);
+        if let Some(result) = previous.and_then(Slot::get_link) {
+            return result;
+        }
+        let backoff = match previous {
+            Some(Slot::Failed { backoff, .. }) => (*backoff * 2).min(MAX_BACKOFF),
+            _ => MIN_BACKOFF,
+        };
+        let link = Link::new(self.shared.counters.clone());
+        link.send_frame(Kind::Hello, 0, &self.shared.build_hello(lane))?;
+        slots.insert(slot_key, Slot::Dialing { link: link.clone(), backoff });
+        drop(slots);
+        let guard =
+            LinkGuard { shared: self.shared.clone(), link: link.clone(), key: target.key, lane: Some(lane) };
+        tokio::spawn(run_dialer(guard, target.address.to_owned()));
+        Ok(link)
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        let slots = std::mem::take(&mut *self.shared.slots.write());
+        for link in slots.values().filter_map(Slot::get_link).flatten() {
+            link.close(NetError::ConnectionLost("the local endpoint was dropped".into()));
+        }
+    }
+}
+
+/// Binds a listener that a restarted process can bind again at once.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+pub(crate) struct Shared {
+    pub identity: Identity,
+    pub handler: Option<Arc<dyn Handler>>,
+    pub counters: Arc<Counters>,
+    instance_id: u64,
+    slots: RwLock<foldhash::HashMap<(KeyBytes, Lane), Slot>>,
+}
+
+impl Shared {
+    pub fn build_hello(&self, lane: Lane) -> Hello {
+        Hello {
+            version: PROTOCOL_VERSION,
+            pool_id: self.identity.pool_id,
+            lane,
+            instance_id: self.handler.is_some().then_some(self.instance_id),
+            credential: self.identity.credential.clone(),
+        }
+    }
+}
+
+/// The link used for sending to one key on one lane. When two nodes dial each other simultaneously, each sends
+/// on its own connection and receives on both.
+enum Slot {
+    Dialing { link: Arc<Link>, backoff: Duration },
+    Established { link: Arc<Link>, instance_id: u64 },
+    Failed { error: NetError, retry_at: Instant, backoff: Duration },
+}
+
+impl Slot {
+    /// `None` means that it is time to dial again.
+    fn get_link(&self) -> Option<Result<Arc<Link>, NetError>> {
+        match self {
+            Self::Dialing { link, .. } | Self::Established { link, .. } => Some(Ok(link.clone())),
+            Self::Failed { error, retry_at, .. } => (Instant::now() < *retry_at).then(|| Err(error.clone())),
+        }
+    }
+}
+
+/// A task's ownership of a link. However the task ends, the link is closed and leaves the table.
+pub(crate) struct LinkGuard {
+    pub shared: Arc<Shared>,
+    pub link: Arc<Link>,
+    pub key: KeyBytes,
+    /// Set while the link may be in the table: from the start if dialed, from a node's hello if accepted.
+    pub lane: Option<Lane>,
+}
+
+impl LinkGuard {
+    /// Makes this the link for sending, unless another link to the same process already is.
+    pub fn register_established(&mut self, lane: Lane, instance_id: u64) {
+        let slot_key = (self.key, *self.lane.get_or_insert(lane));
+        let mut slots = self.shared.slots.write();
+        match slots.get(&slot_key) {
+            Some(Slot::Dialing { link, .. }) if !Arc::ptr_eq(link, &self.link) => return,
+            Some(Slot::Established { instance_id: current_id, .. }) if *current_id == instance_id => return,
+            _ => {}
+        }
+        let previous = slots.insert(slot_key, Slot::Established { link: self.link.clone(), instance_id });
+        // The node is reachable again, so the other lane's backoff ends too.
+        for lane in [Lane::Control, Lane::Bulk] {
+            if matches!(slots.get(&(self.key, lane)), Some(Slot::Failed { .. })) {
+                slots.remove(&(self.key, lane));
+            }
+        }
+        drop(slots);
+        if let Some(Slot::Established { link, .. }) = previous {
+            self.report_link_down(&link.close(NetError::ConnectionLost("the remote node restarted".into())));
+        }
+    }
+
+    /// Returns the reason for which the link was first closed.
+    pub fn close(&mut self, reason: NetError) -> NetError {
+        // The table changes first, so that a requester that retries at once does not find the closed link.
+        let was_registered = self.lane.take().is_some_and(|lane| self.unregister_link(lane, &reason));
+        let reason = self.link.close(reason);
+        if was_registered && reason != NetError::Idle {
+            self.report_link_down(&reason);
+        }
+        reason
+    }
+
+    fn unregister_link(&self, lane: Lane, reason: &NetError) -> bool {
+        let slot_key = (self.key, lane);
+        let mut slots = self.shared.slots.write();
+        match slots.get(&slot_key) {
+            Some(&Slot::Dialing { ref link, backoff }) if Arc::ptr_eq(link, &self.link) => {
+                let retry_at = Instant::now() + backoff.mul_f64(rand::random_range(0.5..1.0));
+                slots.insert(slot_key, Slot::Failed { error: reason.clone(), retry_at, backoff });
+            }
+            Some(Slot::Established { link, .. }) if Arc::ptr_eq(link, &self.link) => {
+                slots.remove(&slot_key);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn report_link_down(&self, reason: &NetError) {
+        if let Some(handler) = &self.shared.handler {
+            handler.handle_link_down(&self.key, reason);
+        }
+    }
+}
+
+impl Drop for LinkGuard {
+    fn drop(&mut self) {
+        self.close(NetError::ConnectionLost("the connection's task was cancelled".into()));
+    }
+}
+
+async fn run_dialer(mut guard: LinkGuard, address: String) {
+    let handshake = async {
+        let socket = TcpStream::connect(&address).await?;
+        configure_socket(&socket)?;
+        let (stream, key) = guard.shared.identity.connect_tls(socket).await?;
+        Ok((SecureStream::new(stream, guard.shared.counters.clone()), key))
+    };
+    let result = limit_handshake(handshake).await;
+    let reason = match result {
+        Ok((stream, key)) if key == guard.key => return run_connection(stream, guard).await,
+        Ok(_) => NetError::WrongKey { address },
+        Err(error) => NetError::Unreachable { address, cause: error.to_string() },
+    };
+    guard.close(reason);
+}
+
+async fn run_acceptor(shared: Arc<Shared>, socket: TcpStream, permit: OwnedSemaphorePermit) {
+    let handshake = async {
+        configure_socket(&socket)?;
+        let (stream, key) = shared.identity.accept_tls(socket).await?;
+        Ok((SecureStream::new(stream, shared.counters.clone()), key))
+    };
+    let result = limit_handshake(handshake).await;
+    drop(permit);
+    match result {
+        Ok((stream, key)) => {
+            let link = Link::new(shared.counters.clone());
+            run_connection(stream, LinkGuard { shared, link, key, lane: None }).await;
+        }
+        Err(error) => tracing::debug!(%error, "an incoming TLS handshake failed"),
+    }
+}
+
+/// Adds the timeout, and boxes the handshake so that its large state is freed when it ends.
+fn limit_handshake<T>(handshake: impl Future<Output = io::Result<T>>) -> impl Future<Output = io::Result<T>> {
+    Box::pin(async { timeout(HANDSHAKE_TIMEOUT, handshake).await? })
+}

@@ -1,0 +1,72 @@
+//! Transport errors, typed by blame.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Why a message or request was not delivered or not answered.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// No connection was established. Also returned at once during the backoff after such a failure.
+    #[error("cannot connect to {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    /// The process at the address does not hold the expected key.
+    #[error("the process at {address} does not hold the expected node key")]
+    WrongKey { address: String },
+    /// The remote endpoint closed the connection and gave this reason.
+    #[error("the remote endpoint rejected the connection: {0}")]
+    Rejected(Rejection),
+    /// This endpoint closed the connection because of what the remote endpoint sent.
+    #[error("the remote endpoint was disconnected: {0}")]
+    Violation(Rejection),
+    /// An established connection ended.
+    #[error("connection lost: {0}")]
+    ConnectionLost(String),
+    /// The connection was closed because it carried no traffic.
+    #[error("the connection was closed after the idle timeout")]
+    Idle,
+    /// The link's send queue is at its limit.
+    #[error("the send queue is full")]
+    QueueFull,
+    /// The caller's payload exceeds [`crate::MAX_FRAME_BYTES`].
+    #[error("a payload of {size} bytes exceeds the frame limit of {limit} bytes")]
+    PayloadTooLarge { size: usize, limit: usize },
+    /// The remote endpoint received the request and discarded it or its response.
+    #[error("the remote endpoint dropped the request because it is overloaded or stopping")]
+    Dropped,
+}
+
+impl NetError {
+    /// Whether the request certainly never left this process, so that it cannot have taken effect.
+    pub fn is_unsent(&self) -> bool {
+        matches!(
+            self,
+            Self::Unreachable { .. } | Self::WrongKey { .. } | Self::QueueFull | Self::PayloadTooLarge { .. }
+        )
+    }
+}
+
+/// The reason for closing a connection, which is sent to the remote endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Rejection {
+    #[error("protocol version {received} is not supported; expected version {expected}")]
+    UnsupportedVersion { expected: u16, received: u16 },
+    #[error("the two endpoints belong to different pools")]
+    WrongPool,
+    #[error("the key is not a member of the pool: {0}")]
+    NotMember(String),
+    #[error("a frame of {size} bytes exceeds the limit of {limit} bytes")]
+    FrameTooLarge { size: u64, limit: u64 },
+    #[error("malformed frame: {0}")]
+    Malformed(String),
+}
+
+impl From<Rejection> for NetError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Violation(rejection)
+    }
+}
+
+impl From<std::io::Error> for NetError {
+    fn from(error: std::io::Error) -> Self {
+        Self::ConnectionLost(error.to_string())
+    }
+}

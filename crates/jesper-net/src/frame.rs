@@ -1,0 +1,180 @@
+//! The frame format: payload length (u32), kind (u8), request id (u32), payload. Integers are little-endian.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{NetError, Rejection};
+
+/// Both endpoints of a connection must have the same version.
+pub const PROTOCOL_VERSION: u16 = 1;
+/// The largest payload of a message, request or response.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// The largest payload accepted before the remote endpoint is authorized.
+pub(crate) const MAX_HELLO_BYTES: usize = 64 << 10;
+pub(crate) const HEADER_BYTES: usize = 9;
+
+/// Each lane is a separate TCP connection, so large transfers never queue ahead of small messages.
+/// Order is preserved within a lane only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Kind {
+    Hello,
+    /// The payload is a [`Rejection`].
+    Reject,
+    IdleClose,
+    Message,
+    Request,
+    Response,
+    /// The request with this id will get no response.
+    Dropped,
+}
+
+/// The first frame in each direction. The acceptor sends its own only after authorizing the dialer.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub version: u16,
+    pub pool_id: [u8; 32],
+    pub lane: Lane,
+    /// A random id of the sender's process if it receives messages. A change reveals a restart.
+    pub instance_id: Option<u64>,
+    pub credential: Vec<u8>,
+}
+
+impl Hello {
+    pub fn decode(payload: &[u8], pool_id: &[u8; 32]) -> Result<Self, Rejection> {
+        // Another version may lay out the remaining fields differently.
+        let received = decode_payload::<u16>(payload.get(..2).unwrap_or_default())?;
+        if received != PROTOCOL_VERSION {
+            return Err(Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, received });
+        }
+        let hello = decode_payload::<Self>(payload)?;
+        if hello.pool_id != *pool_id {
+            return Err(Rejection::WrongPool);
+        }
+        Ok(hello)
+    }
+}
+
+pub(crate) struct Frame<'a> {
+    pub kind: Kind,
+    pub request_id: u32,
+    pub payload: &'a [u8],
+}
+
+/// The consumer of a [`FrameDecoder`].
+pub(crate) trait FrameSink {
+    fn get_payload_limit(&self) -> usize;
+
+    fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError>;
+}
+
+/// Splits a byte stream into frames. It buffers only a frame that spans several inputs.
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    partial: Vec<u8>,
+}
+
+impl FrameDecoder {
+    pub fn decode_input(&mut self, mut input: &[u8], sink: &mut impl FrameSink) -> Result<(), NetError> {
+        while !input.is_empty() {
+            let limit = sink.get_payload_limit();
+            if self.partial.is_empty()
+                && let Some((frame, rest)) = input.split_at_checked(get_required_length(input, limit)?)
+            {
+                sink.handle_frame(parse_frame(frame)?)?;
+                input = rest;
+                continue;
+            }
+            let missing_length = get_required_length(&self.partial, limit)? - self.partial.len();
+            let (part, rest) = input.split_at(missing_length.min(input.len()));
+            self.partial.reserve_exact(missing_length);
+            self.partial.extend_from_slice(part);
+            input = rest;
+            if self.partial.len() == get_required_length(&self.partial, limit)? {
+                sink.handle_frame(parse_frame(&std::mem::take(&mut self.partial))?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Appends a frame whose `payload` encodes to `payload_length` bytes.
+pub(crate) fn append_frame(
+    output: &mut Vec<u8>,
+    kind: Kind,
+    request_id: u32,
+    payload_length: usize,
+    payload: &impl BorshSerialize,
+) {
+    output.reserve(HEADER_BYTES + payload_length);
+    (payload_length as u32, kind, request_id, payload)
+        .serialize(output)
+        .expect("writing to a Vec cannot fail");
+}
+
+pub(crate) fn measure_payload(payload: &impl BorshSerialize) -> Result<usize, NetError> {
+    match borsh::object_length(payload).unwrap_or(usize::MAX) {
+        size if size > MAX_FRAME_BYTES => Err(NetError::PayloadTooLarge { size, limit: MAX_FRAME_BYTES }),
+        size => Ok(size),
+    }
+}
+
+pub(crate) fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Rejection> {
+    borsh::from_slice(payload).map_err(|error| Rejection::Malformed(error.to_string()))
+}
+
+/// The length of the frame that starts with `prefix`, or of a header while the length field is incomplete.
+fn get_required_length(prefix: &[u8], limit: usize) -> Result<usize, Rejection> {
+    let size = prefix.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
+    if size > limit {
+        return Err(Rejection::FrameTooLarge { size: size as u64, limit: limit as u64 });
+    }
+    Ok(HEADER_BYTES + size)
+}
+
+fn parse_frame(bytes: &[u8]) -> Result<Frame<'_>, Rejection> {
+    let (header, payload) = bytes.split_at(HEADER_BYTES);
+    let (_, kind, request_id) = decode_payload::<(u32, Kind, u32)>(header)?;
+    Ok(Frame { kind, request_id, payload })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl FrameSink for Vec<(u32, Vec<u8>)> {
+        fn get_payload_limit(&self) -> usize {
+            100
+        }
+
+        fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
+            self.push((frame.request_id, frame.payload.to_vec()));
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn decodes_the_same_frames_at_every_input_size() {
+        let mut stream = Vec::new();
+        append_frame(&mut stream, Kind::Request, 1, 100, &[7u8; 100]);
+        append_frame(&mut stream, Kind::Message, 2, 1, &9u8);
+        append_frame(&mut stream, Kind::Dropped, 3, 0, &());
+        for input_size in 1..=stream.len() {
+            let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+            for input in stream.chunks(input_size) {
+                decoder.decode_input(input, &mut frames).unwrap();
+            }
+            assert_eq!(frames, [(1, vec![7; 100]), (2, vec![9]), (3, vec![])]);
+        }
+    }
+
+    #[test]
+    fn rejects_an_oversized_frame_from_its_length_field() {
+        let result = FrameDecoder::default().decode_input(&101u32.to_le_bytes(), &mut Vec::new());
+        assert_eq!(result, Err(Rejection::FrameTooLarge { size: 101, limit: 100 }.into()));
+    }
+}

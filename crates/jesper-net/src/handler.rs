@@ -1,0 +1,19 @@
+//! The callbacks through which a node receives traffic. They run on the connection's task and must not block.
+
+use crate::{KeyBytes, NetError, Rejection, Responder};
+
+/// Decides who may connect, and observes link failures.
+pub trait Handler: Send + Sync + 'static {
+    /// Called once per connection, after TLS proved that the remote endpoint holds `key`.
+    fn authorize(&self, key: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection>;
+
+    /// A dial to `key` failed or a link to it broke. Messages sent earlier may be lost.
+    fn handle_link_down(&self, key: &KeyBytes, error: &NetError);
+}
+
+/// Receives the frames of one authorized connection, in order. An error closes the connection.
+pub trait Session: Send + 'static {
+    fn handle_message(&mut self, payload: &[u8]) -> Result<(), Rejection>;
+
+    fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection>;
+}

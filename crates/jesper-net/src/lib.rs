@@ -1,0 +1,29 @@
+//! Authenticated connections, framing and backpressure.
+//!
+//! An [`Endpoint`] holds at most one link per remote key and [`Lane`], dialed on first use. A link is mutually
+//! authenticated TLS 1.3 with Ed25519 raw public keys. It carries one-way messages and multiplexed requests.
+//! Payloads are opaque here: they are sent as borsh values and received as bytes.
+//!
+//! Sending never blocks. It appends a frame to the link's bounded queue, and the link's task writes everything
+//! that is queued in one system call.
+
+mod connection;
+mod endpoint;
+mod error;
+mod frame;
+mod handler;
+mod link;
+mod statistics;
+mod stream;
+mod tls;
+
+pub use endpoint::{Endpoint, Target, bind_listener};
+pub use error::{NetError, Rejection};
+pub use frame::{Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION};
+pub use handler::{Handler, Session};
+pub use link::{PendingResponse, Responder};
+pub use statistics::Statistics;
+pub use tls::Identity;
+
+/// An Ed25519 public key.
+pub type KeyBytes = [u8; 32];

@@ -1,0 +1,222 @@
+//! The state that senders share with a connection's task: the send queue and the unanswered requests.
+//!
+//! A link exists before its connection does, so frames queue while it is dialed. Once closed it stays closed.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker, ready};
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+use crate::NetError;
+use crate::frame::{HEADER_BYTES, Kind, append_frame, measure_payload};
+use crate::statistics::Counters;
+
+/// The most bytes queued on one link.
+const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
+/// Above this total over all of an endpoint's links, only links under their reserved size accept frames.
+const MAX_ENDPOINT_QUEUE_BYTES: u64 = 256 << 20;
+/// Stalled links cannot take this share of the queue from the other links.
+const RESERVED_LINK_QUEUE_BYTES: usize = 256 << 10;
+/// The most unanswered requests on one link.
+const MAX_PENDING_REQUESTS: usize = 1 << 16;
+/// Frames are appended to one buffer, and so written in one system call, up to this size.
+const SEGMENT_BYTES: usize = 256 << 10;
+
+/// The response to a request that is already queued. It has no timeout; dropping it abandons the request.
+#[must_use = "dropping a PendingResponse discards the response"]
+pub struct PendingResponse {
+    receiver: oneshot::Receiver<Result<Bytes, NetError>>,
+    registration: Option<(Arc<Link>, u32)>,
+}
+
+impl PendingResponse {
+    pub(crate) fn from_error(error: NetError) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        let _ = sender.send(Err(error));
+        Self { receiver, registration: None }
+    }
+}
+
+impl Future for PendingResponse {
+    type Output = Result<Bytes, NetError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let result = ready!(Pin::new(&mut self.receiver).poll(context));
+        self.registration = None;
+        Poll::Ready(result.unwrap_or(Err(NetError::Dropped)))
+    }
+}
+
+impl Drop for PendingResponse {
+    fn drop(&mut self) {
+        if let Some((link, request_id)) = &self.registration {
+            link.state.lock().pending_requests.remove(request_id);
+        }
+    }
+}
+
+/// Answers one request, from any thread. If it is dropped, the requester gets [`NetError::Dropped`].
+pub struct Responder {
+    link: Arc<Link>,
+    request_id: u32,
+    is_answered: bool,
+}
+
+impl Responder {
+    /// Queues the response. If it does not fit in the queue, the requester gets [`NetError::Dropped`].
+    pub fn send_response(mut self, response: &impl BorshSerialize) {
+        self.is_answered = self.link.send_frame(Kind::Response, self.request_id, response).is_ok();
+    }
+
+    pub(crate) fn new(link: Arc<Link>, request_id: u32) -> Self {
+        Self { link, request_id, is_answered: false }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            // This fails only if the requester has disconnected or stopped reading.
+            let _ = self.link.send_frame(Kind::Dropped, self.request_id, &());
+        }
+    }
+}
+
+pub(crate) struct Link {
+    state: Mutex<State>,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+struct State {
+    segments: VecDeque<Vec<u8>>,
+    queued_bytes: usize,
+    pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
+    next_request_id: u32,
+    task_waker: Option<Waker>,
+    close_reason: Option<NetError>,
+}
+
+impl Link {
+    pub fn new(counters: Arc<Counters>) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), counters })
+    }
+
+    pub fn send_frame(
+        &self,
+        kind: Kind,
+        request_id: u32,
+        payload: &impl BorshSerialize,
+    ) -> Result<(), NetError> {
+        let mut state = self.state.lock();
+        self.enqueue_frame(&mut state, kind, request_id, payload)?;
+        wake_task(state);
+        Ok(())
+    }
+
+    pub fn send_request(self: Arc<Self>, payload: &impl BorshSerialize) -> Result<PendingResponse, NetError> {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        if state.pending_requests.len() >= MAX_PENDING_REQUESTS {
+            return Err(NetError::QueueFull);
+        }
+        // Ids never repeat on a connection: a late response must not answer a newer request.
+        let request_id = state.next_request_id;
+        let Some(next_request_id) = request_id.checked_add(1) else {
+            drop(state);
+            return Err(self.close(NetError::ConnectionLost("request ids are exhausted".into())));
+        };
+        state.next_request_id = next_request_id;
+        self.enqueue_frame(&mut state, Kind::Request, request_id, payload)?;
+        state.pending_requests.insert(request_id, sender);
+        wake_task(state);
+        Ok(PendingResponse { receiver, registration: Some((self, request_id)) })
+    }
+
+    pub fn complete_request(&self, request_id: u32, result: Result<&[u8], NetError>) {
+        let sender = self.state.lock().pending_requests.remove(&request_id);
+        if let Some(sender) = sender {
+            let _ = sender.send(result.map(Bytes::copy_from_slice));
+        }
+    }
+
+    pub fn has_pending_requests(&self) -> bool {
+        !self.state.lock().pending_requests.is_empty()
+    }
+
+    /// Has the next frame or close wake the connection's task. Fails if the link is closed.
+    pub fn register_waker(&self, waker: &Waker) -> Result<(), NetError> {
+        let mut state = self.state.lock();
+        state.task_waker.get_or_insert_with(|| waker.clone());
+        state.close_reason.clone().map_or(Ok(()), Err)
+    }
+
+    /// Removes the oldest buffer of whole frames.
+    pub fn take_segment(&self) -> Option<Vec<u8>> {
+        let mut state = self.state.lock();
+        let segment = state.segments.pop_front()?;
+        state.queued_bytes -= segment.len();
+        self.counters.queued_bytes.fetch_sub(segment.len() as u64, Relaxed);
+        Some(segment)
+    }
+
+    /// Discards the queue and fails every unanswered request. Returns the reason of the first call.
+    pub fn close(&self, reason: NetError) -> NetError {
+        let mut state = self.state.lock();
+        let reason = state.close_reason.get_or_insert(reason).clone();
+        state.segments = VecDeque::new();
+        self.counters.queued_bytes.fetch_sub(std::mem::take(&mut state.queued_bytes) as u64, Relaxed);
+        let pending_requests = std::mem::take(&mut state.pending_requests);
+        wake_task(state);
+        for sender in pending_requests.into_values() {
+            let _ = sender.send(Err(reason.clone()));
+        }
+        reason
+    }
+
+    fn enqueue_frame(
+        &self,
+        state: &mut State,
+        kind: Kind,
+        request_id: u32,
+        payload: &impl BorshSerialize,
+    ) -> Result<(), NetError> {
+        if let Some(reason) = &state.close_reason {
+            return Err(reason.clone());
+        }
+        let payload_length = measure_payload(payload)?;
+        let limit = match kind {
+            // These frames report a full queue, so they need room beyond it.
+            Kind::Dropped => 2 * MAX_LINK_QUEUE_BYTES,
+            _ if self.counters.queued_bytes.load(Relaxed) > MAX_ENDPOINT_QUEUE_BYTES => {
+                RESERVED_LINK_QUEUE_BYTES
+            }
+            _ => MAX_LINK_QUEUE_BYTES - payload_length,
+        };
+        if state.queued_bytes > limit {
+            return Err(NetError::QueueFull);
+        }
+        let frame_length = HEADER_BYTES + payload_length;
+        let has_room = |segment: &mut Vec<u8>| segment.len() + frame_length <= SEGMENT_BYTES;
+        let mut segment = state.segments.pop_back_if(has_room).unwrap_or_default();
+        append_frame(&mut segment, kind, request_id, payload_length, payload);
+        state.segments.push_back(segment);
+        state.queued_bytes += frame_length;
+        self.counters.queued_bytes.fetch_add(frame_length as u64, Relaxed);
+        Ok(())
+    }
+}
+
+fn wake_task(mut state: MutexGuard<'_, State>) {
+    let waker = state.task_waker.take();
+    drop(state);
+    if let Some(waker) = waker {
+        waker.wake();
+    }
+}

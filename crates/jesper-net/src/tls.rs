@@ -1,0 +1,169 @@
+//! TLS 1.3 with Ed25519 raw public keys (RFC 7250).
+//!
+//! The handshake proves only that the remote endpoint holds the key that it presented. The dialer then compares
+//! that key with its target before it sends any frame, and the acceptor passes it to the authorizer.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{
+    CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
+};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, PeerIncompatible,
+    ServerConfig, SignatureScheme,
+};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::KeyBytes;
+
+/// The DER that precedes the 32-byte seed in an Ed25519 PKCS #8 document (RFC 8410).
+const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// The DER that precedes the 32-byte key in an Ed25519 SubjectPublicKeyInfo (RFC 8410).
+const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// What an endpoint presents to others: its key, its pool and its credential.
+#[derive(Clone)]
+pub struct Identity {
+    pub(crate) pool_id: [u8; 32],
+    pub(crate) credential: Vec<u8>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Identity {
+    /// `secret_seed` is an Ed25519 private key. `credential` is passed to the remote endpoint's authorizer.
+    pub fn new(secret_seed: &[u8; 32], pool_id: [u8; 32], credential: Vec<u8>) -> Self {
+        let (client, server) = build_configs(secret_seed).expect("every 32-byte seed is a valid Ed25519 key");
+        Self { pool_id, credential, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+    }
+
+    /// Runs the dialer's TLS handshake alone, and returns the stream with the key that the acceptor proved.
+    pub async fn connect_tls(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, KeyBytes)> {
+        // Keys identify endpoints. An IP address as the name suppresses the SNI extension.
+        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        let stream = self.connector.connect(name, socket).await?;
+        let key = get_remote_key(stream.get_ref().1)?;
+        Ok((stream.into(), key))
+    }
+
+    pub(crate) async fn accept_tls(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, KeyBytes)> {
+        let stream = self.acceptor.accept(socket).await?;
+        let key = get_remote_key(stream.get_ref().1)?;
+        Ok((stream.into(), key))
+    }
+}
+
+fn build_configs(secret_seed: &[u8; 32]) -> Result<(ClientConfig, ServerConfig), rustls::Error> {
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    });
+    let document = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, secret_seed].concat());
+    let signing_key = aws_lc_rs::sign::any_eddsa_type(&document)?;
+    let public_key = signing_key.public_key().ok_or(CertificateError::BadEncoding)?.to_vec();
+    let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key));
+    let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+    client.resumption = Resumption::disabled();
+
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
+}
+
+fn get_remote_key(connection: &CommonState) -> io::Result<KeyBytes> {
+    let presented = connection.peer_certificates().and_then(<[_]>::first);
+    presented.ok_or(rustls::Error::NoCertificatesPresented).and_then(parse_key).map_err(io::Error::other)
+}
+
+fn parse_key(presented: &CertificateDer<'_>) -> Result<KeyBytes, rustls::Error> {
+    let key = presented.strip_prefix(SPKI_PREFIX).and_then(|key| key.try_into().ok());
+    key.ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Accepts any Ed25519 key whose holder signed the handshake transcript.
+#[derive(Debug)]
+struct RawKeyVerifier(WebPkiSupportedAlgorithms);
+
+/// The methods that rustls declares identically in its client and server verifier traits.
+macro_rules! implement_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            presented: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls13_signature_with_raw_key(message, &presented.as_ref().into(), signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for RawKeyVerifier {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        parse_key(presented).map(|_| ServerCertVerified::assertion())
+    }
+
+    implement_signature_methods!();
+}
+
+impl ClientCertVerifier for RawKeyVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        parse_key(presented).map(|_| ClientCertVerified::assertion())
+    }
+
+    implement_signature_methods!();
+}

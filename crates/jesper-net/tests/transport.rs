@@ -1,0 +1,228 @@
+//! Endpoints talking to each other over loopback.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jesper_net::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
+
+const POOL_ID: [u8; 32] = [1; 32];
+const CREDENTIAL: &[u8] = b"member";
+
+enum Event {
+    Message(Vec<u8>),
+    Request(Vec<u8>, Responder),
+    LinkDown(KeyBytes),
+}
+
+#[derive(Clone)]
+struct Recorder(UnboundedSender<Event>);
+
+impl Handler for Recorder {
+    fn authorize(&self, _: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
+        if credential != CREDENTIAL {
+            return Err(Rejection::NotMember("unknown credential".into()));
+        }
+        Ok(Box::new(self.clone()))
+    }
+
+    fn handle_link_down(&self, key: &KeyBytes, _: &NetError) {
+        let _ = self.0.send(Event::LinkDown(*key));
+    }
+}
+
+impl Session for Recorder {
+    fn handle_message(&mut self, payload: &[u8]) -> Result<(), Rejection> {
+        let _ = self.0.send(Event::Message(payload.to_vec()));
+        Ok(())
+    }
+
+    fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection> {
+        let _ = self.0.send(Event::Request(payload.to_vec(), responder));
+        Ok(())
+    }
+}
+
+struct TestNode {
+    endpoint: Endpoint,
+    events: UnboundedReceiver<Event>,
+    key: KeyBytes,
+    address: String,
+    acceptor: JoinHandle<()>,
+}
+
+impl TestNode {
+    async fn start(seed: u8) -> Self {
+        Self::start_at(seed, "127.0.0.1:0").await
+    }
+
+    async fn start_at(seed: u8, address: &str) -> Self {
+        let (sender, events) = unbounded_channel();
+        let endpoint = Endpoint::new_node(create_identity(seed), Arc::new(Recorder(sender)));
+        let listener = bind_listener(address.parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let acceptor = tokio::spawn(endpoint.accept_connections(listener));
+        let socket = TcpStream::connect(&address).await.unwrap();
+        let (_, key) = create_identity(0).connect_tls(socket).await.unwrap();
+        Self { endpoint, events, key, address, acceptor }
+    }
+
+    fn get_target(&self) -> Target<'_> {
+        Target { key: self.key, address: &self.address }
+    }
+
+    async fn receive_request(&mut self) -> (Vec<u8>, Responder) {
+        let Some(Event::Request(payload, responder)) = self.events.recv().await else { panic!("no request") };
+        (payload, responder)
+    }
+
+    async fn receive_message(&mut self) -> Vec<u8> {
+        let Some(Event::Message(payload)) = self.events.recv().await else { panic!("no message") };
+        payload
+    }
+}
+
+fn create_identity(seed: u8) -> Identity {
+    Identity::new(&[seed; 32], POOL_ID, CREDENTIAL.to_vec())
+}
+
+/// Sends a hello of `version` and then `suffix`, and returns the node's rejection.
+async fn get_rejection(node: &TestNode, version: u16, suffix: &[u8]) -> Rejection {
+    let socket = TcpStream::connect(&node.address).await.unwrap();
+    let (mut stream, _) = create_identity(9).connect_tls(socket).await.unwrap();
+    let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, CREDENTIAL)).unwrap();
+    let header = borsh::to_vec(&(hello.len() as u32, 0u8, 0u32)).unwrap();
+    stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();
+    loop {
+        let mut frame = vec![0; stream.read_u32_le().await.unwrap() as usize + 5];
+        stream.read_exact(&mut frame).await.unwrap();
+        if frame[0] == 1 {
+            return borsh::from_slice(&frame[5..]).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn responses_match_requests_in_any_order() {
+    let mut node = TestNode::start(1).await;
+    let client = Endpoint::new_client(create_identity(2));
+    let large: Vec<u8> = (0..5_000_000u32).map(|index| (index % 251) as u8).collect();
+    let first = client.send_request(node.get_target(), Lane::Control, &large);
+    let second = client.send_request(node.get_target(), Lane::Control, &2u8);
+    let third = client.send_request(node.get_target(), Lane::Control, &3u8);
+    let (first_payload, first_responder) = node.receive_request().await;
+    assert_eq!(first_payload[4..], large);
+    node.receive_request().await.1.send_response(&20u8);
+    drop(node.receive_request().await);
+    assert_eq!(second.await.unwrap(), [20u8][..]);
+    assert_eq!(third.await, Err(NetError::Dropped));
+    first_responder.send_response(&large);
+    assert_eq!(first.await.unwrap(), first_payload);
+}
+
+#[tokio::test]
+async fn queued_messages_share_one_write_and_the_connection_serves_both_directions() {
+    let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    for index in 0..100u8 {
+        left.endpoint.send_message(right.get_target(), Lane::Control, &index).unwrap();
+    }
+    for index in 0..100u8 {
+        assert_eq!(right.receive_message().await, [index]);
+    }
+    assert_eq!(left.endpoint.read_statistics().write_calls, 1);
+    right.endpoint.send_message(Target { key: left.key, address: "" }, Lane::Control, &7u8).unwrap();
+    assert_eq!(left.receive_message().await, [7]);
+}
+
+#[tokio::test]
+async fn a_control_message_overtakes_a_bulk_message() {
+    let (left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    left.endpoint.send_message(right.get_target(), Lane::Bulk, &vec![0u8; 30 << 20]).unwrap();
+    left.endpoint.send_message(right.get_target(), Lane::Control, &1u8).unwrap();
+    assert_eq!(right.receive_message().await.len(), 1);
+    assert_eq!(right.receive_message().await.len(), (30 << 20) + 4);
+}
+
+#[tokio::test]
+async fn each_invalid_connection_gets_its_own_error() {
+    let node = TestNode::start(1).await;
+    let send = async |identity, key| {
+        let target = Target { key, address: &node.address };
+        Endpoint::new_client(identity).send_request(target, Lane::Control, &0u8).await.unwrap_err()
+    };
+    let outsider = Identity::new(&[2; 32], POOL_ID, b"outsider".to_vec());
+    assert!(matches!(send(outsider, node.key).await, NetError::Rejected(Rejection::NotMember(_))));
+    let other_pool = Identity::new(&[2; 32], [2; 32], CREDENTIAL.to_vec());
+    assert_eq!(send(other_pool, node.key).await, NetError::Rejected(Rejection::WrongPool));
+    assert!(matches!(send(create_identity(2), [3; 32]).await, NetError::WrongKey { .. }));
+    assert_eq!(
+        get_rejection(&node, 999, &[]).await,
+        Rejection::UnsupportedVersion { expected: PROTOCOL_VERSION, received: 999 }
+    );
+    assert_eq!(
+        get_rejection(&node, PROTOCOL_VERSION, &u32::MAX.to_le_bytes()).await,
+        Rejection::FrameTooLarge { size: u32::MAX.into(), limit: MAX_FRAME_BYTES as u64 }
+    );
+    assert!(node.events.is_empty(), "a frame of a rejected connection was delivered");
+}
+
+#[tokio::test]
+async fn payloads_and_queues_are_bounded() {
+    let (left, right) = (TestNode::start(1).await, TestNode::start(2).await);
+    let send = |payload: &Vec<u8>| left.endpoint.send_message(right.get_target(), Lane::Bulk, payload);
+    assert!(matches!(send(&vec![0; MAX_FRAME_BYTES]), Err(NetError::PayloadTooLarge { .. })));
+    let payload = vec![0; 1 << 20];
+    assert_eq!((0..100).find_map(|_| send(&payload).err()), Some(NetError::QueueFull));
+}
+
+#[tokio::test]
+async fn a_stopped_node_fails_requests_and_is_dialed_again_after_a_restart() {
+    let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    let response = left.endpoint.send_request(right.get_target(), Lane::Control, &0u8);
+    let _request = right.receive_request().await;
+    right.acceptor.abort();
+    assert!(matches!(response.await, Err(NetError::ConnectionLost(_))));
+    assert!(matches!(left.events.recv().await, Some(Event::LinkDown(key)) if key == right.key));
+    assert!(
+        left.endpoint.send_request(right.get_target(), Lane::Control, &0u8).await.unwrap_err().is_unsent()
+    );
+
+    let mut restarted = TestNode::start_at(2, &right.address).await;
+    while left.endpoint.send_message(right.get_target(), Lane::Control, &5u8).is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(restarted.receive_message().await, [5]);
+}
+
+#[tokio::test]
+async fn a_new_process_of_a_node_replaces_the_stale_link() {
+    let (mut left, mut stale) = (TestNode::start(1).await, TestNode::start(2).await);
+    stale.endpoint.send_message(left.get_target(), Lane::Control, &1u8).unwrap();
+    left.receive_message().await;
+    let mut restarted = TestNode::start(2).await;
+    restarted.endpoint.send_message(left.get_target(), Lane::Control, &2u8).unwrap();
+    assert!(matches!(left.events.recv().await, Some(Event::LinkDown(_))));
+    left.endpoint.send_message(stale.get_target(), Lane::Control, &3u8).unwrap();
+    assert_eq!(restarted.receive_message().await, [3]);
+    assert!(matches!(stale.events.recv().await, Some(Event::LinkDown(_))));
+}
+
+#[tokio::test]
+async fn an_idle_link_closes_without_a_link_down_event() {
+    let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    left.endpoint.send_message(right.get_target(), Lane::Control, &1u8).unwrap();
+    right.receive_message().await;
+    right.endpoint.send_message(left.get_target(), Lane::Control, &1u8).unwrap();
+    left.receive_message().await;
+    tokio::time::pause();
+    while left.endpoint.read_statistics().open_connections > 0 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    tokio::time::resume();
+    left.endpoint.send_message(right.get_target(), Lane::Control, &2u8).unwrap();
+    assert_eq!(right.receive_message().await, [2]);
+    assert!(left.events.is_empty());
+}
