@@ -1,0 +1,242 @@
+//! Authenticates connections and authorizes requests. Each request is checked against the lab's current node
+//! list, so a revocation also applies to connections that are already open.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+
+use super::{Membership, UserEntry};
+use crate::{
+    CHUNKS_NAMESPACE, Key, KeyRange, LabId, NAMESPACES_NAMESPACE, NodeId, Operation, PublicKey,
+    SNAPSHOTS_NAMESPACE,
+};
+
+/// Holds the markers of unfinished uploads. Its keys have the same layout as chunk keys.
+const UPLOADS_NAMESPACE: &str = "_uploads";
+/// The reserved namespaces with this prefix hold job specs, programs, outputs and logs.
+const JOB_NAMESPACE_PREFIX: &str = "_job";
+
+/// The authenticated remote end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Principal {
+    Node(NodeId),
+    /// A user key or the lab's root key.
+    User {
+        lab: LabId,
+        key: PublicKey,
+    },
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Permission {
+    Read,
+    Write,
+    Delete,
+    /// Remove values irreversibly.
+    Purge,
+    /// Create namespaces and snapshots, and set retention periods.
+    Manage,
+    /// Submit and cancel jobs.
+    Jobs,
+    /// Split and resume shards, and write to the other reserved namespaces.
+    Admin,
+}
+
+/// What a user key may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scope {
+    pub permissions: BTreeSet<Permission>,
+    /// The namespaces of the user's own lab to which the permissions apply; `None` means all.
+    pub namespaces: Option<BTreeSet<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    #[error("the connection's credential is not a lab id")]
+    InvalidCredential,
+    #[error("lab {0} is not a member of the pool")]
+    NotMember(String),
+    #[error("key {key:?} is not in the node list of lab {lab}: it is revoked, retired or not yet published")]
+    UnknownKey { lab: String, key: PublicKey },
+    #[error("user {user} does not have the {permission} permission")]
+    MissingPermission { user: String, permission: Permission },
+    #[error("namespace {namespace:?} is outside the scope of user {user}")]
+    OutOfScope { user: String, namespace: String },
+}
+
+impl Principal {
+    pub fn lab(&self) -> LabId {
+        let (Self::Node(NodeId { lab, .. }) | Self::User { lab, .. }) = self;
+        *lab
+    }
+
+    pub fn key(&self) -> PublicKey {
+        let (Self::Node(NodeId { key, .. }) | Self::User { key, .. }) = self;
+        *key
+    }
+
+    pub fn node(&self) -> Option<NodeId> {
+        match self {
+            Self::Node(node) => Some(*node),
+            Self::User { .. } => None,
+        }
+    }
+}
+
+impl LabId {
+    /// Returns the credential that this lab's nodes and users present when they connect.
+    pub fn to_credential(self) -> Vec<u8> {
+        self.0.to_vec()
+    }
+}
+
+impl Scope {
+    pub fn new_unrestricted() -> Self {
+        Self { permissions: Permission::VARIANTS.iter().copied().collect(), namespaces: None }
+    }
+}
+
+impl Membership {
+    /// Identifies the holder of `key`, which presented `credential` from [`LabId::to_credential`].
+    pub fn authenticate(&self, key: &PublicKey, credential: &[u8]) -> Result<Principal, AccessError> {
+        let lab = LabId(credential.try_into().map_err(|_| AccessError::InvalidCredential)?);
+        let node = NodeId { lab, key: *key };
+        let principal = if self.is_known_node(&node) {
+            Principal::Node(node)
+        } else {
+            Principal::User { lab, key: *key }
+        };
+        self.find_restrictions(&principal).map(|_| principal)
+    }
+
+    /// Checks that `principal` may apply `operation` to `key` in its own lab's tree.
+    pub fn authorize_write(
+        &self,
+        principal: &Principal,
+        key: &Key,
+        operation: &Operation,
+    ) -> Result<(), AccessError> {
+        let Some(user) = self.find_restrictions(principal)? else { return Ok(()) };
+        let permission = match operation {
+            _ if key.namespace() == UPLOADS_NAMESPACE => Permission::Write,
+            Operation::Put { .. } => Permission::Write,
+            Operation::Delete if key.namespace() != CHUNKS_NAMESPACE => Permission::Delete,
+            Operation::Delete | Operation::Purge | Operation::Expire { .. } => Permission::Purge,
+        };
+        let namespace = match key.namespace() {
+            // The second path segment names the namespace of the value that the chunk belongs to.
+            CHUNKS_NAMESPACE | UPLOADS_NAMESPACE => {
+                String::from_utf8_lossy(key.name().split(|&byte| byte == b'/').nth(1).unwrap_or(b"_"))
+            }
+            namespace => namespace.into(),
+        };
+        match &*namespace {
+            NAMESPACES_NAMESPACE => {
+                user.require_permission(Permission::Manage)?;
+                user.require_namespace(&String::from_utf8_lossy(key.name()))
+            }
+            SNAPSHOTS_NAMESPACE if permission == Permission::Write => {
+                user.require_permission(Permission::Manage)
+            }
+            SNAPSHOTS_NAMESPACE => {
+                user.require_permission(Permission::Manage).and(user.require_namespace(&namespace))
+            }
+            _ if namespace.starts_with(JOB_NAMESPACE_PREFIX) => user.require_permission(Permission::Jobs),
+            _ if namespace.starts_with('_') => user.require_permission(Permission::Admin),
+            _ => user.require_permission(permission).and(user.require_namespace(&namespace)),
+        }
+    }
+
+    /// Checks that `principal` may read `range` of `owner`. Scopes restrict the reader's own lab's user
+    /// namespaces; everything else is visible to the whole pool and protected by encryption.
+    pub fn authorize_read(
+        &self,
+        principal: &Principal,
+        owner: &LabId,
+        range: &KeyRange,
+    ) -> Result<(), AccessError> {
+        let Some(user) = self.find_restrictions(principal)? else { return Ok(()) };
+        if user.scope.namespaces.is_none() && user.scope.permissions.contains(&Permission::Read) {
+            return Ok(());
+        }
+        let namespace = find_enclosing_namespace(range).unwrap_or("*");
+        // A writer must read a namespace's settings and its own upload markers.
+        if ![NAMESPACES_NAMESPACE, UPLOADS_NAMESPACE].contains(&namespace) {
+            user.require_permission(Permission::Read)?;
+        }
+        if *owner == principal.lab() && !namespace.starts_with('_') {
+            user.require_namespace(namespace)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn authorize_admin(&self, principal: &Principal) -> Result<(), AccessError> {
+        self.authorize_permission(principal, Permission::Admin)
+    }
+
+    pub fn authorize_permission(
+        &self,
+        principal: &Principal,
+        permission: Permission,
+    ) -> Result<(), AccessError> {
+        self.find_restrictions(principal)?.map_or(Ok(()), |user| user.require_permission(permission))
+    }
+
+    /// Returns the user entry that restricts a valid `principal`, or `None` for a node or root key.
+    fn find_restrictions(&self, principal: &Principal) -> Result<Option<&UserEntry>, AccessError> {
+        let lab = self.get_lab(&principal.lab()).filter(|lab| !lab.is_removed());
+        let lab = lab.ok_or_else(|| AccessError::NotMember(self.get_lab_name(&principal.lab())))?;
+        let key = principal.key();
+        let restrictions = match principal {
+            Principal::Node(_) => lab.get_node(&key).filter(|node| !node.is_retired()).map(|_| None),
+            Principal::User { .. } if key == lab.get_current_list().get_root_key() => Some(None),
+            Principal::User { .. } => lab.find_user(&key).map(Some),
+        };
+        restrictions.ok_or_else(|| AccessError::UnknownKey { lab: lab.name.clone(), key })
+    }
+}
+
+impl UserEntry {
+    fn require_permission(&self, permission: Permission) -> Result<(), AccessError> {
+        if self.scope.permissions.contains(&permission) {
+            return Ok(());
+        }
+        Err(AccessError::MissingPermission { user: self.name.clone(), permission })
+    }
+
+    fn require_namespace(&self, namespace: &str) -> Result<(), AccessError> {
+        if self.scope.namespaces.as_ref().is_none_or(|namespaces| namespaces.contains(namespace)) {
+            return Ok(());
+        }
+        Err(AccessError::OutOfScope { user: self.name.clone(), namespace: namespace.into() })
+    }
+}
+
+/// Returns the namespace that holds all of `range`, if there is one.
+fn find_enclosing_namespace(range: &KeyRange) -> Option<&str> {
+    let length = range.start.iter().position(|&byte| byte == 0)?;
+    let namespace = std::str::from_utf8(&range.start[..length]).ok()?;
+    (range.end.is_some() && range.end <= Key::get_namespace_range(namespace).end).then_some(namespace)
+}

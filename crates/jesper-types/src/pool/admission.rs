@@ -1,0 +1,70 @@
+//! The certificates by which sponsors admit or remove a lab.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::NodeList;
+use crate::{
+    Descriptor, KeyRange, LabId, Member, NodeId, PoolId, REPLICA_COUNT, SecretKey, Signable, Signature, Slot,
+};
+
+/// The terms on which a lab enters the pool, as a founder or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Admission {
+    /// The lab's placement weight never exceeds this, however many nodes it lists.
+    pub weight_cap: u64,
+    /// The replicas of the lab's first shard.
+    pub first_replicas: [NodeId; REPLICA_COUNT],
+    pub lab: NodeList,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Decision {
+    Admit(Box<Admission>),
+    /// Retires all nodes of the lab and revokes all its keys. This is irreversible.
+    Remove(LabId),
+}
+
+/// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SponsorCertificate {
+    #[serde(with = "super::hex_encoding")]
+    pub signatures: BTreeMap<LabId, Signature>,
+    pub decision: Decision,
+}
+
+impl Signable for Decision {
+    const DOMAIN: &'static str = "jesper.decision";
+}
+
+impl Admission {
+    pub fn build_first_descriptor(&self) -> Descriptor {
+        Descriptor {
+            owner: self.lab.compute_lab_id(),
+            range: KeyRange::full(),
+            slot: Slot::default(),
+            replicas: self.first_replicas.map(|node| Member { node, incarnation: 0 }),
+            origin: None,
+        }
+    }
+}
+
+impl SponsorCertificate {
+    pub fn new(decision: Decision) -> Self {
+        Self { signatures: BTreeMap::new(), decision }
+    }
+
+    pub fn add_signature(&mut self, pool: &PoolId, sponsor: LabId, root_key: &SecretKey) {
+        self.signatures.insert(sponsor, root_key.sign(pool, self.decision.clone()).signature);
+    }
+}
+
+/// Returns the weight cap of a lab that enters with `list`: it can double its share.
+pub fn compute_default_weight_cap(list: &NodeList) -> u64 {
+    2 * super::lab::sum_active_weights(&list.nodes)
+}

@@ -1,0 +1,128 @@
+//! The pool config, `pool.toml`: the static trust root. Its hash is the pool id.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::lab::sum_active_weights;
+use super::placement::{Candidate, select_replicas};
+use super::{
+    Admission, ConfigError, FileMode, Limits, MembershipError, NodeList, TierTable,
+    compute_default_weight_cap, read_toml, write_toml,
+};
+use crate::{FORMAT_VERSION, PoolId, REPLICA_COUNT, Slot, hash_object};
+
+/// A shard needs its owner and five other labs.
+pub const MIN_LAB_COUNT: usize = REPLICA_COUNT + 1;
+
+/// The choices that the founders make.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PoolSettings {
+    /// The signatures that admit or remove a lab. The default is a majority of the founders.
+    pub sponsor_count: Option<u32>,
+    /// Each founder's weight cap. The default is twice the weight with which it founds the pool.
+    pub weight_cap: Option<u64>,
+    pub limits: Limits,
+    pub tier_table: TierTable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[non_exhaustive]
+pub struct PoolConfig {
+    pub format_version: u8,
+    pub id: PoolId,
+    pub settings: PoolSettings,
+    /// Sorted by name.
+    pub founders: Vec<Admission>,
+}
+
+impl PoolConfig {
+    /// Founds a pool. The result does not depend on the order of `labs`, so each founder can reproduce it.
+    pub fn found(mut labs: Vec<NodeList>, settings: PoolSettings) -> Result<Self, MembershipError> {
+        labs.sort_by(|first, second| first.name.cmp(&second.name));
+        validate_founders(&labs)?;
+        settings.validate(labs.len()).map_err(MembershipError::InvalidSettings)?;
+        let id = PoolId(hash_object("jesper.pool", &(&settings, &labs)));
+        let get_weight_cap = |list| settings.weight_cap.unwrap_or_else(|| compute_default_weight_cap(list));
+        let candidates: Vec<_> = (labs.iter())
+            .map(|list| {
+                let weight = sum_active_weights(&list.nodes).min(get_weight_cap(list));
+                Candidate { lab: list.compute_lab_id(), weight, nodes: &list.nodes }
+            })
+            .collect();
+        let founders = (labs.iter().zip(&candidates))
+            .map(|(list, owner)| {
+                let replicas =
+                    select_replicas(&id, candidates.iter().copied(), &owner.lab, Slot::default(), &|_| false);
+                let first_replicas = replicas.try_into().expect("five other founders have an active node");
+                Admission { weight_cap: get_weight_cap(list), first_replicas, lab: list.clone() }
+            })
+            .collect();
+        Ok(Self { format_version: FORMAT_VERSION, id, settings, founders })
+    }
+
+    /// Reads `path` and checks that its id and first replicas follow from its contents.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = read_toml(path)?;
+        if config.format_version != FORMAT_VERSION {
+            let reason =
+                format!("format_version is {}, but this build reads {FORMAT_VERSION}", config.format_version);
+            return Err(ConfigError::new_invalid(path, reason));
+        }
+        let labs = config.founders.iter().map(|founder| founder.lab.clone()).collect();
+        if Self::found(labs, config.settings.clone())
+            .map_err(|error| ConfigError::new_invalid(path, error))?
+            != config
+        {
+            return Err(ConfigError::new_invalid(
+                path,
+                "its contents do not match its pool id; restore the unedited file",
+            ));
+        }
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        write_toml(
+            path,
+            "Jesper pool config. Public. Do not edit: the pool id is its hash.",
+            self,
+            FileMode::Public,
+        )
+    }
+}
+
+impl PoolSettings {
+    fn validate(&self, founder_count: usize) -> Result<(), String> {
+        if let Some(count) =
+            self.sponsor_count.filter(|&count| !(1..=founder_count).contains(&(count as usize)))
+        {
+            return Err(format!(
+                "sponsor_count is {count}, but must be between 1 and the {founder_count} founders"
+            ));
+        }
+        if self.weight_cap == Some(0) {
+            return Err("weight_cap must be at least 1".into());
+        }
+        self.limits.validate()?;
+        self.tier_table.validate()
+    }
+}
+
+fn validate_founders(labs: &[NodeList]) -> Result<(), MembershipError> {
+    let (mut names, mut root_keys) = (BTreeSet::new(), BTreeSet::new());
+    for list in labs {
+        list.validate()?;
+        if !names.insert(&list.name) || !root_keys.insert(list.first_root_key) {
+            return Err(MembershipError::Duplicate { kind: "lab", name: list.name.clone() });
+        }
+        if sum_active_weights(&list.nodes) == 0 {
+            return Err(MembershipError::NoActiveNode(list.name.clone()));
+        }
+    }
+    if labs.len() < MIN_LAB_COUNT { Err(MembershipError::TooFewLabs(labs.len())) } else { Ok(()) }
+}

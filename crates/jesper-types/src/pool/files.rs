@@ -1,0 +1,108 @@
+//! Reads and atomically replaces config files.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {}: {error}", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write {}: {error}", path.display())]
+    Write { path: PathBuf, error: io::Error },
+    #[error("invalid file {}: {reason}", path.display())]
+    Invalid { path: PathBuf, reason: String },
+}
+
+/// Who can read a file.
+#[derive(Clone, Copy, Debug)]
+pub enum FileMode {
+    Public = 0o644,
+    Secret = 0o600,
+}
+
+impl ConfigError {
+    pub fn new_invalid(path: &Path, reason: impl ToString) -> Self {
+        Self::Invalid { path: path.into(), reason: reason.to_string() }
+    }
+}
+
+/// Parses the TOML file at `path`. An error names the line but does not quote it, because it may hold a secret.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let text = fs::read_to_string(path).map_err(|error| ConfigError::Read { path: path.into(), error })?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        ConfigError::new_invalid(path, format!("line {line_number}: {}", error.message()))
+    })
+}
+
+/// Replaces `path` with a `comment` line followed by `value`.
+pub fn write_toml(
+    path: &Path,
+    comment: &str,
+    value: &impl Serialize,
+    mode: FileMode,
+) -> Result<(), ConfigError> {
+    let text = toml::to_string(value).map_err(|error| ConfigError::new_invalid(path, error))?;
+    write_file(path, format!("# {comment}\n{text}").as_bytes(), mode)
+}
+
+/// Durably and atomically replaces `path`. The file has `mode` from its creation.
+pub fn write_file(path: &Path, contents: &[u8], mode: FileMode) -> Result<(), ConfigError> {
+    let replace_file = || {
+        let directory = get_parent_directory(path);
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode as u32))
+            .tempfile_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    replace_file().map_err(|error| ConfigError::Write { path: path.into(), error })
+}
+
+/// Returns the directory against which the relative paths in the file at `path` resolve.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// For `#[serde(with)]`: stores a field as the hexadecimal form of its canonical encoding.
+pub mod hex_encoding {
+    use super::*;
+
+    pub fn serialize<T: BorshSerialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(crate::encode(value)))
+    }
+
+    pub fn deserialize<'de, T: BorshDeserialize, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        let bytes =
+            hex::decode(<String as Deserialize>::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        crate::decode(&bytes).map_err(D::Error::custom)
+    }
+}
+
+/// For `#[serde(with)]`: stores a secret key as its hexadecimal seed.
+pub mod secret_key_encoding {
+    use super::*;
+    use crate::SecretKey;
+
+    pub fn serialize<S: Serializer>(key: &SecretKey, serializer: S) -> Result<S::Ok, S::Error> {
+        hex_encoding::serialize(key.seed(), serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SecretKey, D::Error> {
+        let seed = hex_encoding::deserialize(deserializer);
+        seed.map(SecretKey::from_seed)
+            .map_err(|_| D::Error::custom("a secret key must be 64 hexadecimal digits"))
+    }
+}

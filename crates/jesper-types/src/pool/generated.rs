@@ -1,0 +1,85 @@
+//! Generates a whole pool in memory from a seed, for simulations and tests. Its keys are predictable.
+
+use std::sync::Arc;
+
+use super::{
+    DEFAULT_NODE_WEIGHT, Membership, MembershipUpdate, NodeEntry, NodeList, NodeState, PoolConfig,
+    PoolSettings, Principal, Scope, UserEntry,
+};
+use crate::{LabId, NodeId, PoolId, SecretKey, hash_object};
+
+#[derive(Clone, Debug)]
+pub struct GeneratedPool {
+    pub config: PoolConfig,
+    pub membership: Membership,
+    pub labs: Vec<GeneratedLab>,
+}
+
+/// A lab named `lab-INDEX` with nodes `n00`, `n01`, ... and one unrestricted user.
+#[derive(Clone, Debug)]
+pub struct GeneratedLab {
+    pub id: LabId,
+    pub list: NodeList,
+    pub root_key: SecretKey,
+    pub user_key: SecretKey,
+    pub node_keys: Vec<SecretKey>,
+}
+
+impl GeneratedPool {
+    /// Founds a pool with one lab per element of `node_counts`. Panics if that pool would be invalid.
+    pub fn new(seed: u64, node_counts: &[usize], settings: PoolSettings) -> Self {
+        let labs: Vec<_> = node_counts
+            .iter()
+            .enumerate()
+            .map(|(index, &count)| GeneratedLab::new(seed, index, count))
+            .collect();
+        let lists = labs.iter().map(|lab| lab.list.clone()).collect();
+        let config = PoolConfig::found(lists, settings).expect("node_counts and settings are valid");
+        Self { membership: Membership::new(&config), config, labs }
+    }
+
+    /// Returns the secret key of `node`. Panics if it is not a node of this pool.
+    pub fn get_node_key(&self, node: &NodeId) -> &SecretKey {
+        let mut keys = self.labs.iter().filter(|lab| lab.id == node.lab).flat_map(|lab| &lab.node_keys);
+        keys.find(|key| key.public_key() == node.key).expect("the node belongs to this pool")
+    }
+}
+
+impl GeneratedLab {
+    pub fn new(seed: u64, lab_index: usize, node_count: usize) -> Self {
+        let derive_key = |role: &str, index: usize| {
+            SecretKey::from_seed(hash_object("jesper.generated-key", &(seed, lab_index, role, index)))
+        };
+        let (root_key, user_key) = (derive_key("root", 0), derive_key("user", 0));
+        let node_keys: Vec<_> = (0..node_count).map(|index| derive_key("node", index)).collect();
+        let mut list = NodeList::new(format!("lab-{lab_index:02}"), root_key.public_key());
+        list.users.push(UserEntry {
+            name: "admin".into(),
+            key: user_key.public_key(),
+            scope: Scope::new_unrestricted(),
+        });
+        list.nodes.extend(node_keys.iter().enumerate().map(|(index, key)| NodeEntry {
+            name: format!("n{index:02}"),
+            key: key.public_key(),
+            address: format!("n{index:02}.lab-{lab_index:02}.invalid:7400"),
+            weight: DEFAULT_NODE_WEIGHT,
+            state: NodeState::Active,
+        }));
+        Self { id: list.compute_lab_id(), list, root_key, user_key, node_keys }
+    }
+
+    pub fn get_node(&self, index: usize) -> NodeId {
+        NodeId { lab: self.id, key: self.node_keys[index].public_key() }
+    }
+
+    pub fn get_user(&self) -> Principal {
+        Principal::User { lab: self.id, key: self.user_key.public_key() }
+    }
+
+    /// Applies `edit` to the lab's node list and signs the result as its next version.
+    pub fn update_list(&mut self, pool: &PoolId, edit: impl FnOnce(&mut NodeList)) -> MembershipUpdate {
+        edit(&mut self.list);
+        self.list.version += 1;
+        MembershipUpdate::NodeList(Arc::new(self.root_key.sign(pool, self.list.clone())))
+    }
+}

@@ -1,0 +1,165 @@
+//! One lab's state, merged from its admission and the node lists that it signed.
+//!
+//! The list with the highest precedence decides users, addresses, weights and draining. The sets of known
+//! and of retired nodes only grow: an older list is kept as long as it is the only proof of one of their
+//! elements, so a lab can neither disown a signer nor reactivate a retired node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{
+    Admission, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState, SponsorCertificate,
+    UserEntry,
+};
+use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, hash_object};
+
+/// The number of nodes per lab that keep every owner's descriptors and shard sizes.
+pub const DIRECTORY_NODE_COUNT: usize = 3;
+/// An honest lab needs one list, and one more each time that it signs from an outdated backup.
+const MAX_RETAINED_LISTS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Lab {
+    pub id: LabId,
+    pub name: String,
+    pub weight_cap: u64,
+    pub first_descriptor: Descriptor,
+    /// Every node that the lab ever listed. One that its newest list omits is draining.
+    pub nodes: Vec<NodeEntry>,
+    /// The capped sum of the active nodes' weights.
+    pub weight: u64,
+    /// `None` for a founder.
+    pub(super) admission: Option<Arc<SponsorCertificate>>,
+    pub(super) removal: Option<Arc<SponsorCertificate>>,
+    /// The lists signed after the lab entered, highest precedence first.
+    pub(super) lists: Vec<Arc<Signed<NodeList>>>,
+    pub(super) list_hash: Hash,
+    pub(super) incarnations: BTreeMap<PublicKey, Signed<Incarnation>>,
+    first_list: Arc<NodeList>,
+    node_indexes: foldhash::HashMap<PublicKey, u16>,
+}
+
+impl Lab {
+    pub fn is_removed(&self) -> bool {
+        self.removal.is_some()
+    }
+
+    pub fn is_founder(&self) -> bool {
+        self.admission.is_none()
+    }
+
+    /// Returns the list with which the lab entered the pool.
+    pub fn get_first_list(&self) -> &NodeList {
+        &self.first_list
+    }
+
+    pub fn get_current_list(&self) -> &NodeList {
+        self.lists.first().map_or(&self.first_list, |list| &list.payload)
+    }
+
+    pub fn get_node(&self, key: &PublicKey) -> Option<&NodeEntry> {
+        self.node_indexes.get(key).map(|&index| &self.nodes[usize::from(index)])
+    }
+
+    pub fn find_user(&self, key: &PublicKey) -> Option<&UserEntry> {
+        self.get_current_list().users.iter().find(|user| user.key == *key)
+    }
+
+    /// Returns the nodes that are not retired, in the order of the lab's list.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(|node| !node.is_retired()).map(|node| NodeId { lab: self.id, key: node.key })
+    }
+
+    pub fn list_directory_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.list_nodes().take(DIRECTORY_NODE_COUNT)
+    }
+
+    pub(super) fn new(admission: &Admission, certificate: Option<Arc<SponsorCertificate>>) -> Self {
+        let mut lab = Self {
+            id: admission.lab.compute_lab_id(),
+            name: admission.lab.name.clone(),
+            weight_cap: admission.weight_cap,
+            first_descriptor: admission.build_first_descriptor(),
+            nodes: Vec::new(),
+            weight: 0,
+            admission: certificate,
+            removal: None,
+            lists: Vec::new(),
+            list_hash: Hash::default(),
+            incarnations: BTreeMap::new(),
+            first_list: Arc::new(admission.lab.clone()),
+            node_indexes: foldhash::HashMap::default(),
+        };
+        lab.rebuild_nodes();
+        lab
+    }
+
+    /// Returns this lab with the verified `list` merged in, or `None` if the list adds nothing.
+    pub(super) fn merge_list(&self, list: &Arc<Signed<NodeList>>) -> Result<Option<Self>, MembershipError> {
+        let current = self.get_current_list();
+        if current.list_root_keys().zip(list.list_root_keys()).any(|(known, claimed)| known != claimed) {
+            return Err(MembershipError::ConflictingRootKey(self.name.clone()));
+        }
+        let has_replaced_root_key = list.rotations.len() < current.rotations.len();
+        if has_replaced_root_key || list.get_precedence() <= self.first_list.get_precedence() {
+            return Ok(None);
+        }
+        let mut merged = self.clone();
+        merged.lists.push(list.clone());
+        merged.lists.sort_by_cached_key(|list| {
+            std::cmp::Reverse((list.get_precedence(), crate::encode(&list.payload)))
+        });
+        merged.rebuild_nodes();
+        let sizes = [
+            ("nodes", merged.nodes.len(), MAX_NODES_PER_LAB),
+            ("divergent versions", merged.lists.len(), MAX_RETAINED_LISTS),
+        ];
+        MembershipError::check_list_sizes(&sizes)?;
+        Ok((merged.list_hash != self.list_hash).then_some(merged))
+    }
+
+    /// Recomputes the derived fields, and drops the old lists that prove nothing.
+    pub(super) fn rebuild_nodes(&mut self) {
+        self.nodes.clear();
+        self.node_indexes.clear();
+        let mut is_current = true;
+        for list in std::mem::take(&mut self.lists) {
+            if self.merge_nodes(&list.nodes, is_current) || is_current {
+                self.lists.push(list);
+            }
+            is_current = false;
+        }
+        self.merge_nodes(&self.first_list.clone().nodes, is_current);
+        let states: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.key, node.state)).collect();
+        self.list_hash = hash_object("jesper.lab-state", &(self.get_current_list(), states));
+        if self.is_removed() {
+            self.nodes.iter_mut().for_each(|node| node.state = NodeState::Retired);
+        }
+        self.nodes.shrink_to_fit();
+        self.weight = sum_active_weights(&self.nodes).min(self.weight_cap);
+    }
+
+    /// Returns whether `entries` hold a node or a retirement that no list merged before them holds.
+    fn merge_nodes(&mut self, entries: &[NodeEntry], is_current: bool) -> bool {
+        let mut has_contributed = false;
+        for entry in entries {
+            let Some(&index) = self.node_indexes.get(&entry.key) else {
+                let state = if is_current || entry.is_retired() { entry.state } else { NodeState::Draining };
+                self.node_indexes.insert(entry.key, self.nodes.len() as u16);
+                self.nodes.push(NodeEntry { state, ..entry.clone() });
+                has_contributed = true;
+                continue;
+            };
+            let node = &mut self.nodes[usize::from(index)];
+            if entry.is_retired() && !node.is_retired() {
+                node.state = NodeState::Retired;
+                has_contributed = true;
+            }
+        }
+        has_contributed
+    }
+}
+
+pub(super) fn sum_active_weights(nodes: &[NodeEntry]) -> u64 {
+    nodes.iter().filter(|node| node.is_active()).map(|node| u64::from(node.weight)).sum()
+}

@@ -1,0 +1,201 @@
+//! The verified view of a pool's labs and nodes. Cloning it copies one pointer per lab.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{
+    ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
+    PoolSettings, TierTable, write_file,
+};
+use crate::{Descriptor, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode, encode};
+
+#[derive(Clone, Debug)]
+pub struct Membership {
+    pool_id: PoolId,
+    settings: PoolSettings,
+    sponsor_count: usize,
+    /// The founders by name, then the other labs in the order in which their admissions were applied.
+    labs: Vec<Arc<Lab>>,
+    lab_indexes: foldhash::HashMap<LabId, usize>,
+    generation: u64,
+}
+
+impl Membership {
+    /// Returns the membership at the founding of the pool.
+    pub fn new(config: &PoolConfig) -> Self {
+        let majority = config.founders.len() / 2 + 1;
+        let mut membership = Self {
+            pool_id: config.id,
+            settings: config.settings.clone(),
+            sponsor_count: config.settings.sponsor_count.map_or(majority, |count| count as usize),
+            labs: Vec::new(),
+            lab_indexes: foldhash::HashMap::default(),
+            generation: 0,
+        };
+        config.founders.iter().for_each(|founder| membership.store_lab(Lab::new(founder, None)));
+        membership
+    }
+
+    /// Reads the pool config at `pool_path`, and the updates saved at [`get_updates_path`] if there are any.
+    pub fn load(pool_path: &Path) -> Result<Self, ConfigError> {
+        let mut membership = Self::new(&PoolConfig::load(pool_path)?);
+        membership.load_updates(&get_updates_path(pool_path))?;
+        Ok(membership)
+    }
+
+    /// Verifies and applies the updates that [`Self::save_updates`] wrote to `path`, if that file exists.
+    pub fn load_updates(&mut self, path: &Path) -> Result<(), ConfigError> {
+        let bytes = match std::fs::read(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            result => result.map_err(|error| ConfigError::Read { path: path.into(), error })?,
+        };
+        let create_error = |reason: String| {
+            ConfigError::new_invalid(path, format!("{reason}; it is a cache and can be deleted"))
+        };
+        let updates: Vec<MembershipUpdate> =
+            decode(&bytes).map_err(|error| create_error(error.to_string()))?;
+        if !updates.is_empty() {
+            self.apply_updates(&updates, &Verifier::new(self.pool_id))
+                .map_err(|error| create_error(error.to_string()))?;
+        }
+        Ok(())
+    }
+
+    /// Writes every update since the founding to `path`.
+    pub fn save_updates(&self, path: &Path) -> Result<(), ConfigError> {
+        write_file(path, &encode(&self.list_missing_updates(&MembershipDigest::default())), FileMode::Public)
+    }
+
+    pub fn pool_id(&self) -> PoolId {
+        self.pool_id
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.settings.limits
+    }
+
+    pub fn tier_table(&self) -> &TierTable {
+        &self.settings.tier_table
+    }
+
+    /// The number of signatures that admit or remove a lab.
+    pub fn sponsor_count(&self) -> usize {
+        self.sponsor_count
+    }
+
+    /// Increases with every change to this value. It is not comparable between processes.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn get_storage_quota(&self, tier: usize) -> u64 {
+        self.tier_table().get_tier(tier).quota_bytes
+    }
+
+    /// Returns the labs that are not removed: the founders by name, then the admitted ones.
+    pub fn list_labs(&self) -> impl Iterator<Item = &Lab> + Clone {
+        self.list_all_labs().filter(|lab| !lab.is_removed())
+    }
+
+    /// As [`Self::list_labs`], with the removed labs.
+    pub fn list_all_labs(&self) -> impl Iterator<Item = &Lab> + Clone {
+        self.labs.iter().map(Arc::as_ref)
+    }
+
+    pub fn get_lab(&self, id: &LabId) -> Option<&Lab> {
+        self.lab_indexes.get(id).map(|&index| &*self.labs[index])
+    }
+
+    /// Finds a lab by its hexadecimal id or its name. A name that two labs have matches only a founder.
+    pub fn find_lab(&self, name: &str) -> Option<&Lab> {
+        if let Some(lab) = name.parse().ok().and_then(|id| self.get_lab(&id)) {
+            return Some(lab);
+        }
+        let mut matches = self.list_all_labs().filter(|lab| lab.name == name);
+        matches.next().filter(|lab| lab.is_founder() || matches.next().is_none())
+    }
+
+    /// Returns the lab's name, or its id if it is unknown.
+    pub fn get_lab_name(&self, id: &LabId) -> String {
+        self.get_lab(id).map_or_else(|| id.to_string(), |lab| lab.name.clone())
+    }
+
+    /// Returns the nodes of all labs that are not retired.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.list_labs().flat_map(Lab::list_nodes)
+    }
+
+    /// Returns the nodes of `lab` that are not retired.
+    pub fn list_lab_nodes(&self, lab: &LabId) -> Vec<NodeId> {
+        self.get_lab(lab).into_iter().flat_map(Lab::list_nodes).collect()
+    }
+
+    /// Returns the nodes of `lab` that keep every owner's descriptors and shard sizes.
+    pub fn list_directory_nodes(&self, lab: &LabId) -> Vec<NodeId> {
+        self.get_lab(lab).into_iter().flat_map(Lab::list_directory_nodes).collect()
+    }
+
+    pub fn get_node(&self, node: &NodeId) -> Option<&NodeEntry> {
+        self.get_lab(&node.lab)?.get_node(&node.key)
+    }
+
+    /// Finds a node by its pool-wide name, `LAB.NODE`.
+    pub fn find_node(&self, name: &str) -> Option<NodeId> {
+        let (lab_name, node_name) = name.split_once('.')?;
+        let lab = self.find_lab(lab_name)?;
+        lab.nodes.iter().find(|node| node.name == node_name).map(|node| NodeId { lab: lab.id, key: node.key })
+    }
+
+    /// Returns the pool-wide name, `LAB.NODE`, with the key in place of an unknown node's name.
+    pub fn get_node_name(&self, node: &NodeId) -> String {
+        let name = self.get_node(node).map_or_else(|| format!("{:?}", node.key), |entry| entry.name.clone());
+        format!("{}.{name}", self.get_lab_name(&node.lab))
+    }
+
+    pub fn get_node_address(&self, node: &NodeId) -> Option<&str> {
+        self.get_node(node).map(|entry| entry.address.as_str())
+    }
+
+    /// Returns whether the node's lab ever listed it. This never becomes false again.
+    pub fn is_known_node(&self, node: &NodeId) -> bool {
+        self.get_node(node).is_some()
+    }
+
+    /// Returns whether the node is retired or its lab is removed. This never becomes false again.
+    pub fn is_retired(&self, node: &NodeId) -> bool {
+        self.get_node(node).is_some_and(NodeEntry::is_retired)
+    }
+
+    pub fn is_active(&self, node: &NodeId) -> bool {
+        self.get_node(node).is_some_and(NodeEntry::is_active)
+    }
+
+    /// Returns the node's announcement of its highest incarnation; `None` for incarnation 0.
+    pub fn get_incarnation(&self, node: &NodeId) -> Option<&Signed<Incarnation>> {
+        self.get_lab(&node.lab)?.incarnations.get(&node.key)
+    }
+
+    /// Returns `node` with its highest announced incarnation.
+    pub fn get_member(&self, node: &NodeId) -> Member {
+        self.get_incarnation(node).map_or(Member { node: *node, incarnation: 0 }, |notice| notice.member)
+    }
+
+    /// Returns the first shard of every lab. A removed lab's records stay readable.
+    pub fn list_first_descriptors(&self) -> impl Iterator<Item = &Descriptor> {
+        self.list_all_labs().map(|lab| &lab.first_descriptor)
+    }
+
+    pub(super) fn store_lab(&mut self, lab: Lab) {
+        self.generation += 1;
+        let index = *self.lab_indexes.entry(lab.id).or_insert(self.labs.len());
+        match self.labs.get_mut(index) {
+            Some(stored) => *stored = Arc::new(lab),
+            None => self.labs.push(Arc::new(lab)),
+        }
+    }
+}
+
+/// Returns the path of the optional file with the membership updates for the pool config at `pool_path`.
+pub fn get_updates_path(pool_path: &Path) -> PathBuf {
+    pool_path.with_extension("updates")
+}

@@ -1,0 +1,29 @@
+//! Who belongs to a pool: its static trust root, the signed updates that change it, and what follows
+//! from both, namely permissions and placement.
+
+mod access;
+mod admission;
+mod client_config;
+mod config;
+mod files;
+mod generated;
+mod lab;
+mod limits;
+mod membership;
+mod node_list;
+mod placement;
+#[cfg(test)]
+mod tests;
+mod updates;
+
+pub use access::*;
+pub use admission::*;
+pub use client_config::*;
+pub use config::*;
+pub use files::*;
+pub use generated::*;
+pub use lab::*;
+pub use limits::*;
+pub use membership::*;
+pub use node_list::*;
+pub use updates::*;

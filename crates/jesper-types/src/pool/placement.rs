@@ -1,0 +1,84 @@
+//! Weighted rendezvous hashing of `(pool, owner, slot)`, first over labs and then over a lab's nodes.
+//!
+//! A candidate's score is `-ln(u) / weight` for a hash `u` in (0, 1), and the lowest score wins. The logarithm
+//! is libm's software implementation, so every platform computes the same order.
+
+use super::{Membership, NodeEntry};
+use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, Slot, hash_object};
+
+impl Membership {
+    /// Returns one active node in each of the first five labs other than `owner` that have one for which
+    /// `is_excluded` is false. The result is shorter if there are fewer such labs.
+    pub fn place_replicas(
+        &self,
+        owner: &LabId,
+        slot: Slot,
+        is_excluded: &dyn Fn(&NodeId) -> bool,
+    ) -> Vec<NodeId> {
+        let candidates =
+            self.list_labs().map(|lab| Candidate { lab: lab.id, weight: lab.weight, nodes: &lab.nodes });
+        select_replicas(&self.pool_id(), candidates, owner, slot, is_excluded)
+    }
+
+    /// Returns the owner's nodes in failover order: the active ones, then the draining ones.
+    pub fn list_writers(&self, descriptor: &Descriptor) -> Vec<NodeId> {
+        self.rank_lab_nodes(&descriptor.owner, descriptor.slot.id)
+    }
+
+    /// Returns the nodes of `lab` in the rendezvous order of `slot_id`: the active ones, then the draining ones.
+    pub fn rank_lab_nodes(&self, lab: &LabId, slot_id: u64) -> Vec<NodeId> {
+        let seed = compute_seed(&self.pool_id(), lab, slot_id);
+        let nodes =
+            self.get_lab(lab).into_iter().flat_map(|lab| &lab.nodes).filter(|node| !node.is_retired());
+        let mut ranked: Vec<_> =
+            nodes.map(|node| (!node.is_active(), score_node(&seed, node), &node.key)).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, _, &key)| NodeId { lab: *lab, key }).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Candidate<'a> {
+    pub lab: LabId,
+    pub weight: u64,
+    pub nodes: &'a [NodeEntry],
+}
+
+pub(super) fn select_replicas<'a>(
+    pool: &PoolId,
+    candidates: impl Iterator<Item = Candidate<'a>>,
+    owner: &LabId,
+    slot: Slot,
+    is_excluded: &dyn Fn(&NodeId) -> bool,
+) -> Vec<NodeId> {
+    let seed = compute_seed(pool, owner, slot.id);
+    let mut ranked: Vec<_> =
+        candidates.filter(|candidate| candidate.lab != *owner && candidate.weight > 0).collect();
+    ranked.sort_by_cached_key(|candidate| {
+        (compute_score(&seed, &candidate.lab.0, candidate.weight), candidate.lab)
+    });
+    let select_node = |Candidate { lab, nodes, .. }| {
+        let eligible =
+            nodes.iter().filter(|node| node.is_active() && !is_excluded(&NodeId { lab, key: node.key }));
+        eligible
+            .min_by_key(|node| (score_node(&seed, node), &node.key))
+            .map(|node| NodeId { lab, key: node.key })
+    };
+    ranked.into_iter().filter_map(select_node).take(REPLICA_COUNT).collect()
+}
+
+fn compute_seed(pool: &PoolId, owner: &LabId, slot_id: u64) -> Hash {
+    hash_object("jesper.placement", &(pool, owner, slot_id))
+}
+
+fn score_node(seed: &Hash, node: &NodeEntry) -> u64 {
+    compute_score(seed, &node.key.0, node.weight.into())
+}
+
+/// Returns the bits of the positive score, which order like the score itself.
+fn compute_score(seed: &Hash, candidate: &[u8], weight: u64) -> u64 {
+    let hash = blake3::keyed_hash(seed, candidate);
+    let mantissa = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) >> 12;
+    let uniform = (mantissa as f64 + 0.5) / (1u64 << 52) as f64;
+    (-libm::log(uniform) / weight as f64).to_bits()
+}

@@ -1,0 +1,1 @@
+//! Tests of membership merging, authorization, placement and the config files.

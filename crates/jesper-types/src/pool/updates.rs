@@ -1,0 +1,257 @@
+//! Verifies and merges membership updates, and finds those that another process lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{
+    Admission, Decision, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList, SponsorCertificate,
+    compute_default_weight_cap,
+};
+use crate::{Hash, Incarnation, LabId, Signed, Slot, Verifier, VerifyError, hash_object};
+
+/// A self-verifying change to the membership. Applying one twice has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MembershipUpdate {
+    Certificate(Arc<SponsorCertificate>),
+    NodeList(Arc<Signed<NodeList>>),
+    Incarnation(Box<Signed<Incarnation>>),
+}
+
+/// A summary of a membership, with one entry per lab that changed since the founding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MembershipDigest(BTreeMap<LabId, LabDigest>);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    #[error(transparent)]
+    Verification(#[from] VerifyError),
+    #[error("lab {0} is not a member of the pool")]
+    UnknownLab(LabId),
+    #[error("the certificate has {actual} sponsors' signatures, but {required} are required")]
+    MissingSponsors { actual: usize, required: usize },
+    #[error("lab {0} has already been admitted with another certificate")]
+    AlreadyAdmitted(String),
+    #[error("the first replicas of lab {0} are not in five other labs")]
+    InvalidFirstReplicas(String),
+    #[error("the root keys in the node list of lab {0} contradict those that it published before")]
+    ConflictingRootKey(String),
+    #[error(
+        "{kind} name {name:?} must have 1 to {MAX_NAME_BYTES} lowercase ASCII letters, digits or '-', and not start with '-'"
+    )]
+    InvalidName { kind: &'static str, name: String },
+    #[error(
+        "address {0:?} must be a HOST:PORT that other labs can connect to, such as node1.example.org:7400"
+    )]
+    InvalidAddress(String),
+    #[error("the name or key of {kind} {name} is already in use")]
+    Duplicate { kind: &'static str, name: String },
+    #[error("the key of {kind} {name} is not a valid Ed25519 public key")]
+    WeakKey { kind: &'static str, name: String },
+    #[error("the weight of node {0} must be at least 1")]
+    ZeroWeight(String),
+    #[error("lab {0} has no active node; add one with `jesper node add`")]
+    NoActiveNode(String),
+    #[error("the node list has {actual} {unit}, but the limit is {limit}")]
+    ListTooLarge { unit: &'static str, actual: usize, limit: usize },
+    #[error("a pool needs at least {MIN_LAB_COUNT} labs with an active node, but there are {0}")]
+    TooFewLabs(usize),
+    #[error("invalid pool settings: {0}")]
+    InvalidSettings(String),
+}
+
+impl Membership {
+    /// Verifies and applies `update`. Returns whether the membership changed.
+    pub fn apply_update(
+        &mut self,
+        update: &MembershipUpdate,
+        verifier: &Verifier,
+    ) -> Result<bool, MembershipError> {
+        let changed_lab = match update {
+            MembershipUpdate::Certificate(certificate) => self.merge_certificate(certificate, verifier)?,
+            MembershipUpdate::NodeList(list) => self.merge_node_list(list, verifier)?,
+            MembershipUpdate::Incarnation(notice) => self.merge_incarnation(notice, verifier)?,
+        };
+        Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
+    }
+
+    /// Applies every valid update, in order. Returns the first error, or else whether the membership changed.
+    pub fn apply_updates(
+        &mut self,
+        updates: &[MembershipUpdate],
+        verifier: &Verifier,
+    ) -> Result<bool, MembershipError> {
+        let results: Vec<_> = updates.iter().map(|update| self.apply_update(update, verifier)).collect();
+        results.into_iter().try_fold(false, |has_changed, result| Ok(result? || has_changed))
+    }
+
+    pub fn compute_digest(&self) -> MembershipDigest {
+        let digests = self.list_all_labs().map(|lab| (lab.id, LabDigest::new(lab)));
+        MembershipDigest(digests.filter(|(_, digest)| *digest != LabDigest::default()).collect())
+    }
+
+    /// Returns the updates that the holder of `digest` may lack, each after those that it depends on.
+    /// The default digest selects every update since the founding.
+    pub fn list_missing_updates(&self, digest: &MembershipDigest) -> Vec<MembershipUpdate> {
+        let (mut updates, mut removals) = (Vec::new(), Vec::new());
+        for lab in self.list_all_labs() {
+            let (local, remote) = (LabDigest::new(lab), digest.0.get(&lab.id).copied().unwrap_or_default());
+            if !remote.has_admission {
+                updates.extend(lab.admission.clone().map(MembershipUpdate::Certificate));
+            }
+            if local.list_hash != remote.list_hash && local.precedence.0 >= remote.precedence.0 {
+                updates.extend(lab.lists.iter().rev().cloned().map(MembershipUpdate::NodeList));
+            }
+            if local.incarnation_hash != remote.incarnation_hash {
+                updates.extend(
+                    lab.incarnations
+                        .values()
+                        .map(|notice| MembershipUpdate::Incarnation(notice.clone().into())),
+                );
+            }
+            if !remote.has_removal {
+                removals.extend(lab.removal.clone().map(MembershipUpdate::Certificate));
+            }
+        }
+        updates.append(&mut removals);
+        updates
+    }
+
+    /// Returns the terms for admitting the lab of `list`, with its first shard placed on the current nodes.
+    pub fn propose_admission(
+        &self,
+        list: NodeList,
+        weight_cap: Option<u64>,
+    ) -> Result<Admission, MembershipError> {
+        list.validate()?;
+        let id = list.compute_lab_id();
+        if self.list_all_labs().any(|lab| lab.id == id || lab.name == list.name) {
+            return Err(MembershipError::Duplicate { kind: "lab", name: list.name });
+        }
+        if !list.nodes.iter().any(|node| node.is_active()) {
+            return Err(MembershipError::NoActiveNode(list.name));
+        }
+        let replicas = self.place_replicas(&id, Slot::default(), &|_| false);
+        let first_replicas =
+            replicas.try_into().map_err(|found: Vec<_>| MembershipError::TooFewLabs(found.len() + 1))?;
+        Ok(Admission {
+            weight_cap: weight_cap.unwrap_or_else(|| compute_default_weight_cap(&list)),
+            first_replicas,
+            lab: list,
+        })
+    }
+
+    /// Verifies each signature that `certificate` has, under any past or present root key of its sponsor.
+    /// A certificate therefore stays valid through later rotations and removals.
+    pub fn verify_sponsors(
+        &self,
+        certificate: &SponsorCertificate,
+        verifier: &Verifier,
+    ) -> Result<(), MembershipError> {
+        for (sponsor, signature) in &certificate.signatures {
+            let mut root_keys = self.require_lab(sponsor)?.get_current_list().list_root_keys();
+            if !root_keys.any(|key| verifier.verify_detached(&key, &certificate.decision, signature).is_ok())
+            {
+                return Err(VerifyError::InvalidSignature("sponsor certificate").into());
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_certificate(
+        &self,
+        certificate: &Arc<SponsorCertificate>,
+        verifier: &Verifier,
+    ) -> Result<Option<Lab>, MembershipError> {
+        let (actual, required) = (certificate.signatures.len(), self.sponsor_count());
+        if actual < required {
+            return Err(MembershipError::MissingSponsors { actual, required });
+        }
+        self.verify_sponsors(certificate, verifier)?;
+        match &certificate.decision {
+            Decision::Admit(admission) => {
+                admission.lab.validate()?;
+                let lab = Lab::new(admission, Some(certificate.clone()));
+                match self.get_lab(&lab.id).map(|known| &known.admission) {
+                    Some(Some(known)) if known.decision == certificate.decision => Ok(None),
+                    Some(_) => Err(MembershipError::AlreadyAdmitted(lab.name)),
+                    None if lab.first_descriptor.has_distinct_labs() => Ok(Some(lab)),
+                    None => Err(MembershipError::InvalidFirstReplicas(lab.name)),
+                }
+            }
+            Decision::Remove(id) => {
+                Ok(Some(self.require_lab(id)?).filter(|lab| !lab.is_removed()).cloned().map(|mut lab| {
+                    lab.removal = Some(certificate.clone());
+                    lab.rebuild_nodes();
+                    lab
+                }))
+            }
+        }
+    }
+
+    fn merge_node_list(
+        &self,
+        list: &Arc<Signed<NodeList>>,
+        verifier: &Verifier,
+    ) -> Result<Option<Lab>, MembershipError> {
+        let lab = self.require_lab(&list.compute_lab_id())?;
+        if lab.lists.contains(list) {
+            return Ok(None);
+        }
+        list.verify(verifier)?;
+        lab.merge_list(list)
+    }
+
+    fn merge_incarnation(
+        &self,
+        notice: &Signed<Incarnation>,
+        verifier: &Verifier,
+    ) -> Result<Option<Lab>, MembershipError> {
+        let node = notice.member.node;
+        if !self.is_known_node(&node) {
+            return Err(VerifyError::UnknownSigner(node).into());
+        }
+        if notice.member.incarnation <= self.get_member(&node).incarnation {
+            return Ok(None);
+        }
+        verifier.verify(&node.key, notice)?;
+        let mut lab = self.require_lab(&node.lab)?.clone();
+        lab.incarnations.insert(node.key, notice.clone());
+        Ok(Some(lab))
+    }
+
+    fn require_lab(&self, id: &LabId) -> Result<&Lab, MembershipError> {
+        self.get_lab(id).ok_or(MembershipError::UnknownLab(*id))
+    }
+}
+
+impl MembershipError {
+    /// Checks each `(unit, actual, limit)`.
+    pub(super) fn check_list_sizes(sizes: &[(&'static str, usize, usize)]) -> Result<(), Self> {
+        let exceeded = sizes.iter().find(|(_, actual, limit)| actual > limit);
+        exceeded.map_or(Ok(()), |&(unit, actual, limit)| Err(Self::ListTooLarge { unit, actual, limit }))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct LabDigest {
+    has_admission: bool,
+    has_removal: bool,
+    precedence: (u64, u64),
+    list_hash: Option<Hash>,
+    incarnation_hash: Option<Hash>,
+}
+
+impl LabDigest {
+    fn new(lab: &Lab) -> Self {
+        let members: Vec<_> = lab.incarnations.values().map(|notice| notice.member).collect();
+        Self {
+            has_admission: lab.admission.is_some(),
+            has_removal: lab.is_removed(),
+            precedence: lab.lists.first().map(|list| list.get_precedence()).unwrap_or_default(),
+            list_hash: (!lab.lists.is_empty()).then_some(lab.list_hash),
+            incarnation_hash: (!members.is_empty()).then(|| hash_object("jesper.incarnations", &members)),
+        }
+    }
+}
