@@ -12,7 +12,7 @@ use std::fmt;
 
 pub use iter::Iter;
 
-use self::nodes::{NodeId, Nodes};
+use self::nodes::{LOCKSTEP_KEY_COUNT, NodeId, Nodes};
 use crate::hashing::{BatchHasher, Commitment, hash_root};
 use crate::{Hash, Leaf, Summary};
 
@@ -75,6 +75,20 @@ impl Forest {
     /// Returns the leaf of `key`, also if it is a tombstone.
     pub fn get(&self, root: Root, key: &[u8]) -> Option<Leaf> {
         self.find_leaf(root, key).map(|id| self.nodes.get_leaf(id))
+    }
+
+    /// Returns the result of [`Self::get`] for each key. In a large tree it is faster than separate calls.
+    pub fn get_many<K: AsRef<[u8]>>(&self, root: Root, keys: &[K]) -> Vec<Option<Leaf>> {
+        let Some(id) = root.0 else { return vec![None; keys.len()] };
+        let mut leaves = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(LOCKSTEP_KEY_COUNT) {
+            for (key, &nearest) in keys.iter().zip(&self.nodes.find_nearest_leaves(id, keys, K::as_ref)) {
+                leaves.push(
+                    (self.nodes.get_key(nearest) == key.as_ref()).then(|| self.nodes.get_leaf(nearest)),
+                );
+            }
+        }
+        leaves
     }
 
     /// Overwrites the `location` of `key` in `root` and in all versions that share that leaf.

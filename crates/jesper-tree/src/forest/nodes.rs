@@ -13,6 +13,9 @@ use crate::key_bits::{BitIndex, SYMBOL_BITS, get_bit};
 use crate::leaf::{decode_integer, encode_u48};
 use crate::{Hash, Leaf, MAX_KEY_BYTES, Summary};
 
+/// The maximum number of keys that descend in lockstep.
+pub(super) const LOCKSTEP_KEY_COUNT: usize = 128;
+
 const LEAF_FLAG: u32 = 1 << 31;
 /// Leaves room for the unused ends of chunks below the 31-bit limit of a leaf index.
 const MAX_LEAF_WORDS: usize = (1 << 31) - (1 << 20);
@@ -132,6 +135,30 @@ impl Nodes {
             id = inner.select_child(key);
         }
         id
+    }
+
+    /// Returns the nearest leaf of each of `items`, padded to [`LOCKSTEP_KEY_COUNT`] elements. The keys
+    /// descend in lockstep, so that their cache misses overlap.
+    pub fn find_nearest_leaves<T>(
+        &self,
+        id: NodeId,
+        items: &[T],
+        get_key: impl Fn(&T) -> &[u8],
+    ) -> [NodeId; LOCKSTEP_KEY_COUNT] {
+        let mut cursors = [id; LOCKSTEP_KEY_COUNT];
+        let mut active_indices: [u8; LOCKSTEP_KEY_COUNT] = std::array::from_fn(|index| index as u8);
+        let mut active_count = items.len();
+        while active_count > 0 {
+            for position in 0..std::mem::take(&mut active_count) {
+                let index = usize::from(active_indices[position]);
+                let Some(inner) = self.get_inner(cursors[index]) else { continue };
+                self.prefetch_children(inner);
+                cursors[index] = inner.select_child(get_key(&items[index]));
+                active_indices[active_count] = index as u8;
+                active_count += 1;
+            }
+        }
+        cursors
     }
 
     #[inline(always)]

@@ -4,13 +4,11 @@
 //! lockstep, so that their cache misses overlap and the merge finds its nodes in the cache.
 
 use super::dirty::{DirtyNodes, Subtree};
-use super::nodes::{NodeId, Nodes};
+use super::nodes::{LOCKSTEP_KEY_COUNT, NodeId, Nodes};
 use super::{Forest, Root};
 use crate::key_bits::{BitIndex, NO_DIVERGENCE, find_divergence, get_bit};
 use crate::{Leaf, MAX_BYTE_COUNT, MAX_DEPTH, MAX_KEY_BYTES, MAX_SEQUENCE, UpdateError};
 
-/// The maximum number of keys that descend in lockstep.
-const LOCKSTEP_KEY_COUNT: usize = 128;
 /// New nodes are hashed once this many are pending, while they are still in the L2 cache.
 const MAX_DIRTY_NODES: usize = 2048;
 /// The number of leaves that `build` buffers.
@@ -182,24 +180,11 @@ impl<'k> Merge<'_, 'k> {
         changes[index].divergence.expect("find_divergences sets divergence")
     }
 
-    /// Descends from `id` with all `changes` in lockstep and prefetches their paths and siblings.
     #[inline(never)]
     fn find_divergences(&self, id: NodeId, changes: &mut [Change<'k>]) {
-        let mut cursors: [(u32, NodeId); LOCKSTEP_KEY_COUNT] =
-            std::array::from_fn(|index| (index as u32, id));
-        let mut cursor_count = changes.len();
-        while cursor_count > 0 {
-            for cursor_index in 0..std::mem::take(&mut cursor_count) {
-                let (change_index, id) = cursors[cursor_index];
-                let change = &mut changes[change_index as usize];
-                if let Some(inner) = self.nodes.get_inner(id) {
-                    self.nodes.prefetch_children(inner);
-                    cursors[cursor_count] = (change_index, inner.select_child(change.key));
-                    cursor_count += 1;
-                } else {
-                    change.divergence = Some(find_divergence(change.key, self.nodes.get_key(id)));
-                }
-            }
+        let leaves = self.nodes.find_nearest_leaves(id, changes, |change| change.key);
+        for (change, &leaf) in changes.iter_mut().zip(&leaves) {
+            change.divergence = Some(find_divergence(change.key, self.nodes.get_key(leaf)));
         }
     }
 }

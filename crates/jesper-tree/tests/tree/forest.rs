@@ -1,0 +1,158 @@
+//! Limits, reference counts and large trees.
+
+use jesper_tree::{
+    Forest, KeyRange, Leaf, MAX_BYTE_COUNT, MAX_DEPTH, MAX_KEY_BYTES, MAX_SEQUENCE, Query, Root, UpdateError,
+};
+
+use crate::reference::Node;
+use crate::support::*;
+
+/// Each key is a prefix of the next, so the depth is one less than `key_count`.
+fn create_chain(key_count: usize) -> Model {
+    create_model((1..=key_count).map(|length| "a".repeat(length)))
+}
+
+fn create_numbered_model(key_count: u32) -> Model {
+    create_model((0..key_count).map(u32::to_be_bytes))
+}
+
+fn assert_full_range_matches(forest: &Forest, root: Root, model: &Model) {
+    assert_eq!(
+        read_pages(forest, root, &create_query(KeyRange::full())).concat(),
+        Entries::from_iter(model.clone())
+    );
+}
+
+#[test]
+fn update_past_the_depth_limit_names_the_key_and_changes_nothing() {
+    let model = create_chain(MAX_DEPTH + 1);
+    let (mut forest, root) = build_forest(&model);
+    let used_bytes = forest.get_used_bytes();
+    // These insert below, in the middle of and above the longest path.
+    for key in ["a".repeat(MAX_DEPTH + 2), "aaab".into(), "A".into()] {
+        let result =
+            forest.update(root, &[("a", create_leaf(1)), (&key, create_leaf(2)), ("aaaa", create_leaf(3))]);
+        assert_eq!(result, Err(UpdateError::TooDeep { key: key.into() }));
+        assert_eq!(forest.get_used_bytes(), used_bytes);
+    }
+    assert_full_range_matches(&forest, root, &model);
+    assert!(forest.update(root, &[("a".repeat(MAX_DEPTH + 1), create_leaf(9))]).is_ok());
+    let restricted = forest.restrict(root, &create_range("aa", &"a".repeat(MAX_DEPTH + 1)));
+    assert_eq!(forest.get_summary(restricted).leaf_count as usize, MAX_DEPTH - 1);
+}
+
+#[test]
+fn build_past_the_depth_limit_leaks_nothing() {
+    for key_count in [MAX_DEPTH + 2, MAX_KEY_BYTES] {
+        let mut forest = Forest::new();
+        assert!(matches!(forest.build(create_chain(key_count)), Err(UpdateError::TooDeep { .. })));
+        assert_eq!(forest.get_used_bytes(), 0);
+    }
+}
+
+#[test]
+fn field_limits_are_inclusive() {
+    let leaf = Leaf { sequence: MAX_SEQUENCE, byte_count: MAX_BYTE_COUNT, ..create_leaf(1) };
+    let model =
+        Model::from([0xfe, 0xff].map(|last| ([vec![0xff; MAX_KEY_BYTES - 1], vec![last]].concat(), leaf)));
+    let (mut forest, root) = build_forest(&model);
+    assert_eq!(forest.get_root_hash(root), Node::from_model(&model).compute_root_hash());
+    assert_eq!(forest.get_summary(root).byte_count, MAX_BYTE_COUNT);
+    assert_full_range_matches(&forest, root, &model);
+
+    let key = vec![0; MAX_KEY_BYTES + 1];
+    assert_eq!(read_pages(&forest, root, &Query::point(&key)), [[]]);
+    assert_eq!(forest.update(root, &[(&key, leaf)]), Err(UpdateError::KeyTooLong { key: key.clone() }));
+    for leaf in [Leaf { sequence: MAX_SEQUENCE + 1, ..leaf }, Leaf { byte_count: MAX_BYTE_COUNT + 1, ..leaf }]
+    {
+        assert!(matches!(forest.update(root, &[("a", leaf)]), Err(UpdateError::LeafOutOfRange { .. })));
+    }
+}
+
+#[test]
+fn location_is_stored_but_not_hashed() {
+    let (mut forest, root) = build_forest(&create_model(["a", "b"]));
+    let moved = forest.update(root, &[("a", Leaf { location: u64::MAX, ..create_leaf(1) })]).unwrap();
+    assert!(forest.set_location(moved, b"b", 7));
+    assert!(!forest.set_location(moved, b"c", 8));
+    let list_locations =
+        |root| forest.iter_from(root, b"", None).map(|(_, leaf)| leaf.location).collect::<Vec<_>>();
+    assert_eq!(list_locations(moved), [u64::MAX, 7]);
+    assert_eq!(list_locations(root), [0, 7]);
+    assert_eq!(forest.get_root_hash(moved), forest.get_root_hash(root));
+    assert_eq!(forest.prove(moved, &Query::point("a")), forest.prove(root, &Query::point("a")));
+}
+
+#[test]
+fn a_thousand_versions_can_share_one_node() {
+    let mut model = create_model(["a", "b", "c", "x", "y"]);
+    let (mut forest, base) = build_forest(&model);
+    let roots: Vec<_> =
+        (0..1000).map(|sequence| forest.update(base, &[("b", create_leaf(sequence))]).unwrap()).collect();
+    forest.release(base);
+    for (root, sequence) in roots.into_iter().zip(0..) {
+        model.insert("b".into(), create_leaf(sequence));
+        assert_full_range_matches(&forest, root, &model);
+        assert!(forest.get_used_bytes() >= build_forest(&model).0.get_used_bytes());
+        forest.release(root);
+    }
+    assert_eq!(forest.get_used_bytes(), 0);
+}
+
+#[test]
+#[should_panic(expected = "released more often")]
+fn double_release_panics() {
+    let (mut forest, root) = build_forest(&create_model(["a", "b"]));
+    forest.release(root);
+    forest.release(root);
+}
+
+#[test]
+fn large_tree_is_freed_in_steps() {
+    let model = create_numbered_model(100_000);
+    let (mut forest, root) = build_forest(&model);
+    let survivor = forest.restrict(root, &KeyRange::prefix([0, 0, 0]));
+    forest.release(root);
+    let bytes_after_release = forest.get_used_bytes();
+    forest.collect_garbage();
+    assert!(forest.get_used_bytes() < bytes_after_release);
+
+    let rebuilt = forest.build(model.into_iter().rev()).unwrap();
+    assert_full_range_matches(&forest, survivor, &create_numbered_model(256));
+    forest.release(survivor);
+    forest.release(rebuilt);
+    forest.collect_garbage();
+    assert_eq!(forest.get_used_bytes(), 0);
+}
+
+#[test]
+fn long_keys_span_arena_chunks_and_pages() {
+    let model = create_model((0..55_000_u32).map(|index| index.to_be_bytes().repeat(MAX_KEY_BYTES / 4)));
+    let (forest, root) = build_forest(&model);
+    assert!(forest.get_used_bytes() > 64 << 20);
+    let pages = read_pages(&forest, root, &create_query(KeyRange::full()));
+    assert!(pages.len() > 60);
+    assert!(pages.into_iter().flatten().eq(model));
+}
+
+#[test]
+fn page_without_matches_is_bounded_and_advances() {
+    // Every inner node has an old live leaf and a new tombstone, so neither filter prunes it.
+    let mut model = create_numbered_model(60_000);
+    for (leaf, index) in model.values_mut().zip(0..) {
+        (leaf.is_live, leaf.sequence) = (index % 2 == 0, index % 2);
+    }
+    let (forest, root) = build_forest(&model);
+    let query = Query { range: KeyRange::full(), changed_since: Some(0), include_deleted: false, limit: 1 };
+    assert_eq!(read_pages(&forest, root, &query), [[], [], []]);
+}
+
+#[test]
+fn proof_after_mass_deletion_is_small() {
+    let mut model = create_numbered_model(50_000);
+    model.values_mut().for_each(|leaf| leaf.is_live = leaf.sequence == 40_000);
+    let (forest, root) = build_forest(&model);
+    let query = Query { include_deleted: false, ..create_query(KeyRange::full()) };
+    assert_eq!(read_pages(&forest, root, &query).concat().len(), 1);
+    assert!(forest.prove(root, &query).as_bytes().len() < 1000);
+}

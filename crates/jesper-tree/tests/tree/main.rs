@@ -1,0 +1,9 @@
+//! Tests of the tree and the log through their public API.
+
+mod forest;
+mod forged_proofs;
+mod formats;
+mod log;
+mod properties;
+mod reference;
+mod support;
