@@ -1,0 +1,106 @@
+//! Commits: a signed head with the mutations, term start or seal that produced it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Descriptor, Hash, Head, HeadKind, Member, Mutation, ShardId, Signable, Signed, Term, hash_object};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub head: Signed<Head>,
+    pub body: CommitBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CommitBody {
+    Write(Vec<Mutation>),
+    TermStart(TermStart),
+    Seal(Seal),
+}
+
+/// A member's durable statement that it receipts no head of a term below `term`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Promise {
+    pub shard: ShardId,
+    pub term: Term,
+    pub candidate: Member,
+    pub member: Member,
+    pub last_head: Option<Signed<Head>>,
+    /// Per writer node, the highest term promised to it before this promise.
+    pub earlier_terms: Vec<(Member, Term)>,
+}
+
+/// A promise with the log path from its `last_head` to the head that cites it. The path is empty
+/// if that head does not extend `last_head`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CitedPromise {
+    pub promise: Signed<Promise>,
+    pub path: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TermStart {
+    pub promises: Vec<CitedPromise>,
+    /// The ids of the fork evidence after which the owner resumes.
+    pub cited_evidence: Vec<Hash>,
+}
+
+/// Ends a shard and names the one or two shards that continue it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub successors: Vec<Descriptor>,
+    /// Present if fewer than four members remain. The range may then have lost saved writes.
+    pub forced: Option<ForcedStart>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ForcedStart {
+    pub promises: Vec<Signed<Promise>>,
+    /// Covers the missing members that lost their disks. The membership shows the retired ones.
+    pub incarnations: Vec<Signed<Incarnation>>,
+}
+
+/// A node's statement, under its own key, that its lower incarnations never vote again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Incarnation {
+    pub member: Member,
+}
+
+impl Signable for Promise {
+    const DOMAIN: &'static str = "jesper.promise";
+}
+
+impl Signable for Incarnation {
+    const DOMAIN: &'static str = "jesper.incarnation";
+}
+
+impl Seal {
+    pub fn compute_hash(&self) -> Hash {
+        hash_object("jesper.seal", self)
+    }
+}
+
+impl CommitBody {
+    pub fn kind(&self) -> HeadKind {
+        match self {
+            Self::Write(_) => HeadKind::Write,
+            Self::TermStart(_) => HeadKind::TermStart,
+            Self::Seal(_) => HeadKind::Seal,
+        }
+    }
+
+    pub fn mutations(&self) -> &[Mutation] {
+        match self {
+            Self::Write(mutations) => mutations,
+            _ => &[],
+        }
+    }
+
+    /// Returns the `batch_root` of a term start or seal. A write's depends on its headers.
+    pub fn compute_control_root(&self) -> Option<Hash> {
+        match self {
+            Self::Write(_) => None,
+            Self::TermStart(start) => Some(hash_object("jesper.term-start", start)),
+            Self::Seal(seal) => Some(seal.compute_hash()),
+        }
+    }
+}

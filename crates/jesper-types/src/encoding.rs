@@ -1,0 +1,37 @@
+//! The canonical encoding (borsh) and domain-separated hashing.
+
+use std::cell::RefCell;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Hash;
+
+/// The version of every signed and hashed format.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding to memory cannot fail")
+}
+
+/// Decodes `bytes`, which must be consumed entirely.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> std::io::Result<T> {
+    borsh::from_slice(bytes)
+}
+
+/// Returns BLAKE3 of `domain`, a zero byte, the format version and the encoding of `value`.
+pub fn hash_object<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        buffer.clear();
+        buffer.extend_from_slice(domain.as_bytes());
+        buffer.extend_from_slice(&[0, FORMAT_VERSION]);
+        value.serialize(buffer).expect("encoding to memory cannot fail");
+        blake3::hash(buffer).into()
+    })
+}
+
+/// Returns the plain BLAKE3 hash of a record's value.
+pub fn hash_value(value: &[u8]) -> Hash {
+    blake3::hash(value).into()
+}

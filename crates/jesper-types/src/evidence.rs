@@ -1,0 +1,153 @@
+//! Self-contained evidence that a lab signed contradictory or false statements.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BatchedRecord, Descriptor, Hash, Head, LabId, Membership, NodeId, RecordHeader, Signable, Signed, Term, Verifier,
+    VerifyError, hash_object,
+};
+
+/// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Branch {
+    pub descriptor: Descriptor,
+    pub head: Signed<Head>,
+}
+
+/// Why two heads of one term contradict each other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Conflict {
+    /// The heads differ and have the same counter.
+    SameCounter,
+    /// As `SameCounter`, with two different versions of one record under one record counter.
+    Records(Box<[BatchedRecord; 2]>),
+    /// The second head's log holds `head_hash`, not the first head, at the first head's sequence.
+    Log { head_hash: Hash, path: Vec<Hash> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fork {
+    pub branches: [Branch; 2],
+    pub conflict: Conflict,
+}
+
+/// A node's signed answer to an audit: its stored value of a record has `value_hash`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditStatement {
+    pub node: NodeId,
+    pub nonce: u64,
+    pub record_hash: Hash,
+    pub value_hash: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FalseAudit {
+    pub statement: Signed<AuditStatement>,
+    pub header: RecordHeader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    Fork(Box<Fork>),
+    FalseAudit(Box<FalseAudit>),
+}
+
+impl Signable for AuditStatement {
+    const DOMAIN: &'static str = "jesper.audit-statement";
+}
+
+impl Evidence {
+    /// Returns an id that depends only on the signed payloads, not on their order or signatures.
+    pub fn compute_id(&self) -> Hash {
+        match self {
+            Self::Fork(fork) => {
+                let mut hashes = fork.list_conflicting_hashes();
+                hashes.sort_unstable();
+                hash_object("jesper.fork", &hashes)
+            }
+            Self::FalseAudit(audit) => hash_object("jesper.false-audit", &audit.statement.payload),
+        }
+    }
+
+    pub fn offender(&self) -> LabId {
+        match self {
+            Self::Fork(fork) => fork.branches[0].descriptor.owner,
+            Self::FalseAudit(audit) => audit.statement.node.lab,
+        }
+    }
+
+    pub fn as_fork(&self) -> Option<&Fork> {
+        match self {
+            Self::Fork(fork) => Some(fork),
+            Self::FalseAudit(_) => None,
+        }
+    }
+
+    pub fn verify(&self, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+        match self {
+            Self::Fork(fork) => fork.verify(membership, verifier),
+            Self::FalseAudit(audit) => audit.verify(membership, verifier),
+        }
+    }
+}
+
+impl Fork {
+    pub fn term(&self) -> Term {
+        self.branches[0].head.counter.term
+    }
+
+    /// Returns whether this fork stops a shard whose latest head has `term`. A later term resumes it.
+    pub fn stops_shard(&self, descriptor: &Descriptor, term: Term) -> bool {
+        let overlaps = |branch: &Branch| branch.descriptor.owner == descriptor.owner && branch.descriptor.range.overlaps(&descriptor.range);
+        term == self.term() && self.branches.iter().all(overlaps)
+    }
+
+    fn list_conflicting_hashes(&self) -> [Hash; 2] {
+        let [first, second] = self.branches.each_ref().map(|branch| branch.head.compute_hash());
+        match &self.conflict {
+            Conflict::Log { head_hash, .. } => [first, *head_hash],
+            _ => [first, second],
+        }
+    }
+
+    fn verify(&self, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+        for Branch { descriptor, head } in &self.branches {
+            if head.shard != descriptor.compute_id() {
+                return Err(VerifyError::WrongShard);
+            }
+            head.verify_signer(descriptor, membership, verifier)?;
+        }
+        let [first, second] = &self.branches;
+        let [first_hash, second_hash] = self.list_conflicting_hashes();
+        require(first.descriptor.owner == second.descriptor.owner, "the heads have different owners")?;
+        require(first.descriptor.range.overlaps(&second.descriptor.range), "the key ranges are disjoint")?;
+        require(first.head.counter.term == second.head.counter.term, "the heads have different terms")?;
+        require(first_hash != second_hash, "the heads agree")?;
+        match &self.conflict {
+            Conflict::SameCounter => require(first.head.counter == second.head.counter, "the counters differ"),
+            Conflict::Log { head_hash, path } => second.head.verify_log_entry(head_hash, first.head.counter.sequence, path),
+            Conflict::Records(records) => {
+                first.head.verify_record(&records[0])?;
+                second.head.verify_record(&records[1])?;
+                let [left, right] = [&records[0].header, &records[1].header];
+                require(left != right && (&left.key, left.counter) == (&right.key, right.counter), "the records do not conflict")
+            }
+        }
+    }
+}
+
+impl FalseAudit {
+    fn verify(&self, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+        let statement = &self.statement;
+        if !membership.is_known_node(&statement.node) {
+            return Err(VerifyError::UnknownSigner(statement.node));
+        }
+        verifier.verify(&statement.node.key, statement)?;
+        require(statement.record_hash == self.header.compute_hash(), "the statement is about another record")?;
+        require(statement.value_hash != self.header.value_hash, "the statement is true")
+    }
+}
+
+fn require(condition: bool, reason: &'static str) -> Result<(), VerifyError> {
+    if condition { Ok(()) } else { Err(VerifyError::InvalidEvidence(reason)) }
+}

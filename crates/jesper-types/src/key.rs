@@ -1,0 +1,89 @@
+//! Tree keys: a namespace, a zero byte and the record's key. Byte order is `(namespace, key)` order.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::KeyRange;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_NAMESPACE_BYTES: usize = 63;
+
+pub const CHUNKS_NAMESPACE: &str = "_chunks";
+pub const JOBS_NAMESPACE: &str = "_jobs";
+pub const NAMESPACES_NAMESPACE: &str = "_namespaces";
+/// Write-once: its records are never overwritten, deleted or purged.
+pub const RECEIPTS_NAMESPACE: &str = "_receipts";
+/// Write-once: its records can be deleted, but a name is never reused.
+pub const SNAPSHOTS_NAMESPACE: &str = "_snapshots";
+
+/// A valid tree key.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct Key(Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    #[error("namespace {0:?} must have 1 to {MAX_NAMESPACE_BYTES} ASCII letters, digits, '-' or '_'")]
+    InvalidNamespace(String),
+    #[error("the key has {0} bytes, but the limit is {MAX_KEY_BYTES}")]
+    TooLong(usize),
+}
+
+impl Key {
+    pub fn new(namespace: &str, name: impl AsRef<[u8]>) -> Result<Self, KeyError> {
+        Self::validate_parts(namespace.as_bytes(), name.as_ref())?;
+        Ok(Self([namespace.as_bytes(), &[0], name.as_ref()].concat()))
+    }
+
+    pub fn from_bytes(bytes: Vec<u8>) -> Result<Self, KeyError> {
+        let key = Self(bytes);
+        let (namespace, name) = key.split_parts();
+        Self::validate_parts(namespace, name).map(|()| key)
+    }
+
+    /// Returns the range of all keys of `namespace`.
+    pub fn get_namespace_range(namespace: &str) -> KeyRange {
+        let bound = |separator| [namespace.as_bytes(), &[separator]].concat();
+        KeyRange { start: bound(0), end: Some(bound(1)) }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn namespace(&self) -> &str {
+        std::str::from_utf8(self.split_parts().0).expect("namespaces are ASCII")
+    }
+
+    /// Returns the key within its namespace.
+    pub fn name(&self) -> &[u8] {
+        self.split_parts().1
+    }
+
+    fn split_parts(&self) -> (&[u8], &[u8]) {
+        match self.0.iter().position(|&byte| byte == 0) {
+            Some(index) => (&self.0[..index], &self.0[index + 1..]),
+            None => (&[], &[]),
+        }
+    }
+
+    fn validate_parts(namespace: &[u8], name: &[u8]) -> Result<(), KeyError> {
+        let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"-_".contains(byte);
+        if !(1..=MAX_NAMESPACE_BYTES).contains(&namespace.len()) || !namespace.iter().all(is_allowed) {
+            return Err(KeyError::InvalidNamespace(String::from_utf8_lossy(namespace).into()));
+        }
+        if name.len() > MAX_KEY_BYTES { Err(KeyError::TooLong(name.len())) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Key {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::from_bytes(Vec::deserialize_reader(reader)?).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}/{}", self.namespace(), self.name().escape_ascii())
+    }
+}

@@ -1,0 +1,187 @@
+//! Mutations and the record versions that writers and replicas derive from them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, hash_object, hash_value};
+
+pub const MAX_VALUE_BYTES: usize = 4 << 20;
+pub const MAX_METADATA_BYTES: usize = 4096;
+pub const MAX_REMOVED_RANGES: usize = 1024;
+/// A request is refused once its id is this old, so version chains need no older ids.
+pub const REQUEST_ID_RETENTION_US: u64 = 600_000_000;
+
+/// Identifies one write across its retries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RequestId {
+    pub created_at: Timestamp,
+    pub nonce: u64,
+}
+
+/// An inclusive range of one key's versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct VersionRange {
+    pub first: u64,
+    pub last: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    /// `metadata` is opaque to nodes and appears in listings.
+    Put { value: Bytes, metadata: Vec<u8> },
+    Delete,
+    /// Writes a tombstone and removes the values of all earlier versions.
+    Purge,
+    /// Removes the values of old versions; `byte_count` is the sum of their `value_size`.
+    Expire { versions: Vec<VersionRange>, byte_count: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mutation {
+    pub key: Key,
+    pub operation: Operation,
+    pub author: PublicKey,
+    pub request_id: RequestId,
+}
+
+/// A record's position in its shard's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RecordCounter {
+    pub commit: Counter,
+    pub index: u32,
+}
+
+/// One link of a key's version chain. Its hash is the tree leaf's digest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordHeader {
+    pub key: Key,
+    pub counter: RecordCounter,
+    pub version: u64,
+    pub previous: Option<Hash>,
+    /// False for a tombstone.
+    pub is_live: bool,
+    /// An amendment repeats its predecessor's version and value, and only extends `removed`.
+    pub is_amendment: bool,
+    pub value_hash: Hash,
+    pub value_size: u32,
+    pub metadata: Vec<u8>,
+    pub author: PublicKey,
+    pub request_id: RequestId,
+    /// The head's timestamp. It never decreases along a chain.
+    pub timestamp: Timestamp,
+    /// The sorted, disjoint versions whose values the owner has removed.
+    pub removed: Vec<VersionRange>,
+    /// The total `value_size` of the key's retained versions, and the leaf's `byte_count`.
+    pub retained_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MutationError {
+    #[error("the value has {0} bytes, but the limit is {MAX_VALUE_BYTES}")]
+    ValueTooLarge(usize),
+    #[error("the metadata has {0} bytes, but the limit is {MAX_METADATA_BYTES}")]
+    MetadataTooLarge(usize),
+    #[error("the record is write-once")]
+    WriteOnce,
+    #[error("expired versions must precede the current one, form at most {MAX_REMOVED_RANGES} ranges and match byte_count")]
+    InvalidExpiry,
+}
+
+impl Mutation {
+    /// Returns the value that this mutation stores, which is empty except for a put.
+    pub fn value(&self) -> &[u8] {
+        match &self.operation {
+            Operation::Put { value, .. } => value,
+            _ => &[],
+        }
+    }
+
+    /// Returns the header that results from applying this mutation to `current`, the key's latest
+    /// header with its hash.
+    pub fn derive_header(&self, current: Option<(&RecordHeader, Hash)>, counter: RecordCounter, timestamp: Timestamp) -> Result<RecordHeader, MutationError> {
+        let previous = current.map(|(_, hash)| hash);
+        let current = current.map(|(header, _)| header);
+        let is_put = matches!(self.operation, Operation::Put { .. });
+        match self.key.namespace() {
+            RECEIPTS_NAMESPACE if current.is_some() || !is_put => return Err(MutationError::WriteOnce),
+            SNAPSHOTS_NAMESPACE if current.is_some() && is_put => return Err(MutationError::WriteOnce),
+            _ => {}
+        }
+        let value = self.value();
+        if value.len() > MAX_VALUE_BYTES {
+            return Err(MutationError::ValueTooLarge(value.len()));
+        }
+        let mut header = RecordHeader {
+            key: self.key.clone(),
+            counter,
+            version: current.map_or(1, |header| header.version + 1),
+            previous,
+            is_live: is_put,
+            is_amendment: false,
+            value_hash: hash_value(value),
+            value_size: value.len() as u32,
+            metadata: Vec::new(),
+            author: self.author,
+            request_id: self.request_id,
+            timestamp,
+            removed: current.map_or_else(Vec::new, |header| header.removed.clone()),
+            retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
+        };
+        match &self.operation {
+            Operation::Put { metadata, .. } if metadata.len() > MAX_METADATA_BYTES => {
+                return Err(MutationError::MetadataTooLarge(metadata.len()));
+            }
+            Operation::Put { metadata, .. } => header.metadata.clone_from(metadata),
+            Operation::Delete => {}
+            Operation::Purge => {
+                header.removed = Vec::from_iter(current.map(|old| VersionRange { first: 1, last: old.version }));
+                header.retained_bytes = 0;
+            }
+            Operation::Expire { versions, byte_count } => {
+                let current = current.ok_or(MutationError::InvalidExpiry)?;
+                let request_id = self.request_id;
+                header = RecordHeader { counter, previous, is_amendment: true, request_id, timestamp, ..current.clone() };
+                header.expire_versions(versions, *byte_count).ok_or(MutationError::InvalidExpiry)?;
+            }
+        }
+        Ok(header)
+    }
+}
+
+impl RecordHeader {
+    pub fn compute_hash(&self) -> Hash {
+        hash_object("jesper.record", self)
+    }
+
+    /// Returns whether this header states that the owner removed the value of `version`.
+    pub fn is_removed(&self, version: u64) -> bool {
+        self.removed.iter().any(|range| (range.first..=range.last).contains(&version))
+    }
+
+    pub fn matches_value(&self, value: &[u8]) -> bool {
+        value.len() == self.value_size as usize && hash_value(value) == self.value_hash
+    }
+
+    fn expire_versions(&mut self, versions: &[VersionRange], byte_count: u64) -> Option<()> {
+        if versions.iter().any(|range| range.first > range.last || range.last >= self.version) {
+            return None;
+        }
+        self.removed.extend(versions);
+        self.removed.sort_unstable();
+        self.removed.dedup_by(|next, merged| {
+            let is_adjacent = next.first <= merged.last + 1;
+            if is_adjacent {
+                merged.last = merged.last.max(next.last);
+            }
+            is_adjacent
+        });
+        self.retained_bytes = self.retained_bytes.checked_sub(byte_count)?;
+        (self.removed.len() <= MAX_REMOVED_RANGES && self.retained_bytes >= self.value_size.into()).then_some(())
+    }
+}
+
+impl std::fmt::Display for RecordCounter {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}.{}.{}", self.commit.term.number, self.commit.sequence, self.index)
+    }
+}

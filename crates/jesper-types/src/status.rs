@@ -1,0 +1,79 @@
+//! A node's unverified report about itself, for operators and metrics.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Counter, Hash, KeyRange, LabId, Member, NodeId, ShardId, Timestamp};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeStatus {
+    pub member: Member,
+    pub disk_bytes: u64,
+    pub is_disk_full: bool,
+    pub shards: Vec<ShardStatus>,
+    /// Retained bytes per owner, as used for quotas.
+    pub usage: Vec<(LabId, u64)>,
+    /// Evidence ids with the time at which this node first held them.
+    pub evidence: Vec<(Hash, Timestamp)>,
+    /// Peers that failed this node's probes or audits, most recent last.
+    pub suspicions: Vec<Suspicion>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShardStatus {
+    pub id: ShardId,
+    pub owner: LabId,
+    pub range: KeyRange,
+    pub role: ShardRole,
+    pub last_counter: Option<Counter>,
+    pub certified_counter: Option<Counter>,
+    pub live_count: u64,
+    pub byte_count: u64,
+    pub is_catching_up: bool,
+    pub is_forked: bool,
+    /// Certified heads of different terms diverge, which takes two lying members.
+    pub is_divergent: bool,
+    /// On the writer: the nodes that are copying the shard.
+    pub learners: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ShardRole {
+    Writer,
+    /// A node of the owner that holds an index but is not the writer.
+    Standby,
+    Replica,
+    /// Holds a copy without a vote.
+    Learner,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Suspicion {
+    pub node: NodeId,
+    pub shard: ShardId,
+    pub reason: SuspicionReason,
+    pub since: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SuspicionReason {
+    Unreachable,
+    FailedAudit,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Counters {
+    pub saved_updates: u64,
+    pub signed_commits: u64,
+    pub replayed_commits: u64,
+    pub rejected_commits: u64,
+    pub served_reads: u64,
+    pub refused_requests: u64,
+    pub started_terms: u64,
+    pub certified_seals: u64,
+    pub transferred_bytes: u64,
+    pub passed_audits: u64,
+    pub failed_audits: u64,
+    pub repaired_values: u64,
+}

@@ -1,0 +1,182 @@
+//! Requests from clients to nodes and their responses. Nothing in a response is trusted.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate, NodeId,
+    Operation, Proof, Query, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term, status::NodeStatus,
+};
+
+/// The most entries in one page of a range or history.
+pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// A page carries values until their total reaches this size.
+pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
+/// The most successions in one response.
+pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// To a node of the caller's lab. Answered by `Saved`, `AlreadyApplied` or `Conflict`.
+    Write(WriteRequest),
+    /// To a replica. Answered by `Page`.
+    Read(ReadRequest),
+    /// To any member. Answered by `Freshness`.
+    Freshness { shard: ShardId, range: KeyRange },
+    /// Asks for the successions below `shard` that overlap `range`. Answered by `Routes`.
+    Routes { shard: ShardId, range: KeyRange },
+    /// Asks for the updates that the caller lacks. Answered by `Membership`.
+    Membership(MembershipDigest),
+    PublishMembership(Vec<MembershipUpdate>),
+    /// Asks a replica to compare a head with its log. Answered by `Evidence`, empty if they agree.
+    ReportHead(Box<Signed<Head>>),
+    ReportEvidence(Evidence),
+    ListEvidence,
+    /// Delivers an owner-signed commit to a replica, which validates it like one from the writer.
+    Deliver(Arc<Commit>),
+    /// To the writer: splits the shard before `key`, or at its median.
+    Split { shard: ShardId, key: Option<Vec<u8>> },
+    /// To a node of the owner: starts a term that cites the fork evidence.
+    Resume { shard: ShardId },
+    Status,
+    /// A call to a service of the node process, such as the job scheduler.
+    Service { name: String, payload: Bytes },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WriteRequest {
+    pub shard: ShardId,
+    pub key: Key,
+    pub operation: Operation,
+    pub request_id: RequestId,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    #[default]
+    Always,
+    /// The key's latest version, a tombstone's included, is this one; 0 means never written.
+    Version(u64),
+    Live,
+    NotLive,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ReadRequest {
+    pub shard: ShardId,
+    /// Its range lies inside the shard's, and its limit is at most [`MAX_PAGE_ENTRIES`].
+    pub query: Query,
+    pub content: Content,
+    /// The replica waits for a certified head with at least this counter.
+    pub min_counter: Counter,
+    /// The replica also waits until the changes to the query that it has accepted are certified.
+    pub waits_for_pending: bool,
+    /// Asks for the log path of the head at this sequence, the caller's watermark.
+    pub watermark_sequence: Option<u64>,
+    /// The hash of a certified head that the caller holds. If it is the served head, the page omits it.
+    pub known_head: Option<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Content {
+    Headers,
+    Values,
+    /// For a point query: up to [`MAX_PAGE_ENTRIES`] links of the chain, newest first, from the link
+    /// with hash `start` (default: the latest) down to `min_version`'s original link. Only that
+    /// last link carries a value, and only if `with_value` is set and the value is retained.
+    History { start: Option<Hash>, min_version: u64, with_value: bool },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Done,
+    Saved(Box<SavedRecord>),
+    /// An earlier attempt wrote `version`. The client confirms that with a proved read.
+    AlreadyApplied { version: u64 },
+    /// The condition failed, or the record is write-once. The client confirms that with a proved read.
+    Conflict { version: u64 },
+    Page(Box<Page>),
+    Freshness(Freshness),
+    Routes(Vec<Arc<Succession>>),
+    Membership(Vec<MembershipUpdate>),
+    Evidence(Vec<Evidence>),
+    Status(Box<NodeStatus>),
+    Service(Bytes),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// `None` if it is the request's `known_head`.
+    pub head: Option<Arc<CertifiedHead>>,
+    pub proof: Proof,
+    /// One record per proved entry, in order; for `Content::History`, the links of the chain.
+    pub records: Vec<Record>,
+    /// Empty unless the watermark's sequence is below the head's.
+    pub watermark_path: Vec<Hash>,
+    /// The replica's vote at the time that the request arrived; `None` if it has no vote.
+    pub freshness: Option<Freshness>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub header: RecordHeader,
+    /// `None` if not requested, not retained, or past [`MAX_PAGE_VALUE_BYTES`].
+    pub value: Option<Bytes>,
+}
+
+/// A member's vote in a read quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Freshness {
+    /// The vote counts only if this matches the descriptor's replica or the head's signer.
+    pub incarnation: u64,
+    /// The counter of the last accepted commit that changed the range. A seal changes every key.
+    pub counter: Counter,
+    pub promised_term: Term,
+}
+
+/// Why a node did not serve a request. Of the refusals of a write, only `OutcomeUnknown` allows
+/// that this attempt takes effect.
+#[derive(Clone, Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    #[error("the shard has successors")]
+    Moved(Vec<Arc<Succession>>),
+    #[error("the node is not the shard's writer")]
+    NotWriter { hint: Option<NodeId> },
+    #[error("the node does not hold the shard")]
+    UnknownShard,
+    #[error("the node is catching up")]
+    CatchingUp,
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("the write may still take effect: {0}")]
+    OutcomeUnknown(String),
+    #[error("the node is overloaded; retry after {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u32 },
+    #[error("the node's disk is full")]
+    DiskFull,
+    #[error("the owner forked the shard")]
+    Forked(Evidence),
+    #[error("quota exceeded: {0}")]
+    QuotaExceeded(String),
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+impl Condition {
+    /// Returns whether the condition holds for a key whose latest header is `current`.
+    pub fn is_met(&self, current: Option<&RecordHeader>) -> bool {
+        let is_live = current.is_some_and(|header| header.is_live);
+        match self {
+            Self::Always => true,
+            Self::Version(version) => current.map_or(0, |header| header.version) == *version,
+            Self::Live => is_live,
+            Self::NotLive => !is_live,
+        }
+    }
+}
