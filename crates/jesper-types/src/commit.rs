@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Descriptor, Hash, Head, HeadKind, Member, Mutation, ShardId, Signable, Signed, Term, hash_object};
+use crate::{Descriptor, Hash, Head, HeadKind, Member, Mutation, ShardId, Signable, Signed, Term, hash_object, NodeId, Receipt, REPLICA_COUNT, status::SuspicionReason};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
@@ -42,12 +42,17 @@ pub struct TermStart {
     pub promises: Vec<CitedPromise>,
     /// The ids of the fork evidence after which the owner resumes.
     pub cited_evidence: Vec<Hash>,
+    pub follows_seal: bool,
 }
 
 /// Ends a shard and names the one or two shards that continue it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     pub successors: Vec<Descriptor>,
+    /// The nodes that placement skips for the successors, because three members' checks of them failed.
+    pub excluded: Vec<(NodeId, SuspicionReason)>,
+    /// Three replicas' signatures on the [`SealPlan`], sorted by member index. A forced seal has none.
+    pub approvals: Vec<Receipt>,
     /// Present if fewer than four members remain. The range may then have lost saved writes.
     pub forced: Option<ForcedStart>,
 }
@@ -63,6 +68,19 @@ pub struct ForcedStart {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Incarnation {
     pub member: Member,
+}
+
+/// The part of a seal that replicas approve in advance, each against its own view of the pool.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealPlan {
+    pub shard: ShardId,
+    pub is_split: bool,
+    pub replicas: [Member; REPLICA_COUNT],
+    pub excluded: Vec<(NodeId, SuspicionReason)>,
+}
+
+impl Signable for SealPlan {
+    const DOMAIN: &'static str = "jesper.seal-plan";
 }
 
 impl Signable for Promise {
@@ -83,6 +101,7 @@ impl CommitBody {
     pub fn kind(&self) -> HeadKind {
         match self {
             Self::Write(_) => HeadKind::Write,
+            Self::TermStart(start) if start.follows_seal => HeadKind::TermStartAfterSeal,
             Self::TermStart(_) => HeadKind::TermStart,
             Self::Seal(_) => HeadKind::Seal,
         }

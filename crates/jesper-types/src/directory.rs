@@ -105,6 +105,9 @@ impl Shard {
     /// the tree root against which proofs verify.
     pub fn verify_head(&self, certified: &CertifiedHead, membership: &Membership, verifier: &Verifier) -> Result<Hash, VerifyError> {
         if certified.head.shard == self.id {
+            if certified.head.is_sealed() {
+                return Err(VerifyError::InvalidSeal("a head at or after a seal serves no reads"));
+            }
             certified.verify_quorum(&self.descriptor, membership, verifier)?;
         } else if self.base() != Some(&certified.head) || !certified.receipts.is_empty() {
             return Err(VerifyError::WrongShard);
@@ -221,5 +224,12 @@ impl Directory {
             successions.push(succession.clone());
         }
         successions
+    }
+
+    /// A left or only successor has its parent's range start, so it replaces the parent's route.
+    fn insert_shard(&mut self, descriptor: Descriptor, creation: Option<Arc<Succession>>) {
+        let shard = Arc::new(Shard { id: descriptor.compute_id(), descriptor, creation });
+        self.routes.entry(shard.descriptor.owner).or_default().insert(shard.descriptor.range.start.clone(), shard.clone());
+        self.shards.insert(shard.id, shard);
     }
 }

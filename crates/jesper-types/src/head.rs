@@ -24,6 +24,7 @@ pub enum HeadKind {
     Write,
     TermStart,
     Seal,
+    TermStartAfterSeal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,6 +57,11 @@ impl Signable for Head {
 impl Head {
     pub fn compute_hash(&self) -> Hash {
         hash_object("jesper.head-hash", self)
+    }
+
+    /// Returns whether this head's shard has ended at or before it.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.kind, HeadKind::Seal | HeadKind::TermStartAfterSeal)
     }
 
     /// Verifies that this head's log holds `head_hash` at `sequence`.
