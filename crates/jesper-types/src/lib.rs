@@ -17,7 +17,6 @@ pub mod signing;
 pub mod status;
 pub mod verifier;
 pub mod wire;
-pub mod work;
 
 pub use certificate::*;
 pub use commit::*;
