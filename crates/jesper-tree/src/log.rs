@@ -75,6 +75,11 @@ pub fn prove_inclusion_with(
     path
 }
 
+/// Returns the hash of an inner node of a log.
+pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
+    blake3::keyed_hash(NODE_KEY, [*left, *right].as_flattened()).into()
+}
+
 impl MerkleLog {
     pub fn new() -> Self {
         Self::default()
@@ -185,10 +190,6 @@ fn list_siblings(index: u64, size: u64) -> impl Iterator<Item = Range<u64>> {
         let start = (index >> height ^ 1) << height;
         (start < size).then(|| start..size.min(start.saturating_add(1 << height)))
     })
-}
-
-fn hash_node(left: &Hash, right: &Hash) -> Hash {
-    blake3::keyed_hash(NODE_KEY, [*left, *right].as_flattened()).into()
 }
 
 fn hash_root(size: u64, top: &Hash) -> Hash {

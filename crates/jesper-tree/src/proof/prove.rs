@@ -14,11 +14,16 @@ const INITIAL_CAPACITY: usize = 1536;
 impl Forest {
     /// Returns the proof of the first page of `query`'s answer in version `root`.
     pub fn prove(&self, root: Root, query: &Query) -> Proof {
+        self.prove_with_locations(root, query).0
+    }
+
+    /// Like [`Self::prove`], and also returns the `location` of each entry of the page, in key order.
+    pub fn prove_with_locations(&self, root: Root, query: &Query) -> (Proof, Vec<u64>) {
         let mut prover = Prover {
             nodes: &self.nodes,
             query,
             encoder: Encoder { bytes: Vec::with_capacity(INITIAL_CAPACITY) },
-            entry_count: 0,
+            locations: Vec::new(),
             leaf_hasher: BatchHasher::default(),
             leaf_hash_offsets: Vec::new(),
         };
@@ -30,7 +35,7 @@ impl Forest {
         for (&offset, hash) in prover.leaf_hash_offsets.iter().zip(prover.leaf_hasher.hash_batch()) {
             bytes[offset..][..hash.len()].copy_from_slice(hash);
         }
-        Proof(bytes)
+        (Proof(bytes), prover.locations)
     }
 }
 
@@ -38,7 +43,8 @@ struct Prover<'a> {
     nodes: &'a Nodes,
     query: &'a Query,
     encoder: Encoder,
-    entry_count: usize,
+    /// One per entry of the page.
+    locations: Vec<u64>,
     /// Pruned leaves are hashed together at the end and written at `leaf_hash_offsets`.
     leaf_hasher: BatchHasher,
     leaf_hash_offsets: Vec<usize>,
@@ -50,14 +56,16 @@ impl<'a> Prover<'a> {
         let summary = self.nodes.get_summary(id);
         if edge.is_outside_range
             || self.query.excludes_summary(&summary)
-            || is_page_full(self.query, self.entry_count, self.encoder.bytes.len())
+            || is_page_full(self.query, self.locations.len(), self.encoder.bytes.len())
         {
             return self.write_pruned(id, &summary);
         }
         let Some(inner) = self.nodes.get_inner(id) else {
-            let key = self.nodes.get_key(id);
-            self.entry_count += usize::from(self.query.range.contains(key));
-            return self.encoder.write_leaf(edge, key, &self.nodes.get_leaf(id));
+            let (key, leaf) = (self.nodes.get_key(id), self.nodes.get_leaf(id));
+            if self.query.range.contains(key) {
+                self.locations.push(leaf.location);
+            }
+            return self.encoder.write_leaf(edge, key, &leaf);
         };
         let key = known_key.unwrap_or_else(|| {
             // This descent also prefetches the nodes that the proof opens next.

@@ -78,6 +78,8 @@ fn location_is_stored_but_not_hashed() {
     let list_locations =
         |root| forest.iter_from(root, b"", None).map(|(_, leaf)| leaf.location).collect::<Vec<_>>();
     assert_eq!(list_locations(moved), [u64::MAX, 7]);
+    assert_eq!(forest.prove_with_locations(moved, &create_query(KeyRange::full())).1, [u64::MAX, 7]);
+    assert_eq!(forest.prove_with_locations(moved, &create_query(create_range("aa", "c"))).1, [7]);
     assert_eq!(list_locations(root), [0, 7]);
     assert_eq!(forest.get_root_hash(moved), forest.get_root_hash(root));
     assert_eq!(forest.prove(moved, &Query::point("a")), forest.prove(root, &Query::point("a")));
