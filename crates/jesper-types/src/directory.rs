@@ -126,7 +126,8 @@ impl Shard {
         certificate.head().verify_record(&saved.record)
     }
 
-    fn verify_succession(&self, succession: &Succession, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    /// Verifies that `succession`, whose parent is this shard, is a valid and certified seal.
+    pub fn verify_succession(&self, succession: &Succession, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
         let Succession { seal, certificate } = succession;
         let head = certificate.head();
         if head.kind != HeadKind::Seal || head.batch_root != seal.compute_hash() {

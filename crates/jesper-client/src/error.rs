@@ -1,0 +1,189 @@
+//! Errors of the record layer, typed by blame. Proved absence is a result, never an error.
+
+use std::{fmt, io, path::PathBuf, sync::Arc};
+
+use jesper_tree::ProofError;
+use jesper_types::{ConfigError, Evidence, KeyError, PoolId, VerifyError, wire::Refusal};
+
+use crate::LinkError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The caller's mistake.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// Too few members answered in time. No node reported that it accepted the write.
+    #[error("unavailable: {0}")]
+    Unavailable(Answers),
+    /// The write is not known to be saved, but it may have taken effect or may still do so.
+    #[error("the write may still take effect: {0}")]
+    OutcomeUnknown(Answers),
+    /// A proved read shows that the write's condition failed and that the write never applies.
+    #[error("version conflict: the current version is {version}")]
+    Conflict { version: u64 },
+    /// No answer could be proved, and at least one member sent data that failed verification.
+    #[error("verification failed: {0}")]
+    Verification(Answers),
+    /// A proof file or an exported proof failed verification.
+    #[error("verification failed: {0}")]
+    InvalidProof(Violation),
+    #[error("the owner forked the shard; the evidence id is {}", hex::encode(.0.compute_id()))]
+    Forked(Evidence),
+    #[error("quota exceeded: {0}")]
+    QuotaExceeded(String),
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    #[error("{0}")]
+    Config(Arc<ConfigError>),
+    #[error("cannot use the client state in {}: {cause}", path.display())]
+    State { path: PathBuf, cause: Arc<io::Error> },
+}
+
+/// The last answer of each node that an operation asked, by node name.
+#[derive(Clone, Debug, Default)]
+pub struct Answers(pub Vec<(String, Answer)>);
+
+/// What one node contributed to a failed operation.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Answer {
+    #[error("no reply before the timeout")]
+    NoReply,
+    #[error("voted")]
+    Voted,
+    #[error("reported commit {sequence}, for which no replica served a certificate")]
+    NewerCommit { sequence: u64 },
+    #[error("does not hold the value")]
+    MissingValue,
+    #[error("reported a version conflict that a proved read does not show to be final")]
+    UnconfirmedConflict,
+    #[error("{0}")]
+    Unreachable(LinkError),
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("{0}")]
+    Invalid(Violation),
+}
+
+/// Why data failed verification. It blames whoever supplied the data.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error(transparent)]
+    Signed(#[from] VerifyError),
+    #[error("invalid tree proof: {0}")]
+    Proof(ProofError),
+    #[error("the head at sequence {served} is older than the required head at sequence {required}")]
+    StaleHead { served: u64, required: u64 },
+    #[error("the head does not extend the watermark at sequence {sequence}")]
+    DivergentHead { sequence: u64 },
+    #[error("the page has {actual} records, but its proof has {expected} entries")]
+    RecordCount { actual: usize, expected: usize },
+    #[error("a record's header does not match its proved leaf")]
+    HeaderMismatch,
+    #[error("a value does not match the hash in its header")]
+    ValueMismatch,
+    #[error("a history link is not the predecessor of the link before it")]
+    BrokenHistory,
+    #[error("the history does not end at the requested version")]
+    IncompleteHistory,
+    #[error("the pages do not tile the claimed range")]
+    IncompleteRange,
+    #[error("the proof belongs to another pool, {0}")]
+    WrongPool(PoolId),
+    #[error("the saved record is not the requested write")]
+    WrongRecord,
+    #[error("the fork evidence concerns another shard")]
+    UnrelatedEvidence,
+    #[error("the response type does not match the request")]
+    UnexpectedResponse,
+    #[error("malformed data: {0}")]
+    Malformed(String),
+}
+
+impl Error {
+    /// Returns the exit code that the `jesper` command uses for this error.
+    pub fn get_exit_code(&self) -> u8 {
+        match self {
+            Self::Config(_) | Self::State { .. } => 1,
+            Self::InvalidArgument(_) => 2,
+            Self::Unavailable(_) | Self::OutcomeUnknown(_) => 4,
+            Self::Conflict { .. } => 5,
+            Self::Verification(_) | Self::InvalidProof(_) => 6,
+            Self::Forked(_) => 7,
+            Self::QuotaExceeded(_) | Self::PermissionDenied(_) => 8,
+        }
+    }
+
+    /// Returns the error for a refusal that blames the caller, so that a retry cannot succeed.
+    pub(crate) fn from_final_refusal(refusal: &Refusal) -> Option<Self> {
+        match refusal {
+            Refusal::QuotaExceeded(message) => Some(Self::QuotaExceeded(message.clone())),
+            Refusal::PermissionDenied(message) => Some(Self::PermissionDenied(message.clone())),
+            Refusal::Invalid(message) => Some(Self::InvalidArgument(message.clone())),
+            _ => None,
+        }
+    }
+}
+
+impl Answers {
+    /// Returns the verification failures among the answers.
+    pub fn list_violations(&self) -> impl Iterator<Item = &Violation> {
+        self.0.iter().filter_map(|(_, answer)| match answer {
+            Answer::Invalid(violation) => Some(violation),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn into_error(self) -> Error {
+        let has_violation = self.list_violations().any(|violation| !violation.needs_membership_refresh());
+        if has_violation { Error::Verification(self) } else { Error::Unavailable(self) }
+    }
+}
+
+impl Violation {
+    /// Returns whether an outdated membership of the client can explain this failure.
+    pub(crate) fn needs_membership_refresh(&self) -> bool {
+        matches!(self, Self::Signed(VerifyError::UnknownSigner(_) | VerifyError::InvalidSeal(_)))
+    }
+}
+
+impl From<KeyError> for Error {
+    fn from(error: KeyError) -> Self {
+        Self::InvalidArgument(error.to_string())
+    }
+}
+
+impl From<ConfigError> for Error {
+    fn from(error: ConfigError) -> Self {
+        Self::Config(Arc::new(error))
+    }
+}
+
+impl From<Violation> for Error {
+    fn from(violation: Violation) -> Self {
+        Self::InvalidProof(violation)
+    }
+}
+
+impl From<VerifyError> for Error {
+    fn from(error: VerifyError) -> Self {
+        Self::InvalidProof(error.into())
+    }
+}
+
+impl<T: Into<Violation>> From<T> for Answer {
+    fn from(violation: T) -> Self {
+        Self::Invalid(violation.into())
+    }
+}
+
+impl fmt::Display for Answers {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        if self.0.is_empty() {
+            return formatter.write_str("the membership lists no node to ask");
+        }
+        let parts: Vec<_> = self.0.iter().map(|(name, answer)| format!("{name}: {answer}")).collect();
+        formatter.write_str(&parts.join("; "))
+    }
+}

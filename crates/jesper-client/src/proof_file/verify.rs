@@ -1,0 +1,133 @@
+//! Offline verification. It shows what a certified head contains, not that the head is current.
+
+use std::sync::Arc;
+
+use jesper_types::{
+    Directory, Evidence, KeyRange, Membership, Query, Shard, ShardId, Succession, Verifier, VerifyError,
+};
+
+use super::{PageProof, ProofFile, RangeProof, ReceiptProof};
+use crate::{ProvedPage, SaveProof, SavedWrite, Verified, Violation, records::page::Layout};
+
+/// Verifies exported proofs against a pool's membership. Threads can share it.
+pub struct ProofVerifier {
+    membership: Membership,
+    verifier: Verifier,
+}
+
+/// Pages of one owner that tile `covered`.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ProvedRange {
+    /// At least one page.
+    pub pages: Vec<Verified<ProvedPage>>,
+    /// The claimed range, or a prefix of it that holds the claimed number of records.
+    pub covered: KeyRange,
+}
+
+impl ProofVerifier {
+    pub fn new(membership: Membership) -> Self {
+        Self { verifier: Verifier::new(membership.pool_id()), membership }
+    }
+
+    /// Returns a verifier for the claim in `file`, after checking its pool id and membership updates.
+    pub fn for_file(membership: Membership, file: &ProofFile) -> Result<Self, Violation> {
+        if file.pool != membership.pool_id() {
+            return Err(Violation::WrongPool(file.pool));
+        }
+        let mut this = Self::new(membership);
+        let result = this.membership.apply_updates(&file.membership_updates, &this.verifier);
+        result
+            .map(|_| this)
+            .map_err(|error| Violation::Malformed(format!("invalid membership update: {error}")))
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    /// Verifies one page. The caller checks that its `owner()`, `query` and `covered` are the expected ones.
+    pub fn verify_page(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
+        let PageProof { lineage, shard, head, query, proof, mut records, excess_records, min_version } = page;
+        let shard = self.verify_lineage(&lineage, shard)?;
+        shard.verify_head(&head, &self.membership, &self.verifier)?;
+        let layout = match min_version {
+            Some(_) if !excess_records.is_empty() => return Err(Violation::BrokenHistory),
+            Some(min_version) => Layout::Chain { start: None, min_version },
+            None => Layout::Entries,
+        };
+        let record_count = records.len();
+        records.extend(excess_records);
+        let mut page = ProvedPage::verify(shard, head, query, proof, records, layout)?;
+        if record_count < page.records.len() {
+            page.truncate_at(record_count);
+        }
+        if page.get_next_link().is_some() {
+            Err(Violation::IncompleteHistory)
+        } else {
+            Ok(Verified::new(page))
+        }
+    }
+
+    /// Verifies a page that decides the state of one key, `query.range.start`.
+    pub fn verify_record(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
+        if page.query != Query::point(&page.query.range.start) || !page.excess_records.is_empty() {
+            return Err(Violation::Malformed("a record proof needs a complete point query".into()));
+        }
+        self.verify_page(page)
+    }
+
+    /// Verifies that the pages tile `proof.range` from its start to its end or to `proof.limit` records.
+    pub fn verify_range(&self, proof: RangeProof) -> Result<Verified<ProvedRange>, Violation> {
+        let pages =
+            proof.pages.into_iter().map(|page| self.verify_page(page)).collect::<Result<Vec<_>, _>>()?;
+        let mut covered = KeyRange { start: proof.range.start.clone(), end: Some(proof.range.start.clone()) };
+        for page in &pages {
+            if page.owner() != pages[0].owner() {
+                return Err(VerifyError::WrongShard.into());
+            }
+            if page.query.changed_since.is_some()
+                || page.covered.is_empty()
+                || covered.end.as_ref() != Some(&page.covered.start)
+            {
+                return Err(Violation::IncompleteRange);
+            }
+            covered.end.clone_from(&page.covered.end);
+        }
+        let record_count: u64 = pages.iter().map(|page| page.records.len() as u64).sum();
+        let reaches_limit =
+            proof.limit.is_some_and(|limit| record_count >= limit) && proof.range.covers(&covered);
+        if pages.is_empty() || !(covered == proof.range || reaches_limit) {
+            return Err(Violation::IncompleteRange);
+        }
+        Ok(Verified::new(ProvedRange { pages, covered }))
+    }
+
+    pub fn verify_receipt(&self, proof: ReceiptProof) -> Result<Verified<SavedWrite>, Violation> {
+        let ReceiptProof { lineage, saved } = proof;
+        let shard = self.verify_lineage(&lineage, saved.certificate.certified.head.shard)?;
+        shard.verify_saved(&saved, &self.membership, &self.verifier)?;
+        Ok(Verified::new(SavedWrite {
+            header: saved.record.header.clone(),
+            shard,
+            proof: SaveProof::Commit(Box::new(saved)),
+        }))
+    }
+
+    pub fn verify_evidence(&self, evidence: Evidence) -> Result<Verified<Evidence>, Violation> {
+        evidence.verify(&self.membership, &self.verifier)?;
+        Ok(Verified::new(evidence))
+    }
+
+    fn verify_lineage(&self, lineage: &[Arc<Succession>], shard: ShardId) -> Result<Arc<Shard>, VerifyError> {
+        let mut directory = Directory::new(&self.membership);
+        for succession in lineage {
+            directory.add_succession(succession, &self.membership, &self.verifier)?;
+        }
+        directory.get_shard(&shard).cloned().ok_or(VerifyError::UnknownShard(shard))
+    }
+}

@@ -1,0 +1,268 @@
+//! Requests that are not reads or writes: membership, routes, evidence, status, services and shard control.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
+use jesper_types::{
+    Counter, Evidence, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, Timestamp,
+    status::NodeStatus,
+    wire::{MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response},
+};
+
+use super::{Consistency, Environment, ReadOptions, RecordClient};
+use crate::{Answer, Answers, Error, Result, Verified, Violation};
+
+/// Pool-wide questions go to one node in each of this many labs.
+const SAMPLED_LAB_COUNT: usize = 6;
+/// After the first answer to a pool-wide question, slower nodes get this much time.
+const STRAGGLER_TIMEOUT_US: u64 = 500_000;
+const OWNER_RETRY_INTERVAL_US: u64 = 100_000;
+/// A node of the owner gets this much time for a split or resumption before the next one is asked.
+const OWNER_REQUEST_TIMEOUT_US: u64 = 3_000_000;
+
+/// The members that are currently responsible for a key.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Location {
+    pub shard: Arc<Shard>,
+    /// The signer of the certified head with `counter`.
+    pub writer: NodeId,
+    pub counter: Counter,
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Sends `request` to `node` once and returns its unverified response. A refusal is an error.
+    pub async fn call_node(&self, node: NodeId, request: Request) -> Result<Response> {
+        let result = self.call_until(node, request, self.compute_deadline()).await;
+        result.map_err(|answer| self.create_error(vec![(node, answer)]))
+    }
+
+    /// Calls the service `name` in the process of `node` once.
+    pub async fn call_service(&self, node: NodeId, name: &str, payload: impl Into<Bytes>) -> Result<Bytes> {
+        match self.call_node(node, Request::Service { name: name.into(), payload: payload.into() }).await? {
+            Response::Service(payload) => Ok(payload),
+            _ => Err(self.create_error(vec![(node, Violation::UnexpectedResponse.into())])),
+        }
+    }
+
+    /// Returns the node's unverified report about itself.
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
+        match self.call_node(node, Request::Status).await? {
+            Response::Status(status) => Ok(*status),
+            _ => Err(self.create_error(vec![(node, Violation::UnexpectedResponse.into())])),
+        }
+    }
+
+    /// Applies the valid ones among `updates`.
+    pub fn apply_membership_updates(&self, updates: &[MembershipUpdate]) {
+        if self.view().apply_membership_updates(updates)
+            && let Some(config) = self.shared.config.get()
+        {
+            // The file is a cache: without it the next process fetches the updates again.
+            let _ = config.save_membership(&self.get_membership());
+        }
+    }
+
+    /// Fetches membership updates from nodes of several labs.
+    pub async fn refresh_membership(&self) -> Result<()> {
+        let request = Request::Membership(self.get_membership().compute_digest());
+        for response in self.call_nodes(self.select_pool_nodes(SAMPLED_LAB_COUNT), request).await? {
+            if let Response::Membership(updates) = response {
+                self.apply_membership_updates(&updates);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the lab with the name or hexadecimal id `name`. An unknown name refreshes the membership.
+    pub async fn resolve_lab(&self, name: &str) -> Result<LabId> {
+        let find_lab = || self.get_membership().find_lab(name).map(|lab| lab.id);
+        if find_lab().is_none() {
+            self.refresh_membership().await?;
+        }
+        find_lab().ok_or_else(|| Error::InvalidArgument(format!("the pool has no lab named {name:?}")))
+    }
+
+    /// Returns shards of `owner` that tile `range`, in key order. One may have split since; reads of
+    /// its range then follow the split.
+    pub async fn list_shards(&self, owner: LabId, range: &KeyRange) -> Result<Vec<Arc<Shard>>> {
+        let first_route = self.find_route(owner, &range.start).await?;
+        let root = first_route.lineage_ids[first_route.lineage_ids.len() - 1];
+        let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 2);
+        let nodes = [owner_nodes, self.select_pool_nodes(QUORUM_SIZE)].concat();
+        let mut remainder = range.clone();
+        loop {
+            let request = Request::Routes { shard: root, range: remainder.clone() };
+            let start = remainder.start.clone();
+            for response in self.call_nodes(nodes.clone(), request).await? {
+                let Response::Routes(successions) = response else { continue };
+                if self.view().add_successions(&successions).is_err() {
+                    self.refresh_membership().await?;
+                }
+                // Successions arrive in key order, so a full response continues at its last shard.
+                if self.view().add_successions(&successions).is_ok()
+                    && let Some(last) = successions
+                        .get(MAX_ROUTE_SUCCESSIONS - 1)
+                        .and_then(|last| last.seal.successors.first())
+                {
+                    remainder.start = remainder.start.max(last.range.start.clone());
+                }
+            }
+            if remainder.start == start {
+                return Ok(self.view().read_directory(|directory| directory.list_shards(&owner, range)));
+            }
+        }
+    }
+
+    /// Returns the shard that holds the tree key `key`, confirmed by a quorum unless it is forked.
+    pub async fn locate(&self, owner: LabId, key: &[u8]) -> Result<Location> {
+        let read_head = |consistency| {
+            self.read_query(
+                owner,
+                Query::point(key),
+                ReadOptions { consistency, headers_only: true, ..Default::default() },
+            )
+        };
+        let page = match read_head(Consistency::Fresh).await {
+            Err(Error::Forked(_)) => read_head(Consistency::AllowStale).await?,
+            result => result?,
+        };
+        Ok(Location {
+            shard: page.shard.clone(),
+            writer: page.head.head.signer.node,
+            counter: page.head.head.counter,
+        })
+    }
+
+    /// Returns the valid evidence that nodes of several labs hold, sorted by id.
+    pub async fn list_evidence(&self) -> Result<Vec<Verified<Evidence>>> {
+        let own_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&self.lab()), 1);
+        let nodes = [own_nodes, self.select_pool_nodes(SAMPLED_LAB_COUNT)].concat();
+        let responses = self.call_nodes(nodes, Request::ListEvidence).await?;
+        self.refresh_membership().await?;
+        let (membership, mut evidence_by_id) = (self.get_membership(), BTreeMap::new());
+        for response in responses {
+            let Response::Evidence(list) = response else { continue };
+            let valid =
+                list.into_iter().filter(|evidence| evidence.verify(&membership, self.verifier()).is_ok());
+            evidence_by_id.extend(valid.map(|evidence| (evidence.compute_id(), Verified::new(evidence))));
+        }
+        Ok(evidence_by_id.into_values().collect())
+    }
+
+    /// Splits `shard` of this client's lab before the tree key `key`, or at its median.
+    pub async fn split_shard(&self, shard: &Shard, key: Option<&[u8]>) -> Result<()> {
+        self.call_owner(shard, Request::Split { shard: shard.id, key: key.map(<[u8]>::to_vec) }).await
+    }
+
+    /// Lets the forked `shard` of this client's lab accept writes again, in a term that cites the evidence.
+    pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
+        self.call_owner(shard, Request::Resume { shard: shard.id }).await
+    }
+
+    /// Returns one directory node in each of up to `count` random labs.
+    pub(super) fn select_pool_nodes(&self, count: usize) -> Vec<NodeId> {
+        let membership = self.get_membership();
+        let select_node = |lab: LabId| self.select_random_nodes(membership.list_directory_nodes(&lab), 1);
+        self.select_random_nodes(membership.list_labs().flat_map(|lab| select_node(lab.id)).collect(), count)
+    }
+
+    pub(super) fn select_random_nodes(&self, mut nodes: Vec<NodeId>, count: usize) -> Vec<NodeId> {
+        nodes.sort_by_cached_key(|_| self.environment().generate_random());
+        nodes.truncate(count);
+        nodes
+    }
+
+    pub(super) fn name_answers(&self, answers: impl IntoIterator<Item = (NodeId, Answer)>) -> Answers {
+        let membership = self.get_membership();
+        Answers(answers.into_iter().map(|(node, answer)| (membership.get_node_name(&node), answer)).collect())
+    }
+
+    async fn call_until(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: Timestamp,
+    ) -> Result<Response, Answer> {
+        let reply = self.environment().send_request(&self.get_membership(), node, request);
+        match select(reply, self.environment().sleep_until(deadline)).await {
+            Either::Left((Ok(Response::Refused(refusal)), _)) => Err(Answer::Refused(refusal)),
+            Either::Left((result, _)) => result.map_err(Answer::Unreachable),
+            Either::Right(_) => Err(Answer::NoReply),
+        }
+    }
+
+    /// Returns the responses of up to four of `nodes`, and fails if there is none.
+    async fn call_nodes(&self, nodes: Vec<NodeId>, request: Request) -> Result<Vec<Response>> {
+        let deadline = self.compute_deadline();
+        let call_node = async |node| {
+            self.call_until(node, request.clone(), deadline).await.map_err(|answer| (node, answer))
+        };
+        let mut calls = FuturesUnordered::new();
+        for node in nodes {
+            calls.push(call_node(node));
+        }
+        let mut failures = Vec::new();
+        let mut responses = loop {
+            match calls.next().await {
+                Some(Ok(response)) => break vec![response],
+                Some(Err(failure)) => failures.push(failure),
+                None => return Err(self.create_error(failures)),
+            }
+        };
+        let straggler_deadline = self.environment().get_time() + STRAGGLER_TIMEOUT_US;
+        let mut calls = calls.take_until(self.environment().sleep_until(straggler_deadline));
+        while responses.len() < QUORUM_SIZE
+            && let Some(result) = calls.next().await
+        {
+            responses.extend(result);
+        }
+        Ok(responses)
+    }
+
+    /// Sends `request` to the owner's nodes in turn until one has carried it out.
+    async fn call_owner(&self, shard: &Shard, request: Request) -> Result<()> {
+        let deadline = self.compute_deadline();
+        let writers = self.get_membership().list_writers(&shard.descriptor);
+        let mut writers = writers.into_iter().cycle();
+        let mut failures = BTreeMap::new();
+        let mut target = writers.next();
+        while let Some(node) = target
+            && let now = self.environment().get_time()
+            && now < deadline
+        {
+            let attempt_deadline = deadline.min(now + OWNER_REQUEST_TIMEOUT_US);
+            let Err(answer) = self.call_until(node, request.clone(), attempt_deadline).await else {
+                return Ok(());
+            };
+            target = match &answer {
+                Answer::Refused(Refusal::NotWriter { hint: Some(hint) }) => Some(*hint),
+                Answer::Refused(refusal)
+                    if matches!(refusal, Refusal::Moved(_))
+                        || Error::from_final_refusal(refusal).is_some() =>
+                {
+                    return Err(self.create_error(vec![(node, answer)]));
+                }
+                _ => writers.next(),
+            };
+            if failures.insert(node, answer).is_some() {
+                self.environment().sleep_until(now + OWNER_RETRY_INTERVAL_US).await;
+            }
+        }
+        Err(self.create_error(failures.into_iter().collect()))
+    }
+
+    /// Blames the caller if every node did.
+    fn create_error(&self, answers: Vec<(NodeId, Answer)>) -> Error {
+        let final_errors = answers.iter().map(|(_, answer)| match answer {
+            Answer::Refused(refusal) => Error::from_final_refusal(refusal),
+            _ => None,
+        });
+        final_errors.reduce(Option::and).flatten().unwrap_or_else(|| self.name_answers(answers).into_error())
+    }
+}

@@ -1,0 +1,247 @@
+//! The outstanding requests of one operation on one shard.
+//!
+//! An exchange handles what all operations share: redirects, fork evidence, outdated membership, and
+//! asking other nodes for routes when the shard's members do not answer.
+
+use std::{future::poll_fn, sync::Arc, sync::atomic::Ordering::Relaxed, task::Poll};
+
+use futures::FutureExt;
+use jesper_types::{
+    Evidence, KeyRange, Membership, NodeId, Succession, Timestamp,
+    wire::{Refusal, Request, Response},
+};
+
+use super::{Environment, LinkError, RecordClient, view::Route};
+use crate::{Answer, Answers, Violation};
+
+/// One process asks for a shard's routes and the membership at most once in this time.
+const DISCOVERY_INTERVAL_US: u64 = 200_000;
+const MIN_BACKOFF_US: u64 = 10_000;
+const MAX_BACKOFF_US: u64 = 400_000;
+
+pub(super) struct Exchange<'a, E: Environment, P> {
+    pub client: &'a RecordClient<E>,
+    pub route: &'a Route,
+    pub membership: Arc<Membership>,
+    /// The time of the last event.
+    pub now: Timestamp,
+    pub deadline: Timestamp,
+    pub calls: Vec<Call<P>>,
+    /// Parallel to `calls`.
+    replies: Vec<E::Reply>,
+    discovery_replies: Vec<E::Reply>,
+    /// Successions that may verify once the membership is refreshed.
+    unverified_successions: Vec<Arc<Succession>>,
+    may_be_sealed: bool,
+    timer: Option<(Timestamp, E::Timer)>,
+    /// The key for which discovery asks for routes.
+    key: &'a [u8],
+}
+
+pub(super) struct Call<P> {
+    pub node: NodeId,
+    pub sent_at: Timestamp,
+    pub purpose: P,
+}
+
+pub(super) enum Event<P> {
+    /// A refusal is an `Err`. The evidence in `Refusal::Forked` is verified and concerns this shard.
+    Reply(Call<P>, Result<Response, Answer>),
+    /// The wake time passed, or the membership changed.
+    Wake,
+    /// The shard has verified successors, so the operation must be routed again.
+    Sealed,
+    Deadline,
+}
+
+enum Input {
+    Reply(usize, Result<Response, LinkError>),
+    Discovery(usize, Result<Response, LinkError>),
+    Timer,
+}
+
+impl<'a, E: Environment, P> Exchange<'a, E, P> {
+    pub fn new(client: &'a RecordClient<E>, route: &'a Route, key: &'a [u8], deadline: Timestamp) -> Self {
+        Self {
+            client,
+            route,
+            membership: client.get_membership(),
+            now: client.environment().get_time(),
+            deadline,
+            calls: Vec::new(),
+            replies: Vec::new(),
+            discovery_replies: Vec::new(),
+            unverified_successions: Vec::new(),
+            may_be_sealed: false,
+            timer: None,
+            key,
+        }
+    }
+
+    pub fn send_request(&mut self, node: NodeId, request: Request, purpose: P) {
+        self.replies.push(self.client.environment().send_request(&self.membership, node, request));
+        self.calls.push(Call { node, sent_at: self.now, purpose });
+    }
+
+    /// Waits for a reply, for `wake_at` or for the deadline. It can return `Event::Wake` early.
+    pub async fn wait_for_event(&mut self, wake_at: Timestamp) -> Event<P> {
+        if self.now >= self.deadline {
+            return Event::Deadline;
+        }
+        // Checked before waiting, so that the operation has seen the reply that revealed the seal.
+        if std::mem::take(&mut self.may_be_sealed) && self.client.view().is_sealed(&self.route.shard.id) {
+            return Event::Sealed;
+        }
+        let input = self.wait_for_input(wake_at.min(self.deadline)).await;
+        self.now = self.client.environment().get_time();
+        self.may_be_sealed = true;
+        match input {
+            Input::Timer => Event::Wake,
+            Input::Discovery(index, result) => {
+                drop(self.discovery_replies.remove(index));
+                self.handle_discovery(result);
+                Event::Wake
+            }
+            Input::Reply(index, result) => {
+                drop(self.replies.remove(index));
+                let call = self.calls.remove(index);
+                let result = self.classify_result(call.node, result);
+                self.may_be_sealed = result.is_err();
+                Event::Reply(call, result)
+            }
+        }
+    }
+
+    /// Asks for routes and membership updates if they can explain `answer`.
+    pub fn investigate_answer(&mut self, node: NodeId, answer: &Answer) {
+        match answer {
+            Answer::Invalid(violation) if violation.needs_membership_refresh() => {
+                self.request_membership(node)
+            }
+            Answer::Refused(Refusal::NotWriter { hint: Some(hint) })
+                if !self.membership.is_known_node(hint) =>
+            {
+                self.request_membership(node);
+            }
+            Answer::Unreachable(_) | Answer::Refused(Refusal::UnknownShard) => self.start_discovery(),
+            _ => {}
+        }
+    }
+
+    /// Asks a node of the owner and a node of any lab whether the shard or the membership has changed.
+    pub fn start_discovery(&mut self) {
+        let claim_turn = |next| (self.now >= next).then_some(self.now + DISCOVERY_INTERVAL_US);
+        if self.route.next_discovery_at.fetch_update(Relaxed, Relaxed, claim_turn).is_err() {
+            return;
+        }
+        let writers = self.membership.list_writers(&self.route.shard.descriptor);
+        let nodes = [self.client.select_random_nodes(writers, 1), self.client.select_pool_nodes(1)];
+        for node in nodes.into_iter().flatten() {
+            self.request_membership(node);
+            let request = Request::Routes { shard: self.route.shard.id, range: KeyRange::point(self.key) };
+            self.send_discovery(node, request);
+        }
+    }
+
+    /// Returns a time for the next attempt after `failure_count` failures, with jitter.
+    pub fn compute_retry_time(&self, failure_count: u32, answer: &Answer) -> Timestamp {
+        let backoff = (MIN_BACKOFF_US << failure_count.min(16)).min(MAX_BACKOFF_US) / 2;
+        let hint = match answer {
+            Answer::Refused(Refusal::Overloaded { retry_after_ms }) => u64::from(*retry_after_ms) * 1000,
+            _ => 0,
+        };
+        self.now + backoff.max(hint) + self.client.environment().generate_random() % backoff
+    }
+
+    pub fn name_answers(&self, answers: impl IntoIterator<Item = (NodeId, Answer)>) -> Answers {
+        self.client.name_answers(answers)
+    }
+
+    async fn wait_for_input(&mut self, wake_at: Timestamp) -> Input {
+        // Registering a timer costs more than an early wake-up, so an earlier timer stays.
+        if self.timer.as_ref().is_none_or(|(time, _)| wake_at < *time) {
+            self.timer = Some((wake_at, self.client.environment().sleep_until(wake_at)));
+        }
+        poll_fn(|context| {
+            let mut poll_replies = |replies: &mut [E::Reply]| {
+                replies.iter_mut().enumerate().find_map(|(index, reply)| match reply.poll_unpin(context) {
+                    Poll::Ready(result) => Some((index, result)),
+                    Poll::Pending => None,
+                })
+            };
+            if let Some((index, result)) = poll_replies(&mut self.discovery_replies) {
+                return Poll::Ready(Input::Discovery(index, result));
+            }
+            if let Some((index, result)) = poll_replies(&mut self.replies) {
+                return Poll::Ready(Input::Reply(index, result));
+            }
+            let expired_timer = self.timer.take_if(|(_, timer)| timer.poll_unpin(context).is_ready());
+            expired_timer.map_or(Poll::Pending, |_| Poll::Ready(Input::Timer))
+        })
+        .await
+    }
+
+    fn classify_result(
+        &mut self,
+        node: NodeId,
+        result: Result<Response, LinkError>,
+    ) -> Result<Response, Answer> {
+        let answer = match result {
+            Ok(Response::Refused(refusal)) => match self.verify_refusal(&refusal) {
+                Ok(()) => Answer::Refused(refusal),
+                Err(violation) => Answer::Invalid(violation),
+            },
+            Ok(response) => return Ok(response),
+            Err(error) => Answer::Unreachable(error),
+        };
+        self.membership = self.client.get_membership();
+        self.investigate_answer(node, &answer);
+        Err(answer)
+    }
+
+    fn verify_refusal(&mut self, refusal: &Refusal) -> Result<(), Violation> {
+        match refusal {
+            Refusal::Moved(successions) => self.add_successions(successions),
+            Refusal::Forked(evidence) => self.verify_fork(evidence),
+            _ => Ok(()),
+        }
+    }
+
+    /// Verifies that `evidence` shows a fork that overlaps this shard.
+    pub fn verify_fork(&self, evidence: &Evidence) -> Result<(), Violation> {
+        evidence.verify(&self.client.get_membership(), self.client.verifier())?;
+        let descriptor = &self.route.shard.descriptor;
+        let is_related = evidence.as_fork().is_some_and(|fork| fork.stops_shard(descriptor, fork.term()));
+        if is_related { Ok(()) } else { Err(Violation::UnrelatedEvidence) }
+    }
+
+    fn add_successions(&mut self, successions: &[Arc<Succession>]) -> Result<(), Violation> {
+        let result = self.client.view().add_successions(successions).map_err(Violation::from);
+        if result.as_ref().is_err_and(Violation::needs_membership_refresh) {
+            self.unverified_successions = successions.to_vec();
+        }
+        result
+    }
+
+    fn request_membership(&mut self, node: NodeId) {
+        self.send_discovery(node, Request::Membership(self.membership.compute_digest()));
+    }
+
+    fn send_discovery(&mut self, node: NodeId, request: Request) {
+        self.discovery_replies.push(self.client.environment().send_request(&self.membership, node, request));
+    }
+
+    /// A failed discovery changes nothing: the members' own answers explain a refusal.
+    fn handle_discovery(&mut self, result: Result<Response, LinkError>) {
+        let successions = match result {
+            Ok(Response::Routes(successions)) => successions,
+            Ok(Response::Membership(updates)) => {
+                self.client.apply_membership_updates(&updates);
+                self.membership = self.client.get_membership();
+                std::mem::take(&mut self.unverified_successions)
+            }
+            _ => return,
+        };
+        let _ = self.add_successions(&successions);
+    }
+}

@@ -1,0 +1,105 @@
+//! Per-node latency estimates and failure counts, and the budget for extra requests.
+//!
+//! These values only order and time requests. Concurrent updates may overwrite each other.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use jesper_types::Timestamp;
+
+/// An estimate this old is ignored once, so that one request measures the node again.
+const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
+/// A node is avoided for this time after a failure. It doubles with each consecutive failure.
+const BASE_AVOIDANCE_US: u64 = 100_000;
+const MAX_FAILURE_COUNT: u64 = 7;
+/// One extra request is allowed per this many operations.
+const OPERATIONS_PER_EXTRA_REQUEST: u64 = 10;
+const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct NodeHealth {
+    /// The smoothed round trip in microseconds, or 0 before the first sample.
+    latency: AtomicU64,
+    deviation: AtomicU64,
+    failure_count: AtomicU64,
+    /// The time of the last request or failure.
+    used_at: AtomicU64,
+}
+
+/// A token bucket that operations fill and that hedges or retries drain.
+#[derive(Default)]
+pub(super) struct RequestBudget {
+    debt: AtomicU64,
+}
+
+impl NodeHealth {
+    /// Returns a sort key; the lowest is asked first. `random` spreads load over similar nodes.
+    pub fn compute_rank(&self, now: Timestamp, random: u8) -> (u64, u64) {
+        let idle_time = now.saturating_sub(self.used_at.load(Relaxed));
+        let failure_count = self.failure_count.load(Relaxed);
+        let is_avoided = idle_time < BASE_AVOIDANCE_US << failure_count;
+        let latency = if idle_time < ESTIMATE_LIFETIME_US { self.latency.load(Relaxed) } else { 0 };
+        (if is_avoided { failure_count } else { 0 }, (latency + 1) * (256 + u64::from(random)))
+    }
+
+    /// Returns the time within which nearly all of the node's replies arrive.
+    pub fn estimate_reply_time(&self) -> Option<u64> {
+        let latency = self.latency.load(Relaxed);
+        (latency > 0).then(|| latency + 4 * self.deviation.load(Relaxed))
+    }
+
+    pub fn record_request(&self, now: Timestamp) {
+        self.used_at.store(now, Relaxed);
+    }
+
+    /// Smooths `sample` with the gains of TCP's retransmission timer.
+    pub fn record_latency(&self, sample: u64) {
+        let sample = sample.max(1);
+        let (latency, deviation) = match self.latency.load(Relaxed) {
+            0 => (sample, sample / 4),
+            old => ((7 * old + sample) / 8, (3 * self.deviation.load(Relaxed) + old.abs_diff(sample)) / 4),
+        };
+        self.latency.store(latency, Relaxed);
+        self.deviation.store(deviation, Relaxed);
+    }
+
+    pub fn record_success(&self) {
+        // Halving keeps a node that votes but fails to serve data mostly avoided.
+        let _ = self.failure_count.fetch_update(Relaxed, Relaxed, |count| (count > 0).then_some(count / 2));
+    }
+
+    pub fn record_failure(&self, now: Timestamp) {
+        self.failure_count.store(MAX_FAILURE_COUNT.min(self.failure_count.load(Relaxed) + 1), Relaxed);
+        self.record_request(now);
+    }
+
+    pub fn record_violation(&self, now: Timestamp) {
+        self.failure_count.store(MAX_FAILURE_COUNT, Relaxed);
+        self.record_request(now);
+    }
+}
+
+impl RequestBudget {
+    pub fn record_operation(&self) {
+        let _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+    }
+
+    /// Returns whether one extra request is allowed, and if so charges it.
+    pub fn try_spend(&self) -> bool {
+        let limit = MAX_EXTRA_REQUEST_BURST * OPERATIONS_PER_EXTRA_REQUEST;
+        let charge = |debt| Some(debt + OPERATIONS_PER_EXTRA_REQUEST).filter(|&debt| debt <= limit);
+        self.debt.fetch_update(Relaxed, Relaxed, charge).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exhausted_budget_allows_one_extra_request_per_ten_operations() {
+        let budget = RequestBudget::default();
+        assert_eq!((0..2000).filter(|_| budget.try_spend()).count() as u64, MAX_EXTRA_REQUEST_BURST);
+        let allowed = (0..100).inspect(|_| budget.record_operation()).filter(|_| budget.try_spend());
+        assert_eq!(allowed.count(), 10);
+    }
+}

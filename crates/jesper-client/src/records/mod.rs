@@ -1,0 +1,148 @@
+//! The record layer: saved writes and proved reads of single records and pages.
+//!
+//! Each operation is an `async fn` that reaches sockets, clocks and randomness only through an
+//! [`Environment`]. The same code runs on tokio with [`NetEnvironment`], and as a deterministic state
+//! machine without I/O with [`ManualEnvironment`].
+
+mod changes;
+mod control;
+mod environment;
+mod exchange;
+mod fetch;
+mod forks;
+mod heads;
+mod health;
+mod history;
+mod manual;
+mod network;
+pub(crate) mod page;
+mod quorum;
+mod read;
+mod state_directory;
+mod submit;
+mod view;
+mod watermark;
+mod write;
+
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use jesper_types::{ClientConfig, Key, LabId, Membership, ShardId, Succession, Timestamp, Verifier};
+
+pub use changes::ChangeCursor;
+pub use control::Location;
+pub use environment::{Environment, LinkError};
+pub use manual::{ManualEnvironment, PendingOperation};
+pub use network::NetEnvironment;
+pub use page::ProvedPage;
+pub use read::{Consistency, ReadOptions};
+pub use write::{SaveProof, SavedWrite, WriteOptions};
+
+use self::{state_directory::StateDirectory, view::PoolView, watermark::Watermarks};
+use crate::Result;
+
+/// The time after which an operation is refused, unless [`RecordClient::with_timeout`] changes it.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A handle to one logical client. Clones share its watermarks.
+pub struct RecordClient<E: Environment = NetEnvironment> {
+    shared: Arc<Shared<E>>,
+    watermarks: Arc<Watermarks>,
+    timeout: Duration,
+}
+
+/// The state that all sessions of one identity share.
+struct Shared<E> {
+    environment: E,
+    lab: LabId,
+    view: PoolView,
+    /// Locates the cache of membership updates.
+    config: OnceLock<ClientConfig>,
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Creates a client of `lab` that has no watermarks and knows only each lab's first shard.
+    /// Clients and nodes in one process can share `verifier` and its signature cache.
+    pub fn from_environment(
+        environment: E,
+        membership: Membership,
+        lab: LabId,
+        verifier: Arc<Verifier>,
+    ) -> Self {
+        assert_eq!(*verifier.pool(), membership.pool_id(), "verifier belongs to another pool");
+        let shared = Arc::new(Shared {
+            environment,
+            lab,
+            view: PoolView::new(membership, verifier),
+            config: OnceLock::new(),
+        });
+        Self { shared, watermarks: Arc::default(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Returns a logical client with its own empty in-memory watermarks. It shares this client's
+    /// connections, routes and verification caches.
+    pub fn new_session(&self) -> Self {
+        Self { watermarks: Arc::default(), ..self.clone() }
+    }
+
+    /// Sets the timeout of each write and of each page of a read.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Starts a session whose watermarks are stored under `path`. Processes can share the directory.
+    pub fn with_state_directory(self, path: &Path) -> Result<Self> {
+        let directory = StateDirectory::open(path, self.verifier().pool())?;
+        Ok(Self { watermarks: Arc::new(Watermarks::Durable(Arc::new(directory))), ..self })
+    }
+
+    /// Returns the lab that owns the records that this client writes.
+    pub fn lab(&self) -> LabId {
+        self.shared.lab
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn environment(&self) -> &E {
+        &self.shared.environment
+    }
+
+    pub fn verifier(&self) -> &Verifier {
+        &self.view().verifier
+    }
+
+    /// Returns the newest membership that this client has verified.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.view().get_membership()
+    }
+
+    /// Returns the newest shard for `key` that this client knows, without a request.
+    pub fn find_known_shard(&self, owner: LabId, key: &Key) -> Option<ShardId> {
+        self.view().find_route(&owner, key.as_bytes()).map(|route| route.shard.id)
+    }
+
+    /// Returns the successions from the owner's first shard to `shard`.
+    pub fn get_lineage(&self, shard: &ShardId) -> Vec<Arc<Succession>> {
+        self.view().read_directory(|directory| directory.get_lineage(shard))
+    }
+
+    fn view(&self) -> &PoolView {
+        &self.shared.view
+    }
+
+    fn compute_deadline(&self) -> Timestamp {
+        let timeout = u64::try_from(self.timeout.as_micros()).unwrap_or(u64::MAX);
+        self.environment().get_time().saturating_add(timeout)
+    }
+}
+
+impl<E: Environment> Clone for RecordClient<E> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), watermarks: self.watermarks.clone(), timeout: self.timeout }
+    }
+}

@@ -1,0 +1,131 @@
+//! The production environment: tokio timers and mutually authenticated connections.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use jesper_net::{Endpoint, Identity, Lane, PendingResponse, Target};
+use jesper_types::{
+    CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, SecretKey, Timestamp, Verifier,
+    decode, get_system_time,
+    wire::{Request, Response},
+};
+use tokio::time::{Instant, Sleep};
+
+use super::{Environment, LinkError, RecordClient};
+use crate::Result;
+
+/// Larger requests use the bulk connection, so that they do not delay votes and small writes.
+const MAX_CONTROL_PAYLOAD_BYTES: usize = 128 << 10;
+/// Reads of more entries use the bulk connection.
+const MAX_CONTROL_PAGE_ENTRIES: u32 = 16;
+
+/// One identity's connections to the pool. Its methods need a tokio runtime.
+pub struct NetEnvironment {
+    endpoint: Endpoint,
+    started_at: Instant,
+}
+
+/// Holds `None` if the membership has no address for the node.
+pub struct NetReply(Option<PendingResponse>);
+
+impl RecordClient {
+    /// Creates a client that authenticates with `key`, a user, root or node key of `lab`.
+    /// Connections open on first use.
+    pub fn new(membership: Membership, lab: LabId, key: &SecretKey) -> Self {
+        let verifier = Arc::new(Verifier::new(membership.pool_id()));
+        Self::from_environment(NetEnvironment::new(&membership, lab, key), membership, lab, verifier)
+    }
+
+    /// Creates a client with the identity, timeout and state directory of `config`.
+    pub fn from_config(config: &ClientConfig) -> Result<Self> {
+        let mut client = Self::new(config.load_membership()?, config.lab, &config.secret_key);
+        client.shared.config.get_or_init(|| config.clone());
+        client.timeout = config.timeout.unwrap_or(client.timeout);
+        match &config.state_directory {
+            Some(path) => client.with_state_directory(path),
+            None => Ok(client),
+        }
+    }
+}
+
+impl NetEnvironment {
+    pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
+        let identity = Identity::new(key.seed(), membership.pool_id().0, lab.to_credential());
+        Self { endpoint: Endpoint::new_client(identity), started_at: Instant::now() }
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+}
+
+impl Environment for NetEnvironment {
+    type Reply = NetReply;
+    type Timer = Pin<Box<Sleep>>;
+
+    fn get_time(&self) -> Timestamp {
+        self.started_at.elapsed().as_micros() as u64
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        get_system_time()
+    }
+
+    fn generate_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn send_request(&self, membership: &Membership, node: NodeId, request: Request) -> NetReply {
+        let target = membership.get_node_address(&node).map(|address| Target { key: node.key.0, address });
+        NetReply(target.map(|target| self.endpoint.send_request(target, select_lane(&request), &request)))
+    }
+
+    fn sleep_until(&self, time: Timestamp) -> Self::Timer {
+        Box::pin(tokio::time::sleep_until(self.started_at + Duration::from_micros(time)))
+    }
+
+    async fn yield_now(&self) {
+        tokio::task::yield_now().await;
+    }
+}
+
+impl Future for NetReply {
+    type Output = Result<Response, LinkError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        let Some(pending) = &mut self.0 else {
+            return Poll::Ready(Err(LinkError {
+                cause: "the membership has no address for the node".into(),
+                is_unsent: true,
+            }));
+        };
+        let bytes = ready!(pending.poll_unpin(context))
+            .map_err(|error| LinkError { cause: error.to_string(), is_unsent: error.is_unsent() })?;
+        Poll::Ready(
+            decode(&bytes).map_err(|error| LinkError {
+                cause: format!("malformed response: {error}"),
+                is_unsent: false,
+            }),
+        )
+    }
+}
+
+fn select_lane(request: &Request) -> Lane {
+    let is_bulk = match request {
+        Request::Write(write) => {
+            matches!(&write.operation, Operation::Put { value, .. } if value.len() > MAX_CONTROL_PAYLOAD_BYTES)
+        }
+        Request::Read(read) => {
+            read.query.limit > MAX_CONTROL_PAGE_ENTRIES
+                || read.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
+        }
+        Request::Service { payload, .. } => payload.len() > MAX_CONTROL_PAYLOAD_BYTES,
+        _ => false,
+    };
+    if is_bulk { Lane::Bulk } else { Lane::Control }
+}

@@ -1,0 +1,154 @@
+//! Point and range reads: routing, consistency levels and watermarks around single-page fetches.
+
+use std::sync::Arc;
+
+use futures::{Stream, stream};
+use jesper_types::{
+    Counter, Key, KeyRange, LabId, Query, Timestamp,
+    wire::{Content, MAX_PAGE_ENTRIES},
+};
+
+use super::{Environment, ProvedPage, RecordClient, fetch::PageRequest, view::Route};
+use crate::{Error, Result, Verified};
+
+/// How current a read must be. Every level is proved and never goes below the session's watermark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Consistency {
+    /// Four members confirm that nothing newer is saved.
+    #[default]
+    Fresh,
+    /// For records that are written once: one replica proves existence, and only absence needs a quorum.
+    Immutable,
+    /// One replica answers. The result can miss writes of other sessions.
+    AllowStale,
+}
+
+/// The default is a fresh read of live records with their values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadOptions {
+    pub consistency: Consistency,
+    pub headers_only: bool,
+    /// Makes a range return tombstones too. A point read always returns them.
+    pub include_deleted: bool,
+}
+
+/// A read of the first page of `query`, whose range can span shards.
+pub(super) struct Read {
+    pub owner: LabId,
+    pub query: Query,
+    pub content: Content,
+    pub consistency: Consistency,
+    pub min_counter: Counter,
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Reads the latest record of `key`: see [`ProvedPage::get_latest`] and [`ProvedPage::get_live`].
+    pub async fn get(&self, owner: LabId, key: &Key, options: ReadOptions) -> Result<Verified<ProvedPage>> {
+        self.read_query(owner, Query::point(key.as_bytes()), options).await
+    }
+
+    /// Reads the first page of `range`, with at most `limit` records. A page ends at its shard's end.
+    pub async fn read_range(
+        &self,
+        owner: LabId,
+        range: &KeyRange,
+        limit: u32,
+        options: ReadOptions,
+    ) -> Result<Verified<ProvedPage>> {
+        let query = Query {
+            range: range.clone(),
+            changed_since: None,
+            include_deleted: options.include_deleted,
+            limit,
+        };
+        self.read_query(owner, query, options).await
+    }
+
+    /// Returns pages that tile `range` exactly from its start, until its end or `limit` records.
+    pub fn scan_range(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        limit: u64,
+        options: ReadOptions,
+    ) -> impl Stream<Item = Result<Verified<ProvedPage>>> + Send + Unpin + use<E> {
+        Box::pin(stream::try_unfold(
+            (self.clone(), Some(range), limit),
+            move |(client, range, limit)| async move {
+                let Some(range) = range.filter(|range| limit > 0 && !range.is_empty()) else {
+                    return Ok(None);
+                };
+                let page =
+                    client.read_range(owner, &range, limit.try_into().unwrap_or(u32::MAX), options).await?;
+                let remainder = page.next_start.clone().map(|start| KeyRange { start, end: range.end });
+                let limit = limit - page.records.len() as u64;
+                Ok(Some((page, (client, remainder, limit))))
+            },
+        ))
+    }
+
+    pub(super) async fn read_query(
+        &self,
+        owner: LabId,
+        query: Query,
+        options: ReadOptions,
+    ) -> Result<Verified<ProvedPage>> {
+        let content = if options.headers_only { Content::Headers } else { Content::Values };
+        let read =
+            Read { owner, query, content, consistency: options.consistency, min_counter: Counter::default() };
+        self.read_page(&read, self.compute_deadline()).await.map(Verified::new)
+    }
+
+    pub(super) async fn read_page(&self, read: &Read, deadline: Timestamp) -> Result<ProvedPage> {
+        let Read { owner, query: Query { ref range, limit, .. }, content, consistency, min_counter } = *read;
+        if limit == 0 || range.is_empty() {
+            return Err(Error::InvalidArgument(
+                "a read needs a limit above 0 and a start below its end".into(),
+            ));
+        }
+        let mut needs_quorum = consistency == Consistency::Fresh
+            || (consistency == Consistency::Immutable && *range != KeyRange::point(&range.start));
+        loop {
+            let route = self.find_route(owner, &range.start).await?;
+            let shard_range = range.intersect(&route.shard.descriptor.range);
+            let query = Query { range: shard_range, limit: limit.min(MAX_PAGE_ENTRIES), ..read.query };
+            let watermark = self.watermarks.get_watermark(&route)?;
+            let watermark_head = watermark.as_ref().map(|certified| &certified.head);
+            let request =
+                PageRequest { query: &query, content, needs_quorum, min_counter, watermark: watermark_head };
+            let Some(mut page) = self.fetch_page(&route, request, deadline).await? else { continue };
+            if consistency == Consistency::Immutable && !needs_quorum && !proves_existence(&page) {
+                needs_quorum = true;
+                continue;
+            }
+            self.advance_watermark(&route, &range.start, &page.head, watermark, deadline).await?;
+            page.is_stale = !needs_quorum;
+            page.next_start = page.covered.end.as_ref().filter(|end| range.contains(end)).cloned();
+            return Ok(page);
+        }
+    }
+
+    /// Returns the route to the newest shard for `key` that this session knows.
+    pub(super) async fn find_route(&self, owner: LabId, key: &[u8]) -> Result<Arc<Route>> {
+        let mut is_refreshed = false;
+        loop {
+            match self.view().find_route(&owner, key) {
+                Some(route) => match self.watermarks.load_succession(&route)? {
+                    Some(succession) => self.view().add_trusted_succession(&succession),
+                    None => return Ok(route),
+                },
+                None if is_refreshed => {
+                    return Err(Error::InvalidArgument(format!("the pool has no lab with id {owner}")));
+                }
+                None => {
+                    Box::pin(self.refresh_membership()).await?;
+                    is_refreshed = true;
+                }
+            }
+        }
+    }
+}
+
+fn proves_existence(page: &ProvedPage) -> bool {
+    page.min_version.map_or(page.get_live(), |version| page.find_version(version)).is_some()
+}

@@ -1,0 +1,151 @@
+//! Durable watermarks, shared by all processes that use one state directory.
+//!
+//! `SHARD.head` holds a shard's watermark, and `SHARD.seal` the succession that leads to the watermarks
+//! of its successors. Each file is replaced atomically and is durable before an operation returns.
+//! Changes hold an exclusive lock on `SHARD.lock`; reads need none.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use jesper_types::{FileMode, Hash, PoolId, ShardId, Succession, decode, encode, hash_object};
+use parking_lot::Mutex;
+
+use super::watermark::{Comparison, Watermark, compare_heads};
+use crate::{Error, Result};
+
+const CHECKSUM_DOMAIN: &str = "jesper.client-state";
+
+pub(super) struct StateDirectory {
+    path: PathBuf,
+    queues: Mutex<HashMap<ShardId, Arc<WriteQueue>>>,
+}
+
+/// Lets the concurrent operations of one process on one shard share an fsync.
+#[derive(Default)]
+struct WriteQueue {
+    /// The highest head of the waiting operations.
+    highest_head: Mutex<Option<Watermark>>,
+    /// The head that this process last found or made durable.
+    durable_head: Arc<tokio::sync::Mutex<Option<Watermark>>>,
+}
+
+impl StateDirectory {
+    pub fn open(root: &Path, pool: &PoolId) -> Result<Self> {
+        let path = std::path::absolute(root)
+            .map_err(|error| create_error(root, error))?
+            .join(format!("watermarks-{pool}"));
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)
+            .and_then(|()| path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory))
+            .map_err(|error| create_error(&path, error))?;
+        Ok(Self { path, queues: Mutex::default() })
+    }
+
+    /// Returns the watermark of the first shard in `lineage_ids` that has one.
+    pub fn load_watermark(&self, lineage_ids: &[ShardId]) -> Result<Option<Watermark>> {
+        lineage_ids.iter().find_map(|id| read_file(&self.get_path(id, "head")).transpose()).transpose()
+    }
+
+    pub fn load_succession(&self, shard: &ShardId) -> Result<Option<Arc<Succession>>> {
+        read_file(&self.get_path(shard, "seal"))
+    }
+
+    /// Makes `head` or a later head durable for the first shard in `lineage_ids`. Returns the stored
+    /// watermark instead if it must first be linked with `head`.
+    pub async fn advance_watermark(
+        self: &Arc<Self>,
+        lineage_ids: Vec<ShardId>,
+        lineage: Vec<Arc<Succession>>,
+        head: Watermark,
+        linked: Option<Watermark>,
+    ) -> Result<Option<Watermark>> {
+        let queue = self.queues.lock().entry(lineage_ids[0]).or_default().clone();
+        queue.raise_highest_head(&head);
+        let mut durable_head = queue.durable_head.clone().lock_owned().await;
+        if compare_heads(durable_head.as_ref(), &head, None) == Comparison::Covered {
+            return Ok(None);
+        }
+        let directory = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let path = directory.get_path(&lineage_ids[0], "head");
+            if durable_head.is_none() {
+                lineage.iter().try_for_each(|succession| directory.store_succession(succession))?;
+            }
+            let _lock = directory.lock_shard(&lineage_ids[0])?;
+            let stored = directory.load_watermark(&lineage_ids)?;
+            *durable_head = match compare_heads(stored.as_ref(), &head, linked.as_ref()) {
+                Comparison::Unlinked => return Ok(stored),
+                Comparison::Covered => stored,
+                Comparison::Newer => {
+                    let highest = queue.raise_highest_head(&head);
+                    let head =
+                        if highest.head.counter.term == head.head.counter.term { highest } else { head };
+                    write_file(&path, &head).map(|()| Some(head))?
+                }
+            };
+            Ok(None)
+        });
+        task.await.map_err(|error| create_error(&self.path, io::Error::other(error)))?
+    }
+
+    fn store_succession(&self, succession: &Succession) -> Result<()> {
+        let path = self.get_path(&succession.parent(), "seal");
+        let _lock = self.lock_shard(&succession.parent())?;
+        if path.exists() { Ok(()) } else { write_file(&path, succession) }
+    }
+
+    fn lock_shard(&self, shard: &ShardId) -> Result<File> {
+        let path = self.get_path(shard, "lock");
+        File::create(&path)
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(|error| create_error(&path, error))
+    }
+
+    fn get_path(&self, shard: &ShardId, extension: &str) -> PathBuf {
+        self.path.join(format!("{shard}.{extension}"))
+    }
+}
+
+impl WriteQueue {
+    /// Returns the highest head, which is `head` itself unless another has a higher counter.
+    fn raise_highest_head(&self, head: &Watermark) -> Watermark {
+        let mut highest = self.highest_head.lock();
+        highest.take_if(|highest| highest.head.counter <= head.head.counter);
+        highest.get_or_insert_with(|| head.clone()).clone()
+    }
+}
+
+fn read_file<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<Option<T>> {
+    let bytes = match fs::read(path) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) => return Err(create_error(path, error)),
+    };
+    match decode::<(Hash, T)>(&bytes) {
+        Ok((checksum, value)) if checksum == hash_object(CHECKSUM_DOMAIN, &value) => Ok(Some(value)),
+        _ => Err(create_error(
+            path,
+            io::Error::other("the file is corrupt; deleting it resets this shard's watermark"),
+        )),
+    }
+}
+
+fn write_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
+    let contents = encode(&(hash_object(CHECKSUM_DOMAIN, value), value));
+    jesper_types::write_file(path, &contents, FileMode::Public)
+        .map_err(|error| create_error(path, io::Error::other(error)))
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn create_error(path: &Path, error: io::Error) -> Error {
+    Error::State { path: path.to_owned(), cause: Arc::new(error) }
+}

@@ -1,0 +1,229 @@
+//! Delivers one write to one shard's writer: retries, redirects and on-demand failover.
+//!
+//! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
+
+use jesper_types::{
+    NodeId, Timestamp,
+    wire::{Refusal, Request, Response, WriteRequest},
+};
+
+use super::{
+    Environment, RecordClient, SaveProof, SavedWrite,
+    exchange::{Event, Exchange},
+    view::Route,
+};
+use crate::{Answer, Error, Result, Violation};
+
+/// The next node is tried when the current one has saved none of the shard's writes for this time.
+const FAILOVER_TIMEOUT_US: u64 = 1_000_000;
+/// The next node is tried after this time even if the current one saves other writes.
+const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
+
+/// What is known about a write's attempts, across shards.
+pub(super) struct Attempts {
+    /// An attempt whose result will never be known may have reached a writer, or may still reach one.
+    has_lost_attempt: bool,
+    failures: Vec<Failure>,
+}
+
+struct Failure {
+    node: NodeId,
+    answer: Answer,
+    count: u32,
+    retry_at: Timestamp,
+}
+
+pub(super) struct Submission<'a, E: Environment> {
+    exchange: Exchange<'a, E, ()>,
+    request: &'a WriteRequest,
+    attempts: &'a mut Attempts,
+    /// The node of the current or next attempt.
+    target: Option<NodeId>,
+}
+
+impl Attempts {
+    pub fn new(is_retry: bool) -> Self {
+        Self { has_lost_attempt: is_retry, failures: Vec::new() }
+    }
+
+    fn find_failure(&self, node: NodeId) -> Option<&Failure> {
+        self.failures.iter().find(|failure| failure.node == node)
+    }
+}
+
+impl<'a, E: Environment> Submission<'a, E> {
+    pub fn new(
+        client: &'a RecordClient<E>,
+        route: &'a Route,
+        request: &'a WriteRequest,
+        attempts: &'a mut Attempts,
+        deadline: Timestamp,
+    ) -> Self {
+        let exchange = Exchange::new(client, route, request.key.as_bytes(), deadline);
+        let last_writer = route.last_writer.lock().map(|(node, _)| node);
+        let target = last_writer.or_else(|| {
+            let signer = route
+                .heads
+                .get_latest()
+                .map(|head| head.signer.node)
+                .filter(|node| exchange.membership.is_active(node));
+            signer.or_else(|| exchange.membership.list_writers(&route.shard.descriptor).first().copied())
+        });
+        Self { exchange, request, attempts, target }
+    }
+
+    /// Returns the saved write, or `None` if the shard has successors.
+    pub async fn run(mut self) -> Result<Option<SavedWrite>> {
+        loop {
+            let wake_at = self.send_attempt();
+            let (node, result) = match self.exchange.wait_for_event(wake_at).await {
+                Event::Reply(call, result) => (call.node, result),
+                Event::Wake => continue,
+                Event::Deadline => return Err(self.create_error()),
+                Event::Sealed => {
+                    self.attempts.has_lost_attempt = self.has_open_attempt();
+                    return Ok(None);
+                }
+            };
+            let result = match result {
+                Ok(response) => self.handle_response(node, response).await?,
+                Err(answer) => Err(answer),
+            };
+            match result {
+                Ok(saved) => return Ok(Some(saved)),
+                Err(answer) => self.handle_failure(node, answer)?,
+            }
+        }
+    }
+
+    /// Sends the next attempt if it is due. Returns when to check again.
+    fn send_attempt(&mut self) -> Timestamp {
+        let now = self.exchange.now;
+        if self.target.is_none_or(|node| self.get_failover_time(node).is_some_and(|time| time <= now)) {
+            self.exchange.start_discovery();
+            self.select_next_target();
+        }
+        let Some(node) = self.target else { return now + FAILOVER_TIMEOUT_US };
+        let retry_at = self.attempts.find_failure(node).map(|failure| failure.retry_at);
+        if let Some(wake_at) = self.get_failover_time(node).max(retry_at).filter(|&time| time > now) {
+            return wake_at;
+        }
+        self.exchange.send_request(node, Request::Write(self.request.clone()), ());
+        now + FAILOVER_TIMEOUT_US
+    }
+
+    /// Returns when the latest open attempt on `node` times out.
+    fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
+        let sent_at = self.exchange.calls.iter().rfind(|call| call.node == node)?.sent_at;
+        let last_writer = *self.exchange.route.last_writer.lock();
+        let saved_at = last_writer.filter(|(writer, _)| *writer == node).map_or(0, |(_, time)| time);
+        Some((sent_at.max(saved_at) + FAILOVER_TIMEOUT_US).min(sent_at + MAX_ATTEMPT_TIME_US))
+    }
+
+    fn select_next_target(&mut self) {
+        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+        let next = writers.iter().skip_while(|&&node| Some(node) != self.target).nth(1);
+        self.target = next.or(writers.first()).copied();
+    }
+
+    /// The outer error ends the write. The inner one is this attempt's failure.
+    async fn handle_response(
+        &mut self,
+        node: NodeId,
+        response: Response,
+    ) -> Result<Result<SavedWrite, Answer>> {
+        let Exchange { client, route, deadline, now, .. } = self.exchange;
+        let saved = match response {
+            Response::Saved(saved) => saved,
+            Response::AlreadyApplied { .. } | Response::Conflict { .. } => {
+                self.attempts.has_lost_attempt |= matches!(response, Response::AlreadyApplied { .. });
+                let result =
+                    Box::pin(client.confirm_outcome(self.request, self.has_open_attempt(), deadline)).await;
+                self.exchange.now = client.environment().get_time();
+                return if self.has_open_attempt() { result.map_err(mark_outcome_unknown) } else { result };
+            }
+            _ => return Ok(Err(Violation::UnexpectedResponse.into())),
+        };
+        let head = match client.verify_saved(route, self.request, &saved).await.map_err(Answer::from) {
+            Ok(head) => head,
+            Err(answer) => {
+                self.exchange.investigate_answer(node, &answer);
+                return Ok(Err(answer));
+            }
+        };
+        *route.last_writer.lock() = Some((node, now));
+        client.view().retry_budget.record_operation();
+        client
+            .advance_watermark(route, self.request.key.as_bytes(), &head, None, deadline)
+            .await
+            .map_err(mark_outcome_unknown)?;
+        Ok(Ok(SavedWrite {
+            header: saved.record.header.clone(),
+            shard: route.shard.clone(),
+            proof: SaveProof::Commit(saved),
+        }))
+    }
+
+    /// Records `answer` and selects the next attempt, or fails if no retry can succeed.
+    fn handle_failure(&mut self, node: NodeId, answer: Answer) -> Result<()> {
+        self.attempts.has_lost_attempt |= match &answer {
+            Answer::Unreachable(error) => !error.is_unsent,
+            Answer::Refused(refusal) => matches!(refusal, Refusal::OutcomeUnknown(_)),
+            _ => matches!(answer, Answer::Invalid(_)),
+        };
+        let count = self.attempts.find_failure(node).map_or(0, |failure| failure.count);
+        let retry_at = self.exchange.compute_retry_time(count, &answer);
+        self.attempts.failures.retain(|failure| failure.node != node);
+        self.attempts.failures.push(Failure { node, answer: answer.clone(), count: count + 1, retry_at });
+
+        if let Answer::Refused(refusal) = &answer
+            && let Some(error) = Error::from_final_refusal(refusal)
+        {
+            return Err(if self.has_open_attempt() { self.create_error() } else { error });
+        }
+        match answer {
+            Answer::Refused(Refusal::Forked(evidence)) if self.exchange.route.is_stopped_by(&evidence) => {
+                return Err(Error::Forked(evidence));
+            }
+            Answer::Refused(Refusal::Overloaded { .. }) => {
+                if retry_at >= self.exchange.deadline || !self.exchange.client.view().retry_budget.try_spend()
+                {
+                    return Err(self.create_error());
+                }
+            }
+            // A late failure of an earlier attempt does not end the current one.
+            _ if self.target != Some(node) => {}
+            Answer::UnconfirmedConflict => {}
+            Answer::Refused(Refusal::NotWriter { hint: Some(hint) })
+                if hint.lab == node.lab && hint != node =>
+            {
+                self.target = Some(hint)
+            }
+            _ => self.select_next_target(),
+        }
+        Ok(())
+    }
+
+    fn has_open_attempt(&self) -> bool {
+        self.attempts.has_lost_attempt || !self.exchange.calls.is_empty()
+    }
+
+    fn create_error(&self) -> Error {
+        let mut answers: Vec<_> =
+            self.attempts.failures.iter().map(|failure| (failure.node, failure.answer.clone())).collect();
+        for call in &self.exchange.calls {
+            if answers.iter().all(|(node, _)| *node != call.node) {
+                answers.push((call.node, Answer::NoReply));
+            }
+        }
+        let error = self.exchange.name_answers(answers).into_error();
+        if self.has_open_attempt() { mark_outcome_unknown(error) } else { error }
+    }
+}
+
+fn mark_outcome_unknown(error: Error) -> Error {
+    match error {
+        Error::Unavailable(answers) => Error::OutcomeUnknown(answers),
+        error => error,
+    }
+}

@@ -1,0 +1,136 @@
+//! What a client process knows about the pool: the membership, the verified lineages, and per-shard
+//! caches. Locks here are never held during signature verification.
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+use foldhash::HashMap;
+use jesper_types::{
+    Directory, LabId, Membership, MembershipUpdate, NodeId, REPLICA_COUNT, Shard, ShardId, Succession,
+    Timestamp, Verifier, VerifyError,
+};
+use parking_lot::{Mutex, RwLock};
+
+use super::{
+    heads::{HeadCache, SignatureBatcher},
+    health::{NodeHealth, RequestBudget},
+};
+
+pub(super) struct PoolView {
+    pub verifier: Arc<Verifier>,
+    pub batcher: SignatureBatcher,
+    pub hedge_budget: RequestBudget,
+    pub retry_budget: RequestBudget,
+    membership: RwLock<Arc<Membership>>,
+    /// Serializes changes of `membership`, so that readers never wait for verification.
+    membership_update_lock: Mutex<()>,
+    routes: RwLock<Routes>,
+}
+
+/// A shard with what this process has learned about it.
+pub(super) struct Route {
+    pub shard: Arc<Shard>,
+    /// The shard's own id, then those of its ancestors, nearest first.
+    pub lineage_ids: Vec<ShardId>,
+    pub replica_health: [Arc<NodeHealth>; REPLICA_COUNT],
+    pub heads: HeadCache,
+    /// The node that last saved a write, and when.
+    pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
+    pub next_discovery_at: AtomicU64,
+}
+
+struct Routes {
+    directory: Directory,
+    by_shard: HashMap<ShardId, Arc<Route>>,
+    health: HashMap<NodeId, Arc<NodeHealth>>,
+}
+
+impl PoolView {
+    pub fn new(membership: Membership, verifier: Arc<Verifier>) -> Self {
+        let (by_shard, health) = Default::default();
+        Self {
+            verifier,
+            batcher: SignatureBatcher::default(),
+            hedge_budget: RequestBudget::default(),
+            retry_budget: RequestBudget::default(),
+            routes: RwLock::new(Routes { directory: Directory::new(&membership), by_shard, health }),
+            membership: RwLock::new(Arc::new(membership)),
+            membership_update_lock: Mutex::new(()),
+        }
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.membership.read().clone()
+    }
+
+    /// Applies the valid ones among `updates` and ignores the others. Returns whether any was new.
+    pub fn apply_membership_updates(&self, updates: &[MembershipUpdate]) -> bool {
+        let _guard = self.membership_update_lock.lock();
+        let mut membership = Membership::clone(&self.get_membership());
+        let generation = membership.generation();
+        let _ = membership.apply_updates(updates, &self.verifier);
+        if membership.generation() == generation {
+            return false;
+        }
+        self.routes.write().directory.add_first_shards(&membership);
+        *self.membership.write() = Arc::new(membership);
+        true
+    }
+
+    pub fn read_directory<T>(&self, read: impl FnOnce(&Directory) -> T) -> T {
+        read(&self.routes.read().directory)
+    }
+
+    pub fn get_shard(&self, id: &ShardId) -> Option<Arc<Shard>> {
+        self.read_directory(|directory| directory.get_shard(id).cloned())
+    }
+
+    pub fn is_sealed(&self, shard: &ShardId) -> bool {
+        self.read_directory(|directory| directory.get_succession(shard).is_some())
+    }
+
+    /// Verifies and adds `successions`, parents first, up to the first invalid one.
+    pub fn add_successions(&self, successions: &[Arc<Succession>]) -> Result<(), VerifyError> {
+        let membership = self.get_membership();
+        for succession in successions.iter().filter(|succession| !self.is_sealed(&succession.parent())) {
+            let parent = self.get_shard(&succession.parent());
+            let parent = parent.ok_or(VerifyError::UnknownShard(succession.parent()))?;
+            parent.verify_succession(succession, &membership, &self.verifier)?;
+            self.add_trusted_succession(succession);
+        }
+        Ok(())
+    }
+
+    pub fn add_trusted_succession(&self, succession: &Arc<Succession>) {
+        self.routes.write().directory.add_trusted_succession(succession);
+    }
+
+    /// Returns the route to the newest known shard of `owner` that holds `key`.
+    pub fn find_route(&self, owner: &LabId, key: &[u8]) -> Option<Arc<Route>> {
+        let routes = self.routes.read();
+        let shard = routes.directory.find_shard(owner, key)?;
+        if let Some(route) = routes.by_shard.get(&shard.id) {
+            return Some(route.clone());
+        }
+        let shard = shard.clone();
+        drop(routes);
+        Some(self.routes.write().create_route(shard))
+    }
+}
+
+impl Routes {
+    fn create_route(&mut self, shard: Arc<Shard>) -> Arc<Route> {
+        let ancestors = self.directory.get_lineage(&shard.id).into_iter().rev().map(|link| link.parent());
+        let route = Route {
+            lineage_ids: std::iter::once(shard.id).chain(ancestors).collect(),
+            replica_health: shard
+                .descriptor
+                .replicas
+                .map(|replica| self.health.entry(replica.node).or_default().clone()),
+            heads: HeadCache::default(),
+            last_writer: Mutex::new(None),
+            next_discovery_at: AtomicU64::new(0),
+            shard,
+        };
+        self.by_shard.entry(route.shard.id).or_insert_with(|| Arc::new(route)).clone()
+    }
+}

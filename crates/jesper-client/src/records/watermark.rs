@@ -1,0 +1,164 @@
+//! A session's watermarks: per shard, the highest head that it has read or written.
+//!
+//! A shard without its own watermark uses its nearest ancestor's. Heads of one term come from one
+//! process, so their sequences order them. A head replaces a watermark of another term only after a
+//! log inclusion proof has linked the two.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use jesper_types::{
+    CertifiedHead, Head, Query, ShardId, Succession, Timestamp,
+    sabotage::{Rule, is_enforced},
+    wire::Content,
+};
+use parking_lot::Mutex;
+
+use super::{Environment, RecordClient, fetch::PageRequest, state_directory::StateDirectory, view::Route};
+use crate::{Result, Violation};
+
+/// A saved head. Its receipts are unused and can be missing.
+pub(super) type Watermark = Arc<CertifiedHead>;
+
+pub(super) enum Watermarks {
+    Volatile(Mutex<HashMap<ShardId, Watermark>>),
+    Durable(Arc<StateDirectory>),
+}
+
+/// What a newly seen head means for a watermark.
+#[derive(PartialEq)]
+pub(super) enum Comparison {
+    Newer,
+    Covered,
+    /// Nothing shows yet that both lie on one log.
+    Unlinked,
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Records that the session has seen `head`, which is known to lie on one log with `linked`.
+    /// `key` is a key of the shard that the caller may read.
+    pub(super) async fn advance_watermark(
+        &self,
+        route: &Route,
+        key: &[u8],
+        head: &Watermark,
+        mut linked: Option<Watermark>,
+        deadline: Timestamp,
+    ) -> Result<()> {
+        if !is_enforced(Rule::Watermark) {
+            return Ok(());
+        }
+        while let Some(unlinked) = self.try_advance_watermark(route, head, linked).await? {
+            Box::pin(self.link_heads(route, key, [unlinked.clone(), head.clone()], deadline)).await?;
+            linked = Some(unlinked);
+        }
+        Ok(())
+    }
+
+    /// Returns the current watermark if it must first be linked with `head`.
+    async fn try_advance_watermark(
+        &self,
+        route: &Route,
+        head: &Watermark,
+        linked: Option<Watermark>,
+    ) -> Result<Option<Watermark>> {
+        let mut watermarks = match &*self.watermarks {
+            Watermarks::Volatile(watermarks) => watermarks.lock(),
+            Watermarks::Durable(directory) => {
+                let lineage = self.get_lineage(&route.shard.id);
+                return directory
+                    .advance_watermark(route.lineage_ids.clone(), lineage, head.clone(), linked)
+                    .await;
+            }
+        };
+        let current = route.lineage_ids.iter().find_map(|id| watermarks.get(id));
+        match compare_heads(current, head, linked.as_ref()) {
+            Comparison::Unlinked => return Ok(current.cloned()),
+            Comparison::Newer => drop(watermarks.insert(route.shard.id, head.clone())),
+            Comparison::Covered => {}
+        }
+        Ok(None)
+    }
+
+    /// Proves that a head of the newer one's term, at or after it, extends the older one.
+    async fn link_heads(
+        &self,
+        route: &Route,
+        key: &[u8],
+        mut heads: [Watermark; 2],
+        deadline: Timestamp,
+    ) -> Result<()> {
+        heads.sort_by_key(|certified| certified.head.counter);
+        let [mut older, mut newer] = heads;
+        if older.head.counter == newer.head.counter {
+            self.check_for_fork(route, [&older.head, &newer.head]).await?;
+            return Err(Violation::DivergentHead { sequence: older.head.counter.sequence }.into());
+        }
+        let query = Query::point(key);
+        loop {
+            let route = self.find_route(route.shard.descriptor.owner, key).await?;
+            let (min_counter, watermark) = (newer.head.counter, Some(&older.head));
+            let request = PageRequest {
+                query: &query,
+                content: Content::Headers,
+                needs_quorum: false,
+                min_counter,
+                watermark,
+            };
+            match self.fetch_page(&route, request, deadline).await? {
+                Some(page) if page.head.head.counter.term == min_counter.term => return Ok(()),
+                // A third term has started, so its head must extend `newer` too.
+                Some(page) => older = std::mem::replace(&mut newer, page.head),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Watermarks {
+    pub fn get_watermark(&self, route: &Route) -> Result<Option<Watermark>> {
+        match self {
+            Self::Volatile(watermarks) => {
+                let watermarks = watermarks.lock();
+                Ok(route.lineage_ids.iter().find_map(|id| watermarks.get(id)).cloned())
+            }
+            Self::Durable(directory) => directory.load_watermark(&route.lineage_ids),
+        }
+    }
+
+    /// Returns the seal of the route's shard if another process of this session has stored it.
+    pub fn load_succession(&self, route: &Route) -> Result<Option<Arc<Succession>>> {
+        match self {
+            Self::Volatile(_) => Ok(None),
+            Self::Durable(directory) => directory.load_succession(&route.shard.id),
+        }
+    }
+}
+
+impl Default for Watermarks {
+    fn default() -> Self {
+        Self::Volatile(Mutex::default())
+    }
+}
+
+/// Compares `head` with the `current` watermark. `linked` is known to lie on one log with `head`.
+pub(super) fn compare_heads(
+    current: Option<&Watermark>,
+    head: &Watermark,
+    linked: Option<&Watermark>,
+) -> Comparison {
+    let Some(current) = current else { return Comparison::Newer };
+    let (current, head): (&Head, &Head) = (&current.head, &head.head);
+    let covers_current = |linked: &Watermark| {
+        linked.head.counter.term == current.counter.term && linked.head.counter >= current.counter
+    };
+    if current.counter == head.counter {
+        if current == head { Comparison::Covered } else { Comparison::Unlinked }
+    } else if current.counter.term != head.counter.term && !linked.is_some_and(covers_current) {
+        Comparison::Unlinked
+    } else if current.counter < head.counter {
+        Comparison::Newer
+    } else {
+        Comparison::Covered
+    }
+}

@@ -1,0 +1,203 @@
+//! Saved writes: the public API, and the confirmation of a writer's claims by proved reads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jesper_types::{
+    CertifiedHead, Key, MAX_METADATA_BYTES, MAX_VALUE_BYTES, Member, MutationError, Operation,
+    RECEIPTS_NAMESPACE, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Timestamp,
+    wire::{Condition, WriteRequest},
+};
+
+use super::{
+    Environment, ProvedPage, RecordClient,
+    submit::{Attempts, Submission},
+    view::Route,
+    watermark::Watermark,
+};
+use crate::{Answer, Error, Result, Verified, Violation};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteOptions {
+    pub condition: Condition,
+    /// An id from [`RecordClient::create_request_id`]. Calls with one id apply at most once.
+    pub request_id: Option<RequestId>,
+    /// An earlier call with this `request_id` was cancelled or ended in [`Error::OutcomeUnknown`].
+    pub is_retry: bool,
+}
+
+/// A write that is durable on a quorum of its shard's members.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct SavedWrite {
+    pub header: RecordHeader,
+    /// The shard whose members signed the receipts.
+    pub shard: Arc<Shard>,
+    pub proof: SaveProof,
+}
+
+#[derive(Clone, Debug)]
+pub enum SaveProof {
+    /// The writer returned the commit's certificate.
+    Commit(Box<SavedRecord>),
+    /// That reply was lost, and the key's history under a certified head holds the write.
+    History(Box<ProvedPage>),
+}
+
+impl SavedWrite {
+    /// Returns the certified head that covers the write.
+    pub fn get_certified_head(&self) -> &CertifiedHead {
+        match &self.proof {
+            SaveProof::Commit(saved) => &saved.certificate.certified,
+            SaveProof::History(page) => match &page.shard.creation {
+                // A shard's base has its receipts in the seal's certificate.
+                Some(creation) if page.head.head.shard != page.shard.id => &creation.certificate.certified,
+                _ => &page.head,
+            },
+        }
+    }
+
+    /// Returns the replicas, at least three, whose storage receipts cover the write.
+    pub fn list_receipt_replicas(&self) -> Vec<Member> {
+        let receipts = self.get_certified_head().receipts.iter();
+        receipts
+            .filter_map(|receipt| self.shard.descriptor.replicas.get(usize::from(receipt.member_index)))
+            .copied()
+            .collect()
+    }
+}
+
+impl<E: Environment> RecordClient<E> {
+    pub fn create_request_id(&self) -> RequestId {
+        RequestId {
+            created_at: self.environment().get_wall_time(),
+            nonce: self.environment().generate_random(),
+        }
+    }
+
+    /// Saves `value` under `key` in this client's lab, unconditionally and without metadata.
+    pub async fn put(&self, key: Key, value: impl Into<Bytes>) -> Result<Verified<SavedWrite>> {
+        self.write(key, Operation::Put { value: value.into(), metadata: Vec::new() }, WriteOptions::default())
+            .await
+    }
+
+    /// Applies `operation` to `key` in this client's lab, and returns once it is saved.
+    pub async fn write(
+        &self,
+        key: Key,
+        operation: Operation,
+        options: WriteOptions,
+    ) -> Result<Verified<SavedWrite>> {
+        check_sizes(&operation).map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        let deadline = self.compute_deadline();
+        let request_id = options.request_id.unwrap_or_else(|| self.create_request_id());
+        let mut request = WriteRequest {
+            shard: Default::default(),
+            key,
+            operation,
+            request_id,
+            condition: options.condition,
+        };
+        let mut attempts = Attempts::new(options.is_retry);
+        loop {
+            let route = self.find_route(self.lab(), request.key.as_bytes()).await?;
+            request.shard = route.shard.id;
+            if let Some(saved) =
+                Submission::new(self, &route, &request, &mut attempts, deadline).run().await?
+            {
+                return Ok(Verified::new(saved));
+            }
+        }
+    }
+
+    /// Verifies that `saved` certifies `request`, and returns the head of its commit.
+    pub(super) async fn verify_saved(
+        &self,
+        route: &Route,
+        request: &WriteRequest,
+        saved: &SavedRecord,
+    ) -> Result<Watermark, Violation> {
+        let certified = self.verify_head(route, &saved.certificate.certified).await?;
+        require_match(request, &saved.record.header)?;
+        let Some(ancestor) = &saved.certificate.ancestor else {
+            certified.verify_record(&saved.record)?;
+            return Ok(certified.certified.clone());
+        };
+        route.shard.verify_saved(saved, &self.get_membership(), self.verifier())?;
+        Ok(Arc::new(CertifiedHead { head: ancestor.head.clone(), receipts: Vec::new() }))
+    }
+
+    /// Determines the outcome of `request` from a fresh proved history. The inner error means that it
+    /// is still open. `has_open_attempt` states that an earlier attempt may yet reach a writer.
+    pub(super) async fn confirm_outcome(
+        &self,
+        request: &WriteRequest,
+        has_open_attempt: bool,
+        deadline: Timestamp,
+    ) -> Result<Result<SavedWrite, Answer>> {
+        // A commit's timestamp is at least that of its request ids, so older links cannot be this write.
+        let page = self
+            .read_history_since(self.lab(), &request.key, request.request_id.created_at, deadline)
+            .await?;
+        if let Some(link) = page.records.iter().find(|link| link.header.request_id == request.request_id) {
+            require_match(request, &link.header).map_err(|_| {
+                Error::InvalidArgument("request_id was already used for a different write".into())
+            })?;
+            let shard =
+                self.view().get_shard(&page.head.head.shard).expect("a verified head names a known shard");
+            let header = link.header.clone();
+            return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
+        }
+        let current = page.get_latest().map(|latest| &latest.header);
+        let version = current.map_or(0, |header| header.version);
+        let is_write_once = match request.key.namespace() {
+            RECEIPTS_NAMESPACE => current.is_some() || !matches!(request.operation, Operation::Put { .. }),
+            SNAPSHOTS_NAMESPACE => current.is_some() && matches!(request.operation, Operation::Put { .. }),
+            _ => false,
+        };
+        // Any other failed condition can hold again by the time that an open attempt arrives.
+        let never_applies =
+            is_write_once || matches!(request.condition, Condition::Version(expected) if expected < version);
+        if never_applies || (!has_open_attempt && !request.condition.is_met(current)) {
+            return Err(Error::Conflict { version });
+        }
+        Ok(Err(Answer::UnconfirmedConflict))
+    }
+}
+
+fn check_sizes(operation: &Operation) -> Result<(), MutationError> {
+    match operation {
+        Operation::Put { value, .. } if value.len() > MAX_VALUE_BYTES => {
+            Err(MutationError::ValueTooLarge(value.len()))
+        }
+        Operation::Put { metadata, .. } if metadata.len() > MAX_METADATA_BYTES => {
+            Err(MutationError::MetadataTooLarge(metadata.len()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Verifies that `header` is the result of `request`.
+fn require_match(request: &WriteRequest, header: &RecordHeader) -> Result<(), Violation> {
+    let is_amendment = matches!(request.operation, Operation::Expire { .. });
+    let has_effect = match &request.operation {
+        Operation::Put { value, metadata } => {
+            header.is_live && header.metadata == *metadata && header.matches_value(value)
+        }
+        Operation::Delete => !header.is_live,
+        Operation::Purge => !header.is_live && header.retained_bytes == 0,
+        Operation::Expire { versions, .. } => {
+            versions.iter().all(|range| header.is_removed(range.first) && header.is_removed(range.last))
+        }
+    };
+    let has_version = match request.condition {
+        Condition::Version(expected) => {
+            expected.checked_add(u64::from(!is_amendment)) == Some(header.version)
+        }
+        _ => true,
+    };
+    let is_same_request = header.key == request.key
+        && header.request_id == request.request_id
+        && header.is_amendment == is_amendment;
+    if is_same_request && has_effect && has_version { Ok(()) } else { Err(Violation::WrongRecord) }
+}

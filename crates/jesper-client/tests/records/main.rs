@@ -1,0 +1,9 @@
+//! Runs the record layer without I/O against scripted members, honest and lying.
+
+mod driver;
+mod fake_pool;
+mod lying_replicas;
+mod proof_files;
+mod reads;
+mod watermarks;
+mod writes;

@@ -1,0 +1,142 @@
+//! Certificates, retries, failover and compare-and-set.
+
+use std::sync::Arc;
+
+use jesper_client::*;
+use jesper_types::{wire::*, *};
+
+use crate::{driver::*, fake_pool::*};
+
+/// Writes "mine" to `a`, whose version is 1. `react_first` handles the first attempt; all else is honest.
+fn write_with_first_attempt<R: Into<Reaction>>(
+    condition: Condition,
+    react_first: impl FnOnce(&mut FakePool, &Request) -> R,
+) -> Result<Verified<SavedWrite>> {
+    let (mut pool, mut react_first) = (FakePool::new(), Some(react_first));
+    let client = create_client(&pool);
+    let write = client.write(
+        create_key("a"),
+        create_put("mine"),
+        WriteOptions { condition, ..WriteOptions::default() },
+    );
+    run_operation(&client, write, |_, request| match react_first.take() {
+        Some(react) => react(&mut pool, request).into(),
+        None => Reaction::from(pool.respond(request)),
+    })
+}
+
+fn write_with_responses<R: Into<Reaction>>(
+    mut react: impl FnMut(&mut FakePool, &Request) -> R,
+) -> Result<Verified<SavedWrite>> {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    run_operation(&client, client.put(create_key("a"), "mine"), |_, request| react(&mut pool, request))
+}
+
+#[test]
+fn write_follows_a_split_and_returns_receipts() {
+    let saved = write_with_first_attempt(Condition::Always, |pool, request| {
+        pool.split("b");
+        pool.respond(request)
+    })
+    .unwrap();
+    assert_eq!(
+        (saved.header.version, saved.list_receipt_replicas().len(), saved.shard.descriptor.slot.depth),
+        (2, 4, 1)
+    );
+}
+
+#[test]
+fn write_fails_over_from_a_silent_writer_and_remembers_the_new_one() {
+    let mut pool = FakePool::new();
+    let (client, silent_node) = (create_client(&pool), pool.signer.node);
+    for expected_latency in [1_000_000 + ROUND_TRIP_US, ROUND_TRIP_US] {
+        let started_at = client.environment().get_time();
+        let react = |node, request: &Request| {
+            if node == silent_node { Reaction::Ignore } else { pool.respond(request).into() }
+        };
+        run_operation(&client, client.put(create_key("a"), "mine"), react).unwrap();
+        assert_eq!(client.environment().get_time() - started_at, expected_latency);
+    }
+}
+
+#[test]
+fn applied_compare_and_set_is_saved_whatever_the_writer_replies() {
+    for reaction in [
+        Reaction::Ignore,
+        Reaction::Disconnect { is_unsent: false },
+        Response::Conflict { version: 30 }.into(),
+    ] {
+        let saved = write_with_first_attempt(Condition::Version(1), |pool, request| {
+            pool.respond(request);
+            (0..28).for_each(|_| pool.put("a", "other"));
+            pool.split("b");
+            reaction
+        })
+        .unwrap();
+        assert_eq!((saved.header.version, saved.list_receipt_replicas().len()), (2, 4));
+    }
+}
+
+#[test]
+fn false_claims_of_a_writer_are_not_believed() {
+    for response in
+        [Response::Conflict { version: 7 }, Response::AlreadyApplied { version: 1 }, Response::Done]
+    {
+        let saved = write_with_first_attempt(Condition::Version(1), |_, _| response).unwrap();
+        assert!(saved.header.version == 2 && saved.header.matches_value(b"mine"));
+    }
+}
+
+#[test]
+fn conflict_is_reported_only_if_no_attempt_can_still_apply() {
+    for (condition, is_unsent, is_conflict) in [
+        (Condition::Version(0), false, true),
+        (Condition::Version(2), true, true),
+        (Condition::NotLive, true, true),
+        (Condition::Version(2), false, false),
+        (Condition::NotLive, false, false),
+    ] {
+        match write_with_first_attempt(condition, |_, _| Reaction::Disconnect { is_unsent }) {
+            Err(Error::Conflict { version: 1 }) if is_conflict => {}
+            Err(Error::OutcomeUnknown(_)) if !is_conflict => {}
+            result => panic!("condition {condition:?} with is_unsent={is_unsent} returned {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn refusal_after_a_lost_attempt_has_an_unknown_outcome() {
+    let refuse = || Reaction::from(Response::Refused(Refusal::QuotaExceeded("10 TB".into())));
+    assert!(matches!(write_with_responses(|_, _| refuse()), Err(Error::QuotaExceeded(_))));
+    assert!(matches!(
+        write_with_responses(|_, _| Reaction::Disconnect { is_unsent: true }),
+        Err(Error::Unavailable(_))
+    ));
+    let mut first_reaction = Some(Reaction::Ignore);
+    assert!(matches!(
+        write_with_responses(|_, _| first_reaction.take().unwrap_or_else(refuse)),
+        Err(Error::OutcomeUnknown(_))
+    ));
+}
+
+#[test]
+fn certificate_must_have_a_quorum_and_cover_this_write() {
+    let write_edited = |value: &str, edit: fn(&mut SavedRecord)| {
+        extract_violation(write_with_responses(|pool, request| {
+            let Request::Write(write) = request else { return Response::Done };
+            let mut saved = pool.apply(write.key.clone(), create_put(value), write.request_id);
+            edit(&mut saved);
+            Response::Saved(Box::new(saved))
+        }))
+    };
+    assert_eq!(write_edited("other", |_| ()), Violation::WrongRecord);
+    assert_eq!(
+        write_edited("else", |saved| saved.record.header.value_hash = hash_value(b"mine")),
+        VerifyError::RootMismatch("batch path").into()
+    );
+    assert_eq!(
+        write_edited("mine", |saved| Arc::make_mut(&mut saved.certificate).certified.receipts.truncate(3)),
+        VerifyError::MissingReceipts { actual: 3, required: 4 }.into()
+    );
+}
