@@ -34,6 +34,7 @@ pub struct Directory {
     successions: foldhash::HashMap<ShardId, Arc<Succession>>,
     /// Per owner, the shards without a known successor by range start. They tile the key space.
     routes: BTreeMap<LabId, BTreeMap<Vec<u8>, Arc<Shard>>>,
+    route_hashes: foldhash::HashMap<LabId, u64>,
 }
 
 impl Succession {
@@ -178,10 +179,24 @@ impl Directory {
     /// Parents must be added before their successors.
     pub fn add_trusted_succession(&mut self, succession: &Arc<Succession>) {
         if self.successions.insert(succession.parent(), succession.clone()).is_none() {
+            if let Some(parent) = self.shards.get(&succession.parent()) {
+                *self.route_hashes.entry(parent.descriptor.owner).or_default() ^=
+                    u64::from_le_bytes(parent.id.0.as_chunks().0[0]);
+            }
             for descriptor in &succession.seal.successors {
                 self.insert_shard(descriptor.clone(), Some(succession.clone()));
             }
         }
+    }
+
+    /// Returns a checksum of the set of known successions of `owner`.
+    pub fn get_route_hash(&self, owner: &LabId) -> u64 {
+        self.route_hashes.get(owner).copied().unwrap_or(0)
+    }
+
+    /// Returns the number of shards of `owner` without a known successor.
+    pub fn count_shards(&self, owner: &LabId) -> usize {
+        self.routes.get(owner).map_or(0, BTreeMap::len)
     }
 
     pub fn get_shard(&self, id: &ShardId) -> Option<&Arc<Shard>> {

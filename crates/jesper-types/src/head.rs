@@ -6,13 +6,13 @@ use jesper_tree::log::verify_inclusion;
 use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, hash_object};
 
 /// The period in which one writer process signs a shard's heads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct Term {
     pub number: u64,
     pub nonce: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct Counter {
     pub term: Term,
     /// The head's index in the shard's log. It continues across terms and seals.

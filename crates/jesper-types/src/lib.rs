@@ -2,6 +2,7 @@
 
 pub mod certificate;
 pub mod commit;
+pub mod data_keys;
 pub mod descriptor;
 pub mod directory;
 pub mod encoding;
@@ -17,9 +18,11 @@ pub mod signing;
 pub mod status;
 pub mod verifier;
 pub mod wire;
+pub mod work;
 
 pub use certificate::*;
 pub use commit::*;
+pub use data_keys::*;
 pub use descriptor::*;
 pub use directory::*;
 pub use encoding::*;

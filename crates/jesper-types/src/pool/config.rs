@@ -45,7 +45,7 @@ impl PoolConfig {
     pub fn found(mut labs: Vec<NodeList>, settings: PoolSettings) -> Result<Self, MembershipError> {
         labs.sort_by(|first, second| first.name.cmp(&second.name));
         validate_founders(&labs)?;
-        settings.validate(labs.len()).map_err(MembershipError::InvalidSettings)?;
+        settings.validate(labs.len())?;
         let id = PoolId(hash_object("jesper.pool", &(&settings, &labs)));
         let get_weight_cap = |list| settings.weight_cap.unwrap_or_else(|| compute_default_weight_cap(list));
         let candidates: Vec<_> = (labs.iter())
@@ -97,7 +97,11 @@ impl PoolConfig {
 }
 
 impl PoolSettings {
-    fn validate(&self, founder_count: usize) -> Result<(), String> {
+    pub fn validate(&self, founder_count: usize) -> Result<(), MembershipError> {
+        self.check_ranges(founder_count).map_err(MembershipError::InvalidSettings)
+    }
+
+    fn check_ranges(&self, founder_count: usize) -> Result<(), String> {
         if let Some(count) =
             self.sponsor_count.filter(|&count| !(1..=founder_count).contains(&(count as usize)))
         {

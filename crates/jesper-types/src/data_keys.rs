@@ -1,0 +1,108 @@
+//! The symmetric keys that encrypt private namespaces.
+//!
+//! Each key is derived from the one above it: root signing key, lab data key, namespace key, record key.
+//! The root key alone therefore recovers all data, and no key reveals its parent or its siblings.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// A 256-bit secret. Configs hold it as hex; `Debug` never prints it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct DataKey([u8; 32]);
+
+/// The data keys that one client holds: the lab data key, or the keys of single namespaces.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DataKeys {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lab: Option<DataKey>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    namespaces: BTreeMap<String, DataKey>,
+}
+
+impl DataKeys {
+    /// Derives the lab data key from the secret seed of the lab's first root key.
+    pub fn derive_from_root(root_seed: &[u8; 32]) -> Self {
+        let lab = DataKey(blake3::derive_key("jesper 1 lab data key", root_seed));
+        Self { lab: Some(lab), namespaces: BTreeMap::new() }
+    }
+
+    /// Returns the keys for a user whose scope is `namespaces`, without the lab data key.
+    pub fn restrict_to<'a>(&self, namespaces: impl IntoIterator<Item = &'a str>) -> Self {
+        let namespaces = namespaces
+            .into_iter()
+            .filter_map(|name| Some((name.to_owned(), self.get_namespace_key(name)?)))
+            .collect();
+        Self { lab: None, namespaces }
+    }
+
+    /// Returns the key of `namespace`, or `None` if these keys do not cover it.
+    pub fn get_namespace_key(&self, namespace: &str) -> Option<DataKey> {
+        match &self.lab {
+            Some(lab) => Some(lab.derive_child("namespace", &[namespace.as_bytes()])),
+            None => self.namespaces.get(namespace).cloned(),
+        }
+    }
+}
+
+impl DataKey {
+    /// Derives an independent key for each distinct `(purpose, inputs)`.
+    pub fn derive_child(&self, purpose: &str, inputs: &[&[u8]]) -> Self {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for input in std::iter::once(&purpose.as_bytes()).chain(inputs) {
+            hasher.update(&(input.len() as u32).to_le_bytes()).update(input);
+        }
+        Self(hasher.finalize().into())
+    }
+
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for DataKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("DataKey(..)")
+    }
+}
+
+impl TryFrom<String> for DataKey {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text, &mut bytes).map_err(|_| "a data key must be 64 hexadecimal digits")?;
+        Ok(Self(bytes))
+    }
+}
+
+impl From<DataKey> for String {
+    fn from(key: DataKey) -> Self {
+        hex::encode(key.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restricted_keys_cover_only_their_namespaces() {
+        let lab_keys = DataKeys::derive_from_root(&[7; 32]);
+        let user_keys = lab_keys.restrict_to(["raw"]);
+        assert!(user_keys.get_namespace_key("raw").is_some());
+        assert_eq!(user_keys.get_namespace_key("raw"), lab_keys.get_namespace_key("raw"));
+        assert_eq!(user_keys.get_namespace_key("notes"), None);
+        assert_ne!(lab_keys.get_namespace_key("raw"), lab_keys.get_namespace_key("notes"));
+    }
+
+    #[test]
+    fn input_boundaries_change_the_child_key() {
+        let key = DataKey([1; 32]);
+        assert_ne!(key.derive_child("record", &[b"ab", b"c"]), key.derive_child("record", &[b"a", b"bc"]));
+    }
+}
