@@ -1,0 +1,188 @@
+//! Creates the labs of a development pool and founds it, with the same steps as separate labs take.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use jesper_types::work::WorkerSettings;
+use jesper_types::{
+    MAX_NODES_PER_LAB, MIN_LAB_COUNT, Membership, MembershipError, PoolSettings, SecretKey, hash_object,
+    parse_address,
+};
+
+use crate::{AdminError, LabDirectory, NodeOptions, POOL_FILE_NAME, found_pool};
+
+/// Each node has a peer port and a metrics port.
+const PORTS_PER_NODE: usize = 2;
+/// Below the ephemeral ports, so that no outgoing connection takes a stopped node's port.
+const PORT_RANGE: std::ops::Range<usize> = 10_000..32_000;
+const MAX_NODE_COUNT: usize = 10_000;
+const MAX_LAB_COUNT: usize = 500;
+const MAX_PORT_ATTEMPTS: usize = 32;
+
+/// Describes a development pool. Its labs are `lab-00`, `lab-01`, ... and their nodes `n00`, `n01`, ...
+#[derive(Clone, Debug)]
+pub struct DevLayout {
+    /// The number of nodes of each lab.
+    pub node_counts: Vec<usize>,
+    pub settings: PoolSettings,
+    pub node_options: NodeOptions,
+    /// `None` puts all nodes on free loopback ports.
+    pub hosts: Option<DevHosts>,
+    /// Holds the data directories, which are otherwise inside the node directories.
+    pub data_root: Option<PathBuf>,
+    /// Derives all keys from this secret, so that each host can create the same pool by itself.
+    pub seed: Option<String>,
+}
+
+/// Spreads the nodes evenly over hosts, in lab order.
+#[derive(Clone, Debug)]
+pub struct DevHosts {
+    pub names: Vec<String>,
+    pub base_port: u16,
+    /// Creates node directories only for this host.
+    pub local_host: Option<String>,
+}
+
+impl Default for DevLayout {
+    fn default() -> Self {
+        Self::new(8, 2)
+    }
+}
+
+impl DevLayout {
+    pub fn new(lab_count: usize, nodes_per_lab: usize) -> Self {
+        let jobs = WorkerSettings { slots: Some(2), ..WorkerSettings::default() };
+        Self {
+            node_counts: vec![nodes_per_lab; lab_count],
+            settings: PoolSettings::default(),
+            node_options: NodeOptions { jobs, ..NodeOptions::default() },
+            hosts: None,
+            data_root: None,
+            seed: None,
+        }
+    }
+
+    /// Creates the pool in `directory`, without starting it. `pool.toml` is written last.
+    pub fn create_pool(&self, directory: &Path) -> Result<(), AdminError> {
+        self.validate()?;
+        let pool_path = directory.join(POOL_FILE_NAME);
+        AdminError::require_absent(&pool_path)?;
+        let mut addresses = self.assign_addresses()?.into_iter();
+        let lab_addresses =
+            self.node_counts.iter().map(|&count| addresses.by_ref().take(count).collect::<Vec<_>>());
+        let labs = map_in_parallel(lab_addresses.enumerate(), |(index, addresses)| {
+            self.create_lab(directory, index, &addresses)
+        })?;
+        let lab_paths: Vec<_> = labs.iter().map(LabDirectory::get_lab_file_path).collect();
+        let config = found_pool(&lab_paths, self.settings.clone())?;
+        let membership = Membership::new(&config);
+        map_in_parallel(labs.into_iter(), |mut lab| lab.join_parent_pool(&membership))?;
+        Ok(config.save(&pool_path)?)
+    }
+
+    fn validate(&self) -> Result<(), AdminError> {
+        let lab_count = self.node_counts.len();
+        if lab_count < MIN_LAB_COUNT {
+            return Err(MembershipError::TooFewLabs(lab_count).into());
+        }
+        let has_valid_labs = self.node_counts.iter().all(|count| (1..=MAX_NODES_PER_LAB).contains(count));
+        if !has_valid_labs || lab_count > MAX_LAB_COUNT || self.count_nodes() > MAX_NODE_COUNT {
+            return Err(AdminError::InvalidLayout(format!(
+                "the limits are {MAX_LAB_COUNT} labs, 1 to {MAX_NODES_PER_LAB} nodes per lab and {MAX_NODE_COUNT} nodes in total"
+            )));
+        }
+        Ok(self.settings.validate(lab_count)?)
+    }
+
+    fn count_nodes(&self) -> usize {
+        self.node_counts.iter().sum()
+    }
+
+    fn create_lab(
+        &self,
+        directory: &Path,
+        index: usize,
+        addresses: &[NodeAddress],
+    ) -> Result<LabDirectory, AdminError> {
+        let name = format_lab_name(index);
+        let create_key = |role: &str| match &self.seed {
+            Some(seed) => SecretKey::from_seed(hash_object("jesper.dev-key", &(seed, &name, role))),
+            None => SecretKey::generate(),
+        };
+        let mut lab =
+            LabDirectory::create(&directory.join(&name), &name, create_key("root"), create_key("admin"))?;
+        for (node_index, NodeAddress { address, is_local }) in addresses.iter().enumerate() {
+            let node_name = format!("n{node_index:02}");
+            let data_directory = self.data_root.as_ref().map(|root| root.join(format!("{name}.{node_name}")));
+            let options = NodeOptions { data_directory, ..self.node_options.clone() };
+            if *is_local {
+                lab.add_node(&node_name, address, create_key(&node_name), &options)?;
+            } else {
+                lab.list = lab.extend_node_list(&node_name, address, &create_key(&node_name), &options)?;
+            }
+        }
+        lab.save_list()?;
+        Ok(lab)
+    }
+
+    fn assign_addresses(&self) -> Result<Vec<NodeAddress>, AdminError> {
+        let node_count = self.count_nodes();
+        let hosts = self.hosts.clone().map_or_else(|| find_free_loopback_ports(node_count), Ok)?;
+        if hosts.names.is_empty() || hosts.local_host.as_ref().is_some_and(|host| !hosts.names.contains(host))
+        {
+            return Err(AdminError::InvalidLayout(
+                "the host list is empty or does not contain the local host".into(),
+            ));
+        }
+        let assign_address = |node_index: usize| {
+            let host_index = node_index * hosts.names.len() / node_count;
+            let index_on_host = node_index - (host_index * node_count).div_ceil(hosts.names.len());
+            let host = &hosts.names[host_index];
+            let address = format!("{host}:{}", usize::from(hosts.base_port) + PORTS_PER_NODE * index_on_host);
+            parse_address(&address)?;
+            Ok(NodeAddress { address, is_local: hosts.local_host.as_ref().is_none_or(|local| local == host) })
+        };
+        (0..node_count).map(assign_address).collect()
+    }
+}
+
+/// Returns `lab_count` sizes, spread evenly from `max_nodes` down to `min_nodes`.
+pub fn compute_uneven_node_counts(lab_count: usize, min_nodes: usize, max_nodes: usize) -> Vec<usize> {
+    let step = (max_nodes as f64 - min_nodes as f64) / lab_count.saturating_sub(1).max(1) as f64;
+    (0..lab_count).map(|index| (max_nodes as f64 - step * index as f64).round() as usize).collect()
+}
+
+pub(super) fn format_lab_name(index: usize) -> String {
+    format!("lab-{index:02}")
+}
+
+struct NodeAddress {
+    address: String,
+    is_local: bool,
+}
+
+/// Linux routes all of 127.0.0.0/8 to loopback. A random address there keeps concurrent pools from taking
+/// each other's ports, also while nodes are stopped.
+fn find_free_loopback_ports(node_count: usize) -> Result<DevHosts, AdminError> {
+    let port_count = node_count * PORTS_PER_NODE;
+    for _ in 0..MAX_PORT_ATTEMPTS {
+        let random_ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+        let ip = if cfg!(target_os = "linux") { random_ip } else { Ipv4Addr::LOCALHOST };
+        let base_port = rand::random_range(PORT_RANGE.start..PORT_RANGE.end - port_count) as u16;
+        if (base_port..).take(port_count).all(|port| TcpListener::bind((ip, port)).is_ok()) {
+            return Ok(DevHosts { names: vec![ip.to_string()], base_port, local_host: None });
+        }
+    }
+    Err(AdminError::InvalidLayout(format!("found no {port_count} consecutive free loopback ports")))
+}
+
+/// Runs a thread per item, so that the labs' fsync calls overlap.
+fn map_in_parallel<T: Send, R: Send>(
+    items: impl Iterator<Item = T>,
+    function: impl Fn(T) -> Result<R, AdminError> + Sync,
+) -> Result<Vec<R>, AdminError> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.map(|item| scope.spawn(|| function(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the thread does not panic")).collect()
+    })
+}

@@ -1,0 +1,9 @@
+//! Pools for development, tests and benchmarks: all labs' directories under one directory, and a process per node.
+
+mod layout;
+mod pool;
+mod process;
+
+pub use layout::{DevHosts, DevLayout, compute_uneven_node_counts};
+pub use pool::DevPool;
+pub use process::DevNode;

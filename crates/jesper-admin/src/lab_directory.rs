@@ -1,0 +1,253 @@
+//! A lab's administration directory, which can stay on an offline machine.
+//!
+//! | Path | Contents |
+//! |---|---|
+//! | `root.toml` | secret: the root key and the lab data key |
+//! | `lab.toml` | public: the signed node list |
+//! | `client.toml`, `users/NAME/` | secret: client configs |
+//! | `nodes/NAME/` | secret: everything that one node needs |
+//! | `pool.toml`, `pool.updates` | public: the pool config and the last known membership |
+//!
+//! Changes to the node list stay in memory until [`LabDirectory::save_list`] signs and writes them.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use jesper_types::{
+    DataKeys, FileMode, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, Scope, SecretKey,
+    SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
+
+/// The unrestricted user whose config is `client.toml`.
+pub const ADMIN_USER_NAME: &str = "admin";
+const ROOT_FILE_NAME: &str = "root.toml";
+const LAB_FILE_NAME: &str = "lab.toml";
+
+pub struct LabDirectory {
+    pub(crate) path: PathBuf,
+    pub(crate) list: NodeList,
+    secrets: RootSecrets,
+    membership: Option<Membership>,
+    /// Excludes other commands, which would sign a second list with the same version.
+    _lock: File,
+}
+
+impl LabDirectory {
+    /// Creates a lab with an admin user and no nodes. It never replaces an existing key.
+    pub fn create(
+        path: &Path,
+        name: &str,
+        root_key: SecretKey,
+        admin_key: SecretKey,
+    ) -> Result<Self, AdminError> {
+        let list = NodeList::new(name.into(), root_key.public_key());
+        list.validate()?;
+        fs::create_dir_all(path).map_err(AdminError::wrap_io("create", path))?;
+        let lock = lock_directory(path)?;
+        for file_name in [ROOT_FILE_NAME, LAB_FILE_NAME, CLIENT_FILE_NAME] {
+            AdminError::require_absent(&path.join(file_name))?;
+        }
+        let data_keys = DataKeys::derive_from_root(root_key.seed());
+        let secrets =
+            RootSecrets { lab: list.compute_lab_id(), root_keys: vec![RootKey(root_key)], data_keys };
+        let mut lab = Self { path: path.into(), list, secrets, membership: None, _lock: lock };
+        lab.save_secrets()?;
+        lab.issue_user(ADMIN_USER_NAME, Scope::new_unrestricted(), admin_key)?;
+        lab.save_list()?;
+        Ok(lab)
+    }
+
+    /// Opens and locks the directory. If `lab.toml` is lost, the node list comes from the pool.
+    pub fn open(path: &Path) -> Result<Self, AdminError> {
+        let lock = lock_directory(path)?;
+        let secrets: RootSecrets = read_toml(&path.join(ROOT_FILE_NAME))?;
+        let lab_path = path.join(LAB_FILE_NAME);
+        let file = lab_path.exists().then(|| LabFile::load(&lab_path)).transpose()?;
+        let has_joined = file.as_ref().is_none_or(|file| file.pool != NO_POOL);
+        let membership = has_joined.then(|| Membership::load(&path.join(POOL_FILE_NAME))).transpose()?;
+        if let (Some(file), Some(membership)) = (&file, &membership)
+            && file.pool != membership.pool_id()
+        {
+            return Err(AdminError::JoinedOtherPool(file.lab.name.clone()));
+        }
+        let find_published_list =
+            || Some(membership.as_ref()?.get_lab(&secrets.lab)?.get_current_list().clone());
+        let list = file.map(|file| file.lab).or_else(find_published_list);
+        let list = list.ok_or_else(|| AdminError::NotMember(secrets.lab.to_string()))?;
+        Ok(Self { path: path.into(), list, secrets, membership, _lock: lock })
+    }
+
+    pub fn id(&self) -> LabId {
+        self.secrets.lab
+    }
+
+    pub fn list(&self) -> &NodeList {
+        &self.list
+    }
+
+    pub fn get_lab_file_path(&self) -> PathBuf {
+        self.path.join(LAB_FILE_NAME)
+    }
+
+    /// Returns the last known membership, or an error if the lab has not joined a pool.
+    pub fn get_membership(&self) -> Result<&Membership, AdminError> {
+        self.membership.as_ref().ok_or_else(|| AdminError::NotJoined(self.list.name.clone()))
+    }
+
+    /// Returns the root keys, newest first. The pool accepts an older one until a rotation is published.
+    pub fn list_root_keys(&self) -> impl Iterator<Item = &SecretKey> {
+        self.secrets.root_keys.iter().rev().map(|key| &key.0)
+    }
+
+    /// Joins the pool of `config` after checking that `membership`, which starts from `config`, holds
+    /// exactly this lab's nodes and keys.
+    pub fn join_pool(&mut self, config: &PoolConfig, membership: Membership) -> Result<(), AdminError> {
+        self.check_entry(&membership)?;
+        config.save(&self.path.join(POOL_FILE_NAME))?;
+        self.set_membership(membership)?;
+        self.save_list().map(drop)
+    }
+
+    /// Stores a newer view of the pool. Adopts the lab's published node list if `lab.toml` is an older backup.
+    pub fn set_membership(&mut self, membership: Membership) -> Result<(), AdminError> {
+        if let Some(published) = membership.get_lab(&self.id()).map(|lab| lab.get_current_list())
+            && published.get_precedence() > self.list.get_precedence()
+        {
+            self.list = published.clone();
+        }
+        membership.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
+        self.membership = Some(membership);
+        Ok(())
+    }
+
+    /// Signs the node list as its next version and writes `lab.toml`. Returns the update to publish.
+    pub fn save_list(&mut self) -> Result<MembershipUpdate, AdminError> {
+        self.list.version += 1;
+        let update = self.write_lab_file()?;
+        if let Some(mut membership) = self.membership.clone() {
+            membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
+            self.set_membership(membership)?;
+            self.distribute_pool_files()?;
+        }
+        Ok(update)
+    }
+
+    /// Makes `next` the root key. Node keys, user keys, the lab id and the data key do not change.
+    pub fn rotate_root_key(&mut self, next: SecretKey) -> Result<(), AdminError> {
+        let current = self.get_root_key()?.clone();
+        self.list.rotate_root_key(&current, next.public_key());
+        self.list.validate()?;
+        self.secrets.root_keys.push(RootKey(next));
+        self.save_secrets()
+    }
+
+    /// Verifies the signatures that `certificate` has and adds this lab's.
+    pub fn sign_certificate(&self, certificate: &mut SponsorCertificate) -> Result<(), AdminError> {
+        let membership = self.get_membership()?;
+        membership.verify_sponsors(certificate, &Verifier::new(membership.pool_id()))?;
+        certificate.add_signature(&membership.pool_id(), self.id(), self.get_root_key()?);
+        Ok(())
+    }
+
+    /// As [`Self::join_pool`] for a founder whose pool config is `../pool.toml`. It links to that file, because
+    /// a copy per node would make a pool's size on disk quadratic.
+    pub(crate) fn join_parent_pool(&mut self, membership: &Membership) -> Result<(), AdminError> {
+        self.check_entry(membership)?;
+        let node_links = self.list_node_directories().map(|directory| (directory, "../.."));
+        for (directory, parent) in node_links.chain([(self.path.clone(), "..")]) {
+            let link = directory.join(POOL_FILE_NAME);
+            std::os::unix::fs::symlink(Path::new(parent).join(POOL_FILE_NAME), &link)
+                .map_err(AdminError::wrap_io("create", &link))?;
+        }
+        self.membership = Some(membership.clone());
+        self.write_lab_file().map(drop)
+    }
+
+    pub(crate) fn get_data_keys(&self) -> &DataKeys {
+        &self.secrets.data_keys
+    }
+
+    fn check_entry(&self, membership: &Membership) -> Result<(), AdminError> {
+        let name = self.list.name.clone();
+        let Some(entry) = membership.get_lab(&self.id()) else { return Err(AdminError::NotMember(name)) };
+        // The lab may have added nodes and users since it sent its file, but every listed key must be its own.
+        let listed = entry.get_first_list();
+        let has_only_own_keys = listed.version <= self.list.version
+            && self.list.rotations.starts_with(&listed.rotations)
+            && listed.nodes.iter().all(|node| self.list.nodes.iter().any(|own| own.key == node.key))
+            && listed.users.iter().all(|user| self.list.users.contains(user));
+        match &self.membership {
+            Some(joined) if joined.pool_id() != membership.pool_id() => {
+                Err(AdminError::JoinedOtherPool(name))
+            }
+            None if !has_only_own_keys || listed.name != name => Err(AdminError::ListMismatch(name)),
+            _ => Ok(()),
+        }
+    }
+
+    fn write_lab_file(&self) -> Result<MembershipUpdate, AdminError> {
+        self.list.validate()?;
+        let pool = self.membership.as_ref().map_or(NO_POOL, Membership::pool_id);
+        let signed = self.get_root_key()?.sign(&pool, self.list.clone());
+        LabFile { pool, signature: signed.signature.clone(), lab: self.list.clone() }
+            .save(&self.get_lab_file_path())?;
+        Ok(MembershipUpdate::NodeList(Arc::new(signed)))
+    }
+
+    /// Copies `pool.toml` and `pool.updates` into the node and user directories, so that each can be moved alone.
+    fn distribute_pool_files(&self) -> Result<(), AdminError> {
+        let pool_path = self.path.join(POOL_FILE_NAME);
+        let pool_text = fs::read(&pool_path).map_err(AdminError::wrap_io("read", &pool_path))?;
+        let user_directories = self.list.users.iter().map(|user| self.get_user_directory(&user.name));
+        for directory in
+            self.list_node_directories().chain(user_directories.filter(|directory| directory.exists()))
+        {
+            let copy_path = directory.join(POOL_FILE_NAME);
+            if !copy_path.exists() {
+                write_file(&copy_path, &pool_text, FileMode::Public)?;
+            }
+            self.get_membership()?.save_updates(&get_updates_path(&copy_path))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the node directories that have not been moved to their machines.
+    fn list_node_directories(&self) -> impl Iterator<Item = PathBuf> {
+        self.list
+            .nodes
+            .iter()
+            .map(|node| self.get_node_directory(&node.name))
+            .filter(|directory| directory.exists())
+    }
+
+    fn get_root_key(&self) -> Result<&SecretKey, AdminError> {
+        let key = self.list_root_keys().find(|key| key.public_key() == self.list.get_root_key());
+        key.ok_or_else(|| AdminError::WrongRootKey(self.list.name.clone()))
+    }
+
+    fn save_secrets(&self) -> Result<(), AdminError> {
+        let comment = "Jesper lab root key. Secret. Keep a backup: it alone recovers the lab's data.";
+        Ok(write_toml(&self.path.join(ROOT_FILE_NAME), comment, &self.secrets, FileMode::Secret)?)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RootSecrets {
+    lab: LabId,
+    /// Oldest first.
+    root_keys: Vec<RootKey>,
+    data_keys: DataKeys,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RootKey(#[serde(with = "jesper_types::secret_key_encoding")] SecretKey);
+
+fn lock_directory(path: &Path) -> Result<File, AdminError> {
+    let directory = File::open(path).and_then(|directory| directory.lock().map(|()| directory));
+    directory.map_err(AdminError::wrap_io("open lab directory", path))
+}

@@ -1,0 +1,161 @@
+//! Adds and changes the nodes and users of a lab directory.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+
+use jesper_store::{FileDisk, log::format_disk};
+use jesper_types::work::WorkerSettings;
+use jesper_types::{
+    ClientConfig, DEFAULT_NODE_WEIGHT, JOBS_NAMESPACE, NodeEntry, NodeList, NodeState, Permission,
+    SNAPSHOTS_NAMESPACE, Scope, SecretKey, UserEntry, parse_address,
+};
+
+use crate::{ADMIN_USER_NAME, AdminError, CLIENT_FILE_NAME, LabDirectory, NodeConfig, POOL_FILE_NAME};
+
+/// The optional settings of a new node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeOptions {
+    pub weight: Option<u32>,
+    /// The default is the advertised port on all interfaces, or on loopback if that is what is advertised.
+    pub listen_address: Option<SocketAddr>,
+    /// The default is the listen port plus one, on loopback.
+    pub metrics_address: Option<SocketAddr>,
+    /// The default is `data` in the node directory.
+    pub data_directory: Option<PathBuf>,
+    pub disk_limit_bytes: Option<u64>,
+    pub jobs: WorkerSettings,
+}
+
+impl LabDirectory {
+    pub fn get_node_directory(&self, name: &str) -> PathBuf {
+        self.path.join("nodes").join(name)
+    }
+
+    /// Returns the directory of the user's `client.toml`.
+    pub fn get_user_directory(&self, name: &str) -> PathBuf {
+        if name == ADMIN_USER_NAME { self.path.clone() } else { self.path.join("users").join(name) }
+    }
+
+    /// Lists a node, and creates its directory with a data directory of incarnation 0.
+    pub fn add_node(
+        &mut self,
+        name: &str,
+        address: &str,
+        secret_key: SecretKey,
+        options: &NodeOptions,
+    ) -> Result<(), AdminError> {
+        let list = self.extend_node_list(name, address, &secret_key, options)?;
+        let listen_address = options.listen_address.unwrap_or(derive_listen_address(address)?);
+        let config = NodeConfig {
+            name: format!("{}.{name}", list.name),
+            lab: self.id(),
+            secret_key,
+            pool: POOL_FILE_NAME.into(),
+            data_directory: options.data_directory.clone().unwrap_or("data".into()),
+            listen_address,
+            metrics_address: options.metrics_address.or(derive_metrics_address(listen_address)),
+            disk_limit_bytes: options.disk_limit_bytes,
+            jobs: options.jobs.clone(),
+            data_keys: self.get_data_keys().clone(),
+        };
+        let directory = self.get_node_directory(name);
+        let data_directory = directory.join(&config.data_directory);
+        AdminError::require_absent(&directory)?;
+        AdminError::require_absent(&data_directory)?;
+        config.save(&directory)?;
+        let format_store = || format_disk(&FileDisk::open(&data_directory)?, 0);
+        format_store().map_err(AdminError::Store)?;
+        self.list = list;
+        Ok(())
+    }
+
+    /// Returns the entry of a node that is not retired. `name` may have the `LAB.` prefix.
+    pub fn get_node_mut(&mut self, name: &str) -> Result<&mut NodeEntry, AdminError> {
+        let lab = self.list.name.clone();
+        let name = name.strip_prefix(&format!("{lab}.")).unwrap_or(name);
+        match self.list.nodes.iter_mut().find(|node| node.name == name) {
+            Some(node) if node.is_retired() => Err(AdminError::NodeRetired(name.into())),
+            Some(node) => Ok(node),
+            None => Err(AdminError::NotFound { lab, kind: "node", name: name.into() }),
+        }
+    }
+
+    /// Lists a user and writes its client config, with only the data keys that `scope` covers. Returns its path.
+    pub fn issue_user(
+        &mut self,
+        name: &str,
+        scope: Scope,
+        secret_key: SecretKey,
+    ) -> Result<PathBuf, AdminError> {
+        let reserved = [(Permission::Jobs, JOBS_NAMESPACE), (Permission::Read, SNAPSHOTS_NAMESPACE)];
+        let reserved = reserved.into_iter().filter(|(permission, _)| scope.permissions.contains(permission));
+        let data_keys = match &scope.namespaces {
+            Some(names) => self
+                .get_data_keys()
+                .restrict_to(names.iter().map(String::as_str).chain(reserved.map(|(_, name)| name))),
+            None => self.get_data_keys().clone(),
+        };
+        let mut list = self.list.clone();
+        list.users.push(UserEntry { name: name.into(), key: secret_key.public_key(), scope });
+        list.validate()?;
+        let path = self.get_user_directory(name).join(CLIENT_FILE_NAME);
+        let state_directory = Some("state".into());
+        ClientConfig {
+            pool: POOL_FILE_NAME.into(),
+            lab: self.id(),
+            secret_key,
+            state_directory,
+            timeout: None,
+            data_keys,
+        }
+        .save(&path)?;
+        self.list = list;
+        Ok(path)
+    }
+
+    /// Removes a user from the list and returns its scope.
+    pub fn revoke_user(&mut self, name: &str) -> Result<Scope, AdminError> {
+        match self.list.users.iter().position(|user| user.name == name) {
+            Some(index) => Ok(self.list.users.remove(index).scope),
+            None => {
+                Err(AdminError::NotFound { lab: self.list.name.clone(), kind: "user", name: name.into() })
+            }
+        }
+    }
+
+    /// Returns the validated node list with one more node.
+    pub(crate) fn extend_node_list(
+        &self,
+        name: &str,
+        address: &str,
+        key: &SecretKey,
+        options: &NodeOptions,
+    ) -> Result<NodeList, AdminError> {
+        let mut list = self.list.clone();
+        list.nodes.push(NodeEntry {
+            name: name.into(),
+            key: key.public_key(),
+            address: address.into(),
+            weight: options.weight.unwrap_or(DEFAULT_NODE_WEIGHT),
+            state: NodeState::Active,
+        });
+        list.validate()?;
+        Ok(list)
+    }
+}
+
+fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr, AdminError> {
+    let (host, port) = parse_address(advertised_address)?;
+    let ip: IpAddr = match advertised_address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address.ip(),
+        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok(SocketAddr::new(ip, port))
+}
+
+fn derive_metrics_address(listen_address: SocketAddr) -> Option<SocketAddr> {
+    let ip = Some(listen_address.ip()).filter(IpAddr::is_loopback).unwrap_or(Ipv4Addr::LOCALHOST.into());
+    Some(SocketAddr::new(ip, listen_address.port().checked_add(1)?))
+}

@@ -1,0 +1,20 @@
+//! Administration without a network: lab directories, node configs, founding a pool, and local pools of node
+//! processes for development and tests.
+
+mod dev;
+mod error;
+mod lab_directory;
+mod lab_members;
+mod node_config;
+mod public_files;
+
+pub use dev::{DevHosts, DevLayout, DevNode, DevPool, compute_uneven_node_counts};
+pub use error::AdminError;
+pub use lab_directory::{ADMIN_USER_NAME, LabDirectory};
+pub use lab_members::NodeOptions;
+pub use node_config::NodeConfig;
+pub use public_files::{CertificateFile, LabFile, found_pool};
+
+pub const POOL_FILE_NAME: &str = "pool.toml";
+pub const CLIENT_FILE_NAME: &str = "client.toml";
+pub const NODE_FILE_NAME: &str = "node.toml";

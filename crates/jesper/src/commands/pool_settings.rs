@@ -1,0 +1,75 @@
+//! The flags that set a new pool's limits and tier table, shared by `pool found` and `dev up`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use jesper_types::{PoolSettings, Tier, read_toml};
+
+use crate::exit::ExitCode;
+
+#[derive(clap::Args, Default, PartialEq)]
+#[command(next_help_heading = "Pool settings")]
+pub struct SettingsArguments {
+    /// TOML file with pool settings; the other flags override it
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
+    /// Set one limit, such as split_record_count=1000; repeatable
+    #[arg(long = "limit", value_name = "NAME=VALUE", value_parser = parse_limit)]
+    limits: Vec<(String, u64)>,
+    /// One row of the tier table, such as 0,10TB,10000; repeat it for each tier
+    #[arg(long = "tier", value_name = "THRESHOLD,QUOTA,JOB_TASKS", value_parser = parse_tier)]
+    tiers: Vec<Tier>,
+    /// One requester supplies at most THRESHOLD/N of a tier's results [default: 5]
+    #[arg(long, value_name = "N")]
+    min_requesters: Option<u64>,
+    /// Signatures needed to admit or remove a lab [default: a majority of the founders]
+    #[arg(long, value_name = "N")]
+    sponsor_count: Option<u32>,
+}
+
+impl SettingsArguments {
+    pub fn build_settings(&self) -> Result<PoolSettings> {
+        let mut settings: PoolSettings =
+            self.settings.as_deref().map(read_toml).transpose()?.unwrap_or_default();
+        let mut limits = serde_json::to_value(&settings.limits)?;
+        for (name, value) in &self.limits {
+            limits[name] = (*value).into();
+        }
+        settings.limits = serde_json::from_value(limits)
+            .map_err(|error| ExitCode::Usage.with_message(format!("invalid --limit: {error}")))?;
+        if !self.tiers.is_empty() {
+            settings.tier_table.tiers.clone_from(&self.tiers);
+        }
+        settings.tier_table.min_requesters =
+            self.min_requesters.unwrap_or(settings.tier_table.min_requesters);
+        settings.sponsor_count = self.sponsor_count.or(settings.sponsor_count);
+        Ok(settings)
+    }
+}
+
+/// Parses a byte count with an optional unit, such as `500GB` or `16GiB`.
+pub fn parse_byte_count(text: &str) -> Result<u64> {
+    Ok(text.parse::<ByteSize>().map_err(anyhow::Error::msg)?.as_u64())
+}
+
+fn parse_limit(text: &str) -> Result<(String, u64)> {
+    let Some((name, value)) = text.split_once('=') else { bail!("expected NAME=VALUE") };
+    let value = match value.parse() {
+        Ok(number) => number,
+        Err(_) if name.ends_with("_ms") => humantime::parse_duration(value)?.as_millis().try_into()?,
+        Err(_) if name.contains("byte") => parse_byte_count(value)?,
+        Err(error) => return Err(error.into()),
+    };
+    Ok((name.into(), value))
+}
+
+fn parse_tier(text: &str) -> Result<Tier> {
+    let fields: Vec<_> = text.split(',').map(str::trim).collect();
+    let [threshold, quota, max_job_tasks] = fields[..] else { bail!("expected THRESHOLD,QUOTA,JOB_TASKS") };
+    Ok(Tier {
+        threshold: threshold.parse()?,
+        quota_bytes: parse_byte_count(quota)?,
+        max_job_tasks: max_job_tasks.parse()?,
+    })
+}

@@ -1,0 +1,4 @@
+//! End-to-end tests of the `jesper` binary.
+
+mod dev;
+mod harness;
