@@ -1,14 +1,21 @@
 //! The client library of a Jesper pool. It trusts no node: every result is verified first.
 //!
+//! Start with [`Client`], which stores objects of any size in shared and private namespaces. Below it,
 //! [`RecordClient`] reads and writes single records. [`ProofFile`] carries its results to a verifier
 //! that has only the pool config.
 
 mod error;
+mod maintenance;
+mod objects;
 mod proof_file;
 mod records;
+mod snapshots;
 mod verified;
 
 pub use error::{Answer, Answers, Error, Result, Violation};
+pub use maintenance::*;
+pub use objects::*;
 pub use proof_file::*;
 pub use records::*;
+pub use snapshots::*;
 pub use verified::Verified;

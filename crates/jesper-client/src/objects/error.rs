@@ -1,0 +1,77 @@
+//! Errors of the object layer.
+
+use std::io;
+
+use jesper_types::{ConfigError, Key, KeyError};
+
+use super::{UploadId, format_key};
+use crate::Error;
+
+pub type ObjectResult<T> = Result<T, ObjectError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ObjectError {
+    /// A refusal, conflict, fork or verification failure. It never means that the object is absent.
+    #[error(transparent)]
+    Record(#[from] Error),
+    /// A proof shows that there is no value. `version` is the deleted or removed one, and 0 if absent.
+    #[error("{} {state}", format_key(key))]
+    Missing { key: Key, state: MissingState, version: u64 },
+    #[error("namespace {0:?} does not exist; create it with `jesper namespace create {0}`")]
+    NamespaceNotFound(String),
+    #[error("namespace {name:?} was created as {visibility}, and a name keeps its visibility")]
+    VisibilityConflict { name: String, visibility: super::Visibility },
+    #[error("namespace {0:?} is not empty; delete its keys with `jesper rm --recursive` first")]
+    NamespaceNotEmpty(String),
+    #[error("snapshot {0:?} does not exist")]
+    SnapshotNotFound(String),
+    #[error("the snapshot name {0:?} is already used, and a name is never reused")]
+    SnapshotExists(String),
+    #[error("upload {0} is not open: it is unknown, completed, aborted or expired")]
+    UploadNotOpen(UploadId),
+    #[error("{} is in a private namespace whose key this client does not have", format_key(.0))]
+    NoDataKey(Key),
+    /// The owner signed the record, but it is not a valid object.
+    #[error("{} is not a valid object: {reason}", format_key(key))]
+    Malformed { key: Key, reason: &'static str },
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The caller's reader or writer failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Why a key or version provably has no value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MissingState {
+    #[error("is absent")]
+    Absent,
+    #[error("is deleted")]
+    Deleted,
+    #[error("is purged: the owner removed the value")]
+    Purged,
+}
+
+impl ObjectError {
+    /// Returns the exit code that the `jesper` command uses for this error.
+    pub fn get_exit_code(&self) -> u8 {
+        match self {
+            Self::Record(error) => error.get_exit_code(),
+            Self::Config(_) | Self::Io(_) | Self::NamespaceNotEmpty(_) => 1,
+            Self::InvalidArgument(_) => 2,
+            Self::Missing { .. } | Self::NamespaceNotFound(_) | Self::SnapshotNotFound(_) => 3,
+            Self::UploadNotOpen(_) => 4,
+            Self::VisibilityConflict { .. } | Self::SnapshotExists(_) => 5,
+            Self::Malformed { .. } => 6,
+            Self::NoDataKey(_) => 8,
+        }
+    }
+}
+
+impl From<KeyError> for ObjectError {
+    fn from(error: KeyError) -> Self {
+        Self::InvalidArgument(error.to_string())
+    }
+}

@@ -1,0 +1,194 @@
+//! Manifests: the ordered chunks of a large value, the keys of those chunks, and reads of byte ranges.
+//!
+//! A manifest is a list of references. A reference names a data chunk, or an index chunk that holds
+//! another list, so a value of any size has a manifest that fits one record.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::{CHUNKS_NAMESPACE, Hash, Key, KeyRange, decode, hash_object};
+
+/// The plaintext bytes in every data chunk but the last of a part.
+pub const CHUNK_BYTES: usize = 1 << 20;
+/// The number of key prefixes over which one upload spreads its chunks.
+pub(crate) const STRIPE_COUNT: u8 = 16;
+/// The most nested reference lists that a reader follows.
+const MAX_MANIFEST_DEPTH: usize = 4;
+
+/// Identifies one upload. No two records share an upload, and so none share a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct UploadId(pub(crate) [u8; 16]);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChunkReference {
+    pub(crate) name: ChunkName,
+    /// The `value_hash` of the chunk record.
+    pub(crate) hash: Hash,
+    /// The plaintext bytes of the value that this reference covers.
+    pub(crate) size: u64,
+    pub(crate) is_index: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChunkName {
+    pub(crate) stripe: u8,
+    pub(crate) part_id: u64,
+    pub(crate) index: u32,
+}
+
+/// Builds the keys of one upload's records: `STRIPE_HASH/NAMESPACE/UPLOAD_HASH/SUFFIX` in `_chunks`.
+#[derive(Clone, Debug)]
+pub(crate) struct ChunkKeys {
+    namespace: String,
+    /// Covers the object's key, so no record or upload marker can refer to another key's chunks.
+    upload_hash: String,
+}
+
+/// Yields, in order, the references that overlap a byte range.
+pub(crate) struct ManifestCursor {
+    lists: Vec<std::vec::IntoIter<ChunkReference>>,
+    offset: u64,
+    range: Range<u64>,
+}
+
+/// The next step of a [`ManifestCursor`].
+pub(crate) enum ManifestStep {
+    /// The caller fetches this chunk and passes it to [`ManifestCursor::push_list`].
+    Index(ChunkReference),
+    /// The given bytes of this chunk's plaintext come next.
+    Data(ChunkReference, Range<usize>),
+}
+
+impl ChunkKeys {
+    pub(crate) fn new(key: &Key, upload_id: UploadId) -> Self {
+        let upload_hash = hex::encode(&hash_object("jesper.upload", &(key, upload_id))[..16]);
+        Self { namespace: key.namespace().to_owned(), upload_hash }
+    }
+
+    pub(crate) fn build_key(&self, stripe: u8, suffix: impl fmt::Display) -> Key {
+        let stripe_hash = hex::encode(&hash_object("jesper.stripe", &(&self.upload_hash, stripe))[..4]);
+        let name = format!("{stripe_hash}/{}/{}/{suffix}", self.namespace, self.upload_hash);
+        Key::new(CHUNKS_NAMESPACE, name).expect("a chunk key is shorter than the key limit")
+    }
+
+    pub(crate) fn build_chunk_key(&self, name: ChunkName) -> Key {
+        self.build_key(name.stripe, format_args!("{:016x}/{:08x}", name.part_id, name.index))
+    }
+
+    pub(crate) fn build_stripe_range(&self, stripe: u8) -> KeyRange {
+        KeyRange::prefix(self.build_key(stripe, "").as_bytes())
+    }
+
+    /// Returns the `part_id` in a key from [`Self::build_chunk_key`].
+    pub(crate) fn parse_part_id(key: &Key) -> Option<u64> {
+        u64::from_str_radix(str::from_utf8(key.name()).ok()?.split('/').nth(3)?, 16).ok()
+    }
+}
+
+impl ManifestCursor {
+    pub(crate) fn new(range: Range<u64>) -> Self {
+        Self { lists: Vec::new(), offset: 0, range }
+    }
+
+    /// Descends into an encoded reference list that must cover `size` bytes. The error names the defect.
+    pub(crate) fn push_list(&mut self, encoded: &[u8], size: u64) -> Result<(), &'static str> {
+        let list: Vec<ChunkReference> = decode(encoded).map_err(|_| "its manifest does not decode")?;
+        let is_valid =
+            |chunk: &ChunkReference| chunk.size > 0 && (chunk.is_index || chunk.size <= CHUNK_BYTES as u64);
+        let total = list.iter().try_fold(0u64, |total, chunk| total.checked_add(chunk.size));
+        if total != Some(size) || !list.iter().all(is_valid) {
+            return Err("the chunk sizes in its manifest do not match its size");
+        }
+        if self.lists.len() == MAX_MANIFEST_DEPTH {
+            return Err("its manifest is nested too deeply");
+        }
+        self.lists.push(list.into_iter());
+        Ok(())
+    }
+
+    pub(crate) fn take_step(&mut self) -> Option<ManifestStep> {
+        while self.offset.max(self.range.start) < self.range.end {
+            let Some(chunk) = self.lists.last_mut()?.next() else {
+                self.lists.pop();
+                continue;
+            };
+            let (start, end) = (self.offset, self.offset + chunk.size);
+            if end > self.range.start && chunk.is_index {
+                return Some(ManifestStep::Index(chunk));
+            }
+            self.offset = end;
+            if end > self.range.start {
+                let bytes = self.range.start.saturating_sub(start) as usize
+                    ..(self.range.end.min(end) - start) as usize;
+                return Some(ManifestStep::Data(chunk, bytes));
+            }
+        }
+        None
+    }
+}
+
+impl fmt::Display for UploadId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for UploadId {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::encode;
+
+    use super::*;
+
+    /// Creates a reference whose `name.index` is its offset in the value.
+    fn create_reference(offset: u32, size: u64, is_index: bool) -> ChunkReference {
+        ChunkReference {
+            name: ChunkName { stripe: 0, part_id: 0, index: offset },
+            hash: [0; 32],
+            size,
+            is_index,
+        }
+    }
+
+    #[test]
+    fn every_range_selects_exactly_its_bytes() {
+        let root =
+            vec![create_reference(0, 3, false), create_reference(3, 5, true), create_reference(8, 2, false)];
+        let nested = vec![create_reference(3, 1, false), create_reference(4, 4, false)];
+        for (start, end) in (0..=10).flat_map(|start| (start..=10).map(move |end| (start, end))) {
+            let mut cursor = ManifestCursor::new(start..end);
+            cursor.push_list(&encode(&root), 10).unwrap();
+            let mut offsets = Vec::new();
+            while let Some(step) = cursor.take_step() {
+                match step {
+                    ManifestStep::Index(chunk) => cursor.push_list(&encode(&nested), chunk.size).unwrap(),
+                    ManifestStep::Data(chunk, bytes) => {
+                        assert!(!bytes.is_empty());
+                        offsets.extend(bytes.map(|index| u64::from(chunk.name.index) + index as u64));
+                    }
+                }
+            }
+            assert_eq!(offsets, Vec::from_iter(start..end));
+        }
+    }
+
+    #[test]
+    fn inconsistent_manifests_are_rejected() {
+        let push =
+            |list: Vec<ChunkReference>, size| ManifestCursor::new(0..1).push_list(&encode(&list), size);
+        assert!(push(vec![create_reference(0, 3, false)], 4).is_err());
+        assert!(push(vec![create_reference(0, u64::MAX, true), create_reference(0, 2, true)], 1).is_err());
+        assert!(push(vec![create_reference(0, 1 << 40, false)], 1 << 40).is_err());
+        let (mut cursor, cycle) = (ManifestCursor::new(0..1), encode(&vec![create_reference(0, 1, true)]));
+        assert!((0..=MAX_MANIFEST_DEPTH).try_for_each(|_| cursor.push_list(&cycle, 1)).is_err());
+    }
+}

@@ -1,0 +1,93 @@
+//! The object layer: namespaces, encryption, metadata and values of any size, built on [`RecordClient`].
+//!
+//! It keeps no durable state of its own. Nodes see its chunks, manifests and markers as ordinary records.
+
+mod address;
+mod cipher;
+mod envelope;
+mod error;
+mod manifest;
+mod namespace;
+mod part;
+mod read;
+mod remove;
+mod upload;
+mod value;
+mod write;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use address::{Address, AddressError, format_key};
+pub(crate) use cipher::Purpose;
+pub(crate) use envelope::Envelope;
+pub use envelope::{MAX_OBJECT_METADATA_BYTES, Metadata, ObjectInfo};
+pub use error::{MissingState, ObjectError, ObjectResult};
+use jesper_types::{ClientConfig, DataKeys, LabId};
+pub use manifest::{CHUNK_BYTES, UploadId};
+pub(crate) use manifest::{ManifestCursor, ManifestStep};
+pub use namespace::{Namespace, Visibility};
+pub use part::Part;
+pub use read::{GetOptions, Version, VersionState};
+pub use upload::{PendingUpload, Upload};
+pub use value::Object;
+pub use write::{PutOptions, Saved, StagedValue};
+
+use crate::RecordClient;
+
+/// The largest value that is stored in its own record instead of in chunks.
+pub const DEFAULT_INLINE_LIMIT: usize = CHUNK_BYTES - 1;
+/// The most chunks that one upload or download holds in memory and transfers concurrently.
+pub const MAX_CHUNKS_IN_FLIGHT: usize = 16;
+
+/// A verifying client of a pool. Clones share connections, caches and watermarks.
+#[derive(Clone)]
+pub struct Client {
+    records: RecordClient,
+    data_keys: Arc<DataKeys>,
+    /// The own lab's namespaces that this client has seen. A visibility never changes.
+    visibilities: Arc<parking_lot::RwLock<HashMap<String, Visibility>>>,
+    inline_limit: usize,
+}
+
+impl Client {
+    /// Creates a client from a client config file. Connections open on first use.
+    pub async fn connect(config_path: impl AsRef<Path>) -> ObjectResult<Self> {
+        Self::from_config(&ClientConfig::load(config_path.as_ref())?)
+    }
+
+    pub fn from_config(config: &ClientConfig) -> ObjectResult<Self> {
+        Ok(Self::new(RecordClient::from_config(config)?, config.data_keys.clone()))
+    }
+
+    pub fn new(records: RecordClient, data_keys: DataKeys) -> Self {
+        let data_keys = Arc::new(data_keys);
+        Self { records, data_keys, visibilities: Arc::default(), inline_limit: DEFAULT_INLINE_LIMIT }
+    }
+
+    /// Returns a client with its own empty watermarks: see [`RecordClient::new_session`].
+    pub fn new_session(&self) -> Self {
+        Self { records: self.records.new_session(), ..self.clone() }
+    }
+
+    /// Lowers the inline limit from [`DEFAULT_INLINE_LIMIT`]. That spreads smaller values over shards, at
+    /// the cost of four more writes each (journal/inline-limit.md). Use it if one key range is a bottleneck.
+    pub fn with_inline_limit(self, byte_count: usize) -> Self {
+        Self { inline_limit: byte_count.min(DEFAULT_INLINE_LIMIT), ..self }
+    }
+
+    /// Returns the record layer, which gives access to proofs, evidence and the membership.
+    pub fn records(&self) -> &RecordClient {
+        &self.records
+    }
+
+    pub fn data_keys(&self) -> &DataKeys {
+        &self.data_keys
+    }
+
+    /// Returns the lab that owns what this client writes.
+    pub fn lab(&self) -> LabId {
+        self.records.lab()
+    }
+}

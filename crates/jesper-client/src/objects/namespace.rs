@@ -1,0 +1,191 @@
+//! Namespace settings: one record per namespace in the owner's `_namespaces`.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::TryStreamExt;
+use jesper_types::wire::{Condition, Record};
+use jesper_types::{Key, LabId, NAMESPACES_NAMESPACE, Operation, Timestamp, decode, encode, get_system_time};
+
+use super::{Client, ObjectError, ObjectResult};
+use crate::{Error, ReadOptions};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Visibility {
+    /// Clients encrypt values and metadata. Key names and sizes stay visible to the pool.
+    #[default]
+    Private,
+    /// Every pool member can read it.
+    Shared,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Namespace {
+    pub name: String,
+    pub visibility: Visibility,
+    /// How long a version is kept after it is replaced or deleted; `None` keeps every version.
+    pub retention: Option<Duration>,
+    pub created_at: SystemTime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Settings {
+    format_version: u8,
+    visibility: Visibility,
+    retention_seconds: Option<u64>,
+    created_at: Timestamp,
+    /// The record outlives its namespace, because clients cache the visibility without expiry.
+    is_deleted: bool,
+}
+
+impl Client {
+    /// Creates a namespace in this client's lab. Succeeds without a change if it exists with `visibility`.
+    pub async fn create_namespace(&self, name: &str, visibility: Visibility) -> ObjectResult<Namespace> {
+        Key::new(name, "")?;
+        if is_reserved(name) {
+            return Err(create_reserved_error(name));
+        }
+        self.update_settings(name, |current| match current {
+            Some(current) if current.visibility != visibility => {
+                Err(ObjectError::VisibilityConflict { name: name.into(), visibility: current.visibility })
+            }
+            Some(current) if !current.is_deleted => Ok(current),
+            _ => Ok(Settings {
+                format_version: jesper_types::FORMAT_VERSION,
+                visibility,
+                retention_seconds: None,
+                created_at: get_system_time(),
+                is_deleted: false,
+            }),
+        })
+        .await
+    }
+
+    /// Sets how long replaced and deleted versions are kept, rounded up to seconds. `None` keeps them all.
+    pub async fn set_retention(&self, name: &str, retention: Option<Duration>) -> ObjectResult<Namespace> {
+        let retention_seconds = retention.map(|period| period.as_secs_f64().ceil() as u64);
+        self.update_settings(name, |current| {
+            Ok(Settings { retention_seconds, ..require_existing(name, current)? })
+        })
+        .await
+    }
+
+    /// Deletes a namespace that has no live key. Its old versions stay until they are purged.
+    pub async fn delete_namespace(&self, name: &str) -> ObjectResult<()> {
+        if self.list(self.lab(), Key::get_namespace_range(name), 1).try_next().await?.is_some() {
+            return Err(ObjectError::NamespaceNotEmpty(name.into()));
+        }
+        self.update_settings(name, |current| {
+            Ok(Settings { is_deleted: true, ..require_existing(name, current)? })
+        })
+        .await?;
+        self.visibilities.write().remove(name);
+        Ok(())
+    }
+
+    pub async fn get_namespace(&self, owner: LabId, name: &str) -> ObjectResult<Namespace> {
+        let (settings, _) = self.read_settings(owner, name).await?;
+        Ok(require_existing(name, settings)?.into_namespace(name))
+    }
+
+    /// Returns the namespaces of `owner`, sorted by name.
+    pub async fn list_namespaces(&self, owner: LabId) -> ObjectResult<Vec<Namespace>> {
+        let range = Key::get_namespace_range(NAMESPACES_NAMESPACE);
+        let mut pages = self.records.scan_range(owner, range, u64::MAX, ReadOptions::default());
+        let mut namespaces = Vec::new();
+        while let Some(page) = pages.try_next().await? {
+            for record in &page.records {
+                let settings = Settings::from_record(record)?;
+                if !settings.is_deleted {
+                    namespaces
+                        .push(settings.into_namespace(&String::from_utf8_lossy(record.header.key.name())));
+                }
+            }
+        }
+        Ok(namespaces)
+    }
+
+    /// Returns the visibility of one of this lab's namespaces, reading it at most once.
+    pub async fn get_visibility(&self, name: &str) -> ObjectResult<Visibility> {
+        if let Some(visibility) = self.visibilities.read().get(name) {
+            return Ok(*visibility);
+        }
+        let visibility = Box::pin(self.get_namespace(self.lab(), name)).await?.visibility;
+        self.visibilities.write().insert(name.into(), visibility);
+        Ok(visibility)
+    }
+
+    /// Returns the settings and their record's version.
+    async fn read_settings(&self, owner: LabId, name: &str) -> ObjectResult<(Option<Settings>, u64)> {
+        let page =
+            self.records.get(owner, &Key::new(NAMESPACES_NAMESPACE, name)?, ReadOptions::default()).await?;
+        let version = page.get_latest().map_or(0, |record| record.header.version);
+        Ok((page.get_live().map(Settings::from_record).transpose()?, version))
+    }
+
+    async fn update_settings(
+        &self,
+        name: &str,
+        update: impl Fn(Option<Settings>) -> ObjectResult<Settings>,
+    ) -> ObjectResult<Namespace> {
+        let key = Key::new(NAMESPACES_NAMESPACE, name)?;
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let (current, version) = self.read_settings(self.lab(), name).await?;
+            let settings = update(current)?;
+            if current != Some(settings) {
+                let operation = Operation::Put { value: encode(&settings).into(), metadata: Vec::new() };
+                match self.write_record(&key, operation, Condition::Version(version)).await {
+                    Err(Error::Conflict { .. }) if attempt_count < super::write::MAX_CONFLICT_ATTEMPTS => {
+                        continue;
+                    }
+                    result => result?,
+                };
+            }
+            self.visibilities.write().insert(name.into(), settings.visibility);
+            return Ok(settings.into_namespace(name));
+        }
+    }
+}
+
+impl Settings {
+    fn from_record(record: &Record) -> ObjectResult<Self> {
+        let settings: Option<Self> = record.value.as_ref().and_then(|value| decode(value).ok());
+        settings.filter(|settings| settings.format_version == jesper_types::FORMAT_VERSION).ok_or_else(|| {
+            ObjectError::Malformed { key: record.header.key.clone(), reason: "its settings do not decode" }
+        })
+    }
+
+    fn into_namespace(self, name: &str) -> Namespace {
+        Namespace {
+            name: name.into(),
+            visibility: self.visibility,
+            retention: self.retention_seconds.map(Duration::from_secs),
+            created_at: SystemTime::UNIX_EPOCH + Duration::from_micros(self.created_at),
+        }
+    }
+}
+
+impl fmt::Display for Visibility {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::Shared { "shared" } else { "private" })
+    }
+}
+
+pub(super) fn is_reserved(namespace: &str) -> bool {
+    namespace.starts_with('_')
+}
+
+pub(super) fn create_reserved_error(namespace: &str) -> ObjectError {
+    ObjectError::InvalidArgument(format!(
+        "namespace {namespace:?} is reserved, like every name that starts with '_'"
+    ))
+}
+
+fn require_existing(name: &str, settings: Option<Settings>) -> ObjectResult<Settings> {
+    settings
+        .filter(|settings| !settings.is_deleted)
+        .ok_or_else(|| ObjectError::NamespaceNotFound(name.into()))
+}

@@ -1,0 +1,238 @@
+//! Gets, listings and histories of objects.
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
+
+use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
+use crate::{Consistency, ProvedPage, ReadOptions, Verified};
+
+#[derive(Clone, Debug, Default)]
+pub struct GetOptions {
+    /// Selects an old version instead of the latest.
+    pub version: Option<u64>,
+    /// Accepts one replica's proved answer, which can miss other clients' recent writes.
+    pub allow_stale: bool,
+    /// Decrypts a private object with a key from [`ObjectInfo::get_record_key`].
+    pub record_key: Option<DataKey>,
+}
+
+/// One entry of a key's history.
+#[derive(Clone, Debug)]
+pub struct Version {
+    pub info: ObjectInfo,
+    pub state: VersionState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionState {
+    /// The value is readable.
+    Live,
+    /// The version is a tombstone.
+    Deleted,
+    /// The owner removed the value, by a purge or through retention.
+    Purged,
+}
+
+impl Client {
+    /// Reads the current version of `key`. Proved absence is [`ObjectError::Missing`].
+    pub async fn get(&self, owner: LabId, key: &Key) -> ObjectResult<Object> {
+        self.get_with(owner, key, GetOptions::default()).await
+    }
+
+    pub async fn get_with(&self, owner: LabId, key: &Key, options: GetOptions) -> ObjectResult<Object> {
+        let page = self.get_page(owner, key, &options).await?;
+        self.open_page(key, page, options)
+    }
+
+    /// The first half of [`Self::get_with`], for callers that keep the proof.
+    pub async fn get_page(
+        &self,
+        owner: LabId,
+        key: &Key,
+        options: &GetOptions,
+    ) -> ObjectResult<Verified<ProvedPage>> {
+        let consistency = if options.allow_stale { Consistency::AllowStale } else { Consistency::Fresh };
+        let read_options = ReadOptions { consistency, ..ReadOptions::default() };
+        Ok(match options.version {
+            None => self.records.get(owner, key, read_options).await?,
+            Some(0) => {
+                return Err(ObjectError::InvalidArgument("version is 0, but versions start at 1".into()));
+            }
+            Some(version) => {
+                let consistency = if options.allow_stale { consistency } else { Consistency::Immutable };
+                Box::pin(self.records.get_version(
+                    owner,
+                    key,
+                    version,
+                    ReadOptions { consistency, ..read_options },
+                ))
+                .await?
+            }
+        })
+    }
+
+    /// Returns the object in a `page` that [`Self::get_page`] returned for `key` and `options`.
+    pub fn open_page(
+        &self,
+        key: &Key,
+        page: Verified<ProvedPage>,
+        options: GetOptions,
+    ) -> ObjectResult<Object> {
+        let (owner, is_stale) = (page.owner(), page.is_stale);
+        let create_error = |state, version| ObjectError::Missing { key: key.clone(), state, version };
+        let selected = options.version.map_or(page.get_latest(), |version| page.find_version(version));
+        let Some((latest, selected)) = page.get_latest().zip(selected) else {
+            return Err(create_error(MissingState::Absent, 0));
+        };
+        let version = selected.header.version;
+        match VersionState::from_headers(&selected.header, &latest.header) {
+            VersionState::Live => {}
+            VersionState::Deleted => return Err(create_error(MissingState::Deleted, version)),
+            VersionState::Purged => return Err(create_error(MissingState::Purged, version)),
+        }
+        let record = page
+            .into_inner()
+            .records
+            .pop()
+            .filter(|record| (&record.header.key, record.header.version) == (key, version));
+        let Some((header, Some(stored))) = record.map(|record| (record.header, record.value)) else {
+            return Err(ObjectError::InvalidArgument(
+                "page was not read with this key and these options".into(),
+            ));
+        };
+        let info = match options.record_key {
+            Some(record_key) => ObjectInfo::from_header(owner, header, |_, _| Some(record_key)),
+            None => self.describe_header(owner, header),
+        };
+        Ok(Object { is_stale, ..self.create_object(info, stored)? })
+    }
+
+    /// Reads the size and metadata of the current version of `key`, without its value.
+    pub async fn get_info(&self, owner: LabId, key: &Key) -> ObjectResult<ObjectInfo> {
+        let (state, version) = match self.get_header(owner, key).await? {
+            Some(header) if header.is_live => return Ok(self.describe_header(owner, header)),
+            Some(header) => (MissingState::Deleted, header.version),
+            None => (MissingState::Absent, 0),
+        };
+        Err(ObjectError::Missing { key: key.clone(), state, version })
+    }
+
+    /// Reads exactly the version that `info`, from a listing, history or snapshot, describes.
+    pub async fn open_object(&self, info: ObjectInfo) -> ObjectResult<Object> {
+        let stored = self.read_stored(&info).await?;
+        self.create_object(info, stored)
+    }
+
+    /// Lists the first `limit` live objects of `range` in key order. The stream ends only when a proof shows
+    /// that it is complete; otherwise its last item is an error.
+    pub fn list(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        limit: u64,
+    ) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
+        let client = self.clone();
+        self.list_headers(owner, range, limit, false)
+            .map_ok(move |header| client.describe_header(owner, header))
+            .boxed()
+    }
+
+    /// Lists the latest header of each of the first `limit` keys of `range`.
+    pub fn list_headers(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        limit: u64,
+        include_deleted: bool,
+    ) -> BoxStream<'static, ObjectResult<RecordHeader>> {
+        let options = ReadOptions { headers_only: true, include_deleted, ..ReadOptions::default() };
+        let pages = self.records.scan_range(owner, range, limit, options).err_into::<ObjectError>();
+        pages
+            .map_ok(|page| stream::iter(page.into_inner().records).map(|record| Ok(record.header)))
+            .try_flatten()
+            .boxed()
+    }
+
+    /// Returns every version of `key`, newest first. It is empty if the key was never written.
+    pub async fn get_history(&self, owner: LabId, key: &Key) -> ObjectResult<Vec<Version>> {
+        Ok(self.describe_history(self.records.get_history(owner, key, 1, Consistency::Fresh).await?))
+    }
+
+    /// Returns the versions in a `page` from [`crate::RecordClient::get_history`], newest first.
+    pub fn describe_history(&self, page: Verified<ProvedPage>) -> Vec<Version> {
+        let Some(latest) = page.get_latest().map(|latest| latest.header.clone()) else { return Vec::new() };
+        let owner = page.owner();
+        let headers = page
+            .into_inner()
+            .records
+            .into_iter()
+            .map(|link| link.header)
+            .filter(|header| !header.is_amendment);
+        headers
+            .map(|header| Version {
+                state: VersionState::from_headers(&header, &latest),
+                info: self.describe_header(owner, header),
+            })
+            .collect()
+    }
+
+    /// Returns the size and metadata in a `header` that the caller took from a verified page of `owner`.
+    pub fn describe_header(&self, owner: LabId, header: RecordHeader) -> ObjectInfo {
+        ObjectInfo::from_header(owner, header, |key, salt| {
+            (owner == self.lab()).then(|| self.create_cipher(key, Some(salt)).ok()?.record_key)?
+        })
+    }
+
+    pub(crate) async fn get_header(&self, owner: LabId, key: &Key) -> ObjectResult<Option<RecordHeader>> {
+        let page = self
+            .records
+            .get(owner, key, ReadOptions { headers_only: true, ..ReadOptions::default() })
+            .await?;
+        Ok(page.into_inner().records.pop().map(|record| record.header))
+    }
+
+    /// As [`Self::open_object`], but also for an object that this client cannot decrypt.
+    pub(crate) async fn open_stored(&self, info: ObjectInfo) -> ObjectResult<Object> {
+        Ok(Object { stored: self.read_stored(&info).await?, info, is_stale: false, client: self.clone() })
+    }
+
+    async fn read_stored(&self, ObjectInfo { owner, header, .. }: &ObjectInfo) -> ObjectResult<Bytes> {
+        let create_error =
+            |state| ObjectError::Missing { key: header.key.clone(), state, version: header.version };
+        if !header.is_live {
+            return Err(create_error(MissingState::Deleted));
+        }
+        let value = self.records.get_value_of(*owner, header).await?;
+        value.map(Verified::into_inner).ok_or_else(|| create_error(MissingState::Purged))
+    }
+
+    fn create_object(&self, info: ObjectInfo, stored: Bytes) -> ObjectResult<Object> {
+        if info.cipher.is_none() {
+            return Err(ObjectError::NoDataKey(info.header.key));
+        }
+        Ok(Object { info, is_stale: false, client: self.clone(), stored })
+    }
+}
+
+impl VersionState {
+    /// Returns the state of the version with `header` according to the key's `latest` header.
+    fn from_headers(header: &RecordHeader, latest: &RecordHeader) -> Self {
+        match header.is_live {
+            true if latest.is_removed(header.version) => Self::Purged,
+            true => Self::Live,
+            // The tombstone that a purge writes removes its predecessor.
+            false if header.is_removed(header.version.saturating_sub(1)) => Self::Purged,
+            false => Self::Deleted,
+        }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Live => "live",
+            Self::Deleted => "deleted",
+            Self::Purged => "purged",
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Deletes and purges.
+//!
+//! Chunks are always removed before the header that declares their version removed. An interrupted removal
+//! therefore leaves the version retained, and repeating it finds every remaining chunk.
+
+use std::collections::HashSet;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
+use jesper_types::wire::Condition;
+use jesper_types::{Key, Operation, RecordHeader};
+
+use super::manifest::{ChunkKeys, STRIPE_COUNT};
+use super::write::{MAX_CONFLICT_ATTEMPTS, require_writable};
+use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
+use crate::{Consistency, Error};
+
+const MAX_CHUNK_PURGES_IN_FLIGHT: usize = 128;
+
+impl Client {
+    /// Writes a tombstone for `key`, also if it has no value. Earlier versions stay readable.
+    pub async fn delete(&self, key: &Key) -> ObjectResult<Saved> {
+        self.delete_if(key, Condition::Always).await
+    }
+
+    pub async fn delete_if(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
+        require_writable(key)?;
+        Ok(self.write_record(key, Operation::Delete, condition).await?)
+    }
+
+    /// Irreversibly removes the values and chunks of all versions of `key`, also those that a snapshot pins.
+    pub async fn purge(&self, key: &Key) -> ObjectResult<Saved> {
+        self.purge_if(key, Condition::Always).await
+    }
+
+    pub async fn purge_if(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
+        require_writable(key)?;
+        let mut attempt_count = 1;
+        loop {
+            match self.try_purge(key, condition).await {
+                Err(ObjectError::Record(Error::Conflict { .. }))
+                    if condition == Condition::Always && attempt_count < MAX_CONFLICT_ATTEMPTS =>
+                {
+                    attempt_count += 1
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Fails with a conflict if `key` is written concurrently, because that version can have chunks too.
+    pub(crate) async fn try_purge(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
+        let history = self.records.get_history(self.lab(), key, 1, Consistency::Fresh).await?;
+        let latest = history.get_latest().map(|latest| &latest.header);
+        let mut version = latest.map_or(0, |latest| latest.version);
+        if !condition.is_met(latest) {
+            return Err(Error::Conflict { version }.into());
+        }
+        if let Some(latest) = latest {
+            if let Some(upload_id) = Envelope::from_header(latest).upload_id {
+                // Purging an unused chunk key fails for a caller who may delete but not purge.
+                let probe_key = ChunkKeys::new(key, upload_id).build_key(0, "");
+                self.write_record(&probe_key, Operation::Purge, Condition::Always).await?;
+                // A current value must never lack chunks.
+                version = self
+                    .write_record(key, Operation::Delete, Condition::Version(version))
+                    .await?
+                    .header
+                    .version;
+            }
+            for link in &history.records {
+                if !link.header.is_amendment && !latest.is_removed(link.header.version) {
+                    self.purge_chunks_of(&link.header).await?;
+                }
+            }
+        }
+        Ok(self.write_record(key, Operation::Purge, Condition::Version(version)).await?)
+    }
+
+    /// Purges the chunks of the version with `header`, if it has any. Returns the bytes removed.
+    pub(crate) async fn purge_chunks_of(&self, header: &RecordHeader) -> ObjectResult<u64> {
+        let Some(upload_id) = Envelope::from_header(header).upload_id else { return Ok(0) };
+        self.purge_chunks(&ChunkKeys::new(&header.key, upload_id), &HashSet::new()).await
+    }
+
+    /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.
+    pub(super) async fn purge_chunks(
+        &self,
+        chunk_keys: &ChunkKeys,
+        kept_part_ids: &HashSet<u64>,
+    ) -> ObjectResult<u64> {
+        let purge_chunk = |header: RecordHeader| async move {
+            if ChunkKeys::parse_part_id(&header.key).is_some_and(|part_id| kept_part_ids.contains(&part_id)) {
+                return Ok(0);
+            }
+            self.write_record(&header.key, Operation::Purge, Condition::Always).await?;
+            Ok(header.retained_bytes)
+        };
+        let byte_counts =
+            self.list_chunks(chunk_keys).map_ok(purge_chunk).try_buffer_unordered(MAX_CHUNK_PURGES_IN_FLIGHT);
+        byte_counts.try_fold(0, |total, byte_count| future::ok(total + byte_count)).await
+    }
+
+    pub(super) fn list_chunks(
+        &self,
+        chunk_keys: &ChunkKeys,
+    ) -> BoxStream<'static, ObjectResult<RecordHeader>> {
+        let list_stripe =
+            |stripe| self.list_headers(self.lab(), chunk_keys.build_stripe_range(stripe), u64::MAX, false);
+        stream::select_all((0..STRIPE_COUNT).map(list_stripe)).boxed()
+    }
+}

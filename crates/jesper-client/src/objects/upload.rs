@@ -1,0 +1,323 @@
+//! The life cycle of a chunked upload, which its marker record in `_uploads` holds.
+//!
+//! The marker is saved before the first chunk. It leaves `Open` through one compare-and-set: to `Closed` by
+//! the uploader, before the manifest is written, or to `Aborted`, before any chunk is removed. A manifest
+//! therefore never refers to collected chunks, however long the uploader pauses.
+
+use std::collections::HashSet;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use jesper_types::wire::Condition;
+use jesper_types::{
+    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Timestamp, decode, encode,
+};
+
+use super::cipher::RecordCipher;
+use super::envelope::{Envelope, Salt};
+use super::manifest::{ChunkKeys, ChunkReference};
+use super::{Client, Metadata, ObjectError, ObjectResult, Part, PutOptions, Saved, UploadId, Visibility};
+use crate::{Consistency, Error, ReadOptions, WriteOptions};
+
+pub(super) const UPLOADS_NAMESPACE: &str = "_uploads";
+/// The version of a marker in the `Open` state.
+const OPEN_VERSION: u64 = 1;
+
+/// An unfinished large value. Its parts can be written concurrently, also by several processes.
+#[derive(Clone)]
+pub struct Upload {
+    pub(super) client: Client,
+    pub(super) chunk_keys: ChunkKeys,
+    pub(super) cipher: RecordCipher,
+    marker: Marker,
+    metadata: Metadata,
+}
+
+/// An upload whose marker still exists.
+#[derive(Clone, Debug)]
+pub struct PendingUpload {
+    marker: Marker,
+    updated_at: Timestamp,
+}
+
+/// Stored as the header metadata of the marker record. While `Open`, the value holds the object's metadata.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Marker {
+    id: UploadId,
+    key: Key,
+    visibility: Visibility,
+    is_multipart: bool,
+    state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum State {
+    Open,
+    /// The manifest is written with this id only, so it applies at most once and not after the id expires.
+    Closed(RequestId),
+    Aborted,
+}
+
+impl Client {
+    /// Starts a multipart upload. [`Upload::metadata`] returns `options.metadata` in any later process.
+    pub async fn create_upload(&self, key: &Key, options: PutOptions) -> ObjectResult<Upload> {
+        let visibility = self.resolve_visibility(key, &options).await?;
+        self.open_upload(key, visibility, options.metadata, true).await
+    }
+
+    /// Returns the upload `id` of `key`, unless it is completed or aborted.
+    pub async fn resume_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Upload> {
+        let marker_key = build_marker_key(key.namespace(), id);
+        let page =
+            self.records.get_version(self.lab(), &marker_key, OPEN_VERSION, ReadOptions::default()).await?;
+        let marker = page.get_live().and_then(|record| Marker::from_header(&record.header));
+        let marker = marker.filter(|marker| marker.key == *key && marker.state != State::Aborted);
+        let mut upload = self.attach_upload(marker.ok_or(ObjectError::UploadNotOpen(id))?)?;
+        let stored =
+            page.find_version(OPEN_VERSION).and_then(|record| record.value.clone()).unwrap_or_default();
+        upload.metadata =
+            Metadata::decrypt(stored, &upload.cipher).ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
+        Ok(upload)
+    }
+
+    /// Lists this lab's unfinished uploads to `namespace`, or to every namespace.
+    pub async fn list_uploads(&self, namespace: Option<&str>) -> ObjectResult<Vec<PendingUpload>> {
+        let range = match namespace {
+            Some(namespace) => {
+                KeyRange::prefix(Key::new(UPLOADS_NAMESPACE, format!("to/{namespace}/"))?.as_bytes())
+            }
+            None => Key::get_namespace_range(UPLOADS_NAMESPACE),
+        };
+        let headers: Vec<_> = self.list_headers(self.lab(), range, u64::MAX, false).try_collect().await?;
+        let parse = |header| {
+            Some(PendingUpload { marker: Marker::from_header(header)?, updated_at: header.timestamp })
+        };
+        Ok(headers.iter().filter_map(parse).collect())
+    }
+
+    pub(crate) async fn open_upload(
+        &self,
+        key: &Key,
+        visibility: Visibility,
+        metadata: Metadata,
+        is_multipart: bool,
+    ) -> ObjectResult<Upload> {
+        let marker = Marker {
+            id: UploadId(rand::random()),
+            key: key.clone(),
+            visibility,
+            is_multipart,
+            state: State::Open,
+        };
+        let upload = self.attach_upload(marker)?;
+        let operation =
+            Operation::Put { value: metadata.encrypt(&upload.cipher)?, metadata: encode(&upload.marker) };
+        self.write_record(&upload.marker.build_key(), operation, Condition::Version(0)).await?;
+        Ok(Upload { metadata, ..upload })
+    }
+
+    /// Advances the clean-up of an upload that has been idle since `idle_since`. Returns the bytes removed.
+    pub(crate) async fn collect_upload(
+        &self,
+        upload: &PendingUpload,
+        idle_since: Timestamp,
+    ) -> ObjectResult<u64> {
+        let marker = &upload.marker;
+        let chunk_keys = ChunkKeys::new(&marker.key, marker.id);
+        let is_idle = upload.updated_at <= idle_since;
+        if !is_idle && marker.state != State::Aborted {
+            return Ok(0);
+        }
+        if marker.state == State::Open {
+            let is_active = self
+                .list_chunks(&chunk_keys)
+                .try_any(|chunk| std::future::ready(chunk.timestamp > idle_since));
+            if is_active.await? || !self.leave_open_state(marker, State::Aborted).await? {
+                return Ok(0);
+            }
+        }
+        // Users without the purge permission write markers, so only the key's history can release chunks.
+        let history = self.records.get_history(self.lab(), &marker.key, 1, Consistency::Fresh).await?;
+        let mut headers = history.records.iter().map(|link| &link.header);
+        let header = headers.rfind(|header| Envelope::from_header(header).upload_id == Some(marker.id));
+        // Head timestamps never decrease, so after such a head no writer accepts the request id.
+        let can_still_commit = matches!(marker.state, State::Closed(request_id)
+            if history.head.head.timestamp <= request_id.created_at.saturating_add(2 * REQUEST_ID_RETENTION_US));
+        if history.is_stale || (header.is_none() && can_still_commit) {
+            return Ok(0);
+        }
+        let manifest = match header {
+            Some(header) => self.records.get_value_of(self.lab(), header).await?,
+            None => None,
+        };
+        let references = manifest.map(|manifest| decode::<Vec<ChunkReference>>(&manifest)).transpose()?;
+        let byte_count =
+            self.purge_chunks(&chunk_keys, &collect_part_ids(&references.unwrap_or_default())).await?;
+        // A newly aborted marker stays for another period, which covers chunks that were still in flight.
+        if is_idle && marker.state != State::Open {
+            self.write_record(&marker.build_key(), Operation::Purge, Condition::Always).await?;
+        }
+        Ok(byte_count)
+    }
+
+    fn attach_upload(&self, marker: Marker) -> ObjectResult<Upload> {
+        let cipher = self.create_cipher(&marker.key, marker.get_salt().as_ref())?;
+        let chunk_keys = ChunkKeys::new(&marker.key, marker.id);
+        Ok(Upload { client: self.clone(), chunk_keys, cipher, marker, metadata: Metadata::default() })
+    }
+
+    /// Returns false if the marker had already left the `Open` state.
+    async fn leave_open_state(&self, marker: &Marker, state: State) -> ObjectResult<bool> {
+        let operation =
+            Operation::Put { value: Bytes::new(), metadata: encode(&Marker { state, ..marker.clone() }) };
+        match self.write_record(&marker.build_key(), operation, Condition::Version(OPEN_VERSION)).await {
+            Ok(_) => Ok(true),
+            Err(Error::Conflict { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Upload {
+    pub fn id(&self) -> UploadId {
+        self.marker.id
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.marker.key
+    }
+
+    /// Returns the metadata that [`Client::create_upload`] received.
+    pub fn metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    /// Saves the concatenation of `parts` under the key, and removes all other parts. A call that failed as
+    /// unavailable can be repeated for ten minutes.
+    pub async fn complete(&self, parts: &[Part], options: PutOptions) -> ObjectResult<Saved> {
+        if parts.iter().any(|part| part.upload_id != self.id()) {
+            return Err(ObjectError::InvalidArgument(format!(
+                "a part does not belong to upload {}",
+                self.id()
+            )));
+        }
+        let envelope = Envelope {
+            size: parts.iter().map(Part::size).sum(),
+            upload_id: Some(self.id()),
+            encryption: self.marker.get_salt().zip(self.cipher.compute_key_commitment()),
+            metadata: options.metadata.encrypt(&self.cipher)?,
+        };
+        let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
+        let mut part_ids = collect_part_ids(&references);
+        let references = self.shorten_manifest(references).await?;
+        part_ids.extend(collect_part_ids(&references));
+
+        let (request_id, is_retry) = self.close().await?;
+        let operation = Operation::Put { value: encode(&references).into(), metadata: envelope.encode() };
+        let write_options =
+            WriteOptions { condition: options.condition, request_id: Some(request_id), is_retry };
+        let result = self.client.records.write(self.key().clone(), operation, write_options).await;
+        // The collector repeats a clean-up that fails, so its errors do not change the result.
+        let _ = match &result {
+            Ok(_) => self.clean_up(self.marker.is_multipart.then_some(&part_ids)).await,
+            // Another process can be completing a multipart upload with a different condition.
+            Err(Error::Conflict { .. }) if !self.marker.is_multipart => {
+                self.clean_up(Some(&HashSet::new())).await
+            }
+            Err(_) => Ok(()),
+        };
+        Ok(result?)
+    }
+
+    /// Ends the upload and removes its chunks. Without the purge permission, that is left to the collector.
+    pub async fn abort(&self) -> ObjectResult<()> {
+        if !self.client.leave_open_state(&self.marker, State::Aborted).await? {
+            return Err(ObjectError::UploadNotOpen(self.id()));
+        }
+        match self.client.purge_chunks(&self.chunk_keys, &HashSet::new()).await {
+            Ok(_) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Aborts the upload if `result` is an error, unless that would only wait for another timeout.
+    pub(crate) async fn abort_on_error<T>(&self, result: ObjectResult<T>) -> ObjectResult<T> {
+        if !matches!(
+            result,
+            Ok(_)
+                | Err(ObjectError::Record(
+                    Error::Unavailable(_) | Error::OutcomeUnknown(_) | Error::Conflict { .. }
+                ))
+        ) {
+            // If this fails too, the upload expires.
+            let _ = self.abort().await;
+        }
+        result
+    }
+
+    /// Returns the request id for the manifest, and whether an earlier call may have used it.
+    async fn close(&self) -> ObjectResult<(RequestId, bool)> {
+        let request_id = self.client.records.create_request_id();
+        if self.client.leave_open_state(&self.marker, State::Closed(request_id)).await? {
+            return Ok((request_id, false));
+        }
+        match self.client.resume_upload(self.key(), self.id()).await?.marker.state {
+            State::Closed(request_id) => Ok((request_id, true)),
+            State::Open | State::Aborted => Err(ObjectError::UploadNotOpen(self.id())),
+        }
+    }
+
+    /// Purges the chunks outside `kept_part_ids`, if given, and then the marker.
+    async fn clean_up(&self, kept_part_ids: Option<&HashSet<u64>>) -> ObjectResult<()> {
+        if let Some(kept_part_ids) = kept_part_ids {
+            self.client.purge_chunks(&self.chunk_keys, kept_part_ids).await?;
+        }
+        self.client.write_record(&self.marker.build_key(), Operation::Purge, Condition::Always).await?;
+        Ok(())
+    }
+}
+
+impl PendingUpload {
+    pub fn id(&self) -> UploadId {
+        self.marker.id
+    }
+
+    pub fn key(&self) -> &Key {
+        &self.marker.key
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.marker.state == State::Aborted
+    }
+
+    /// Returns when the upload was created, or when it was closed or aborted.
+    pub fn get_update_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.updated_at)
+    }
+}
+
+impl Marker {
+    fn from_header(header: &RecordHeader) -> Option<Self> {
+        decode::<Self>(&header.metadata).ok().filter(|marker| marker.build_key() == header.key)
+    }
+
+    fn build_key(&self) -> Key {
+        build_marker_key(self.key.namespace(), self.id)
+    }
+
+    fn get_salt(&self) -> Option<Salt> {
+        (self.visibility == Visibility::Private).then_some(self.id.0)
+    }
+}
+
+/// As in a chunk key, the second segment is the namespace against which nodes check the writer's scope.
+fn build_marker_key(namespace: &str, id: UploadId) -> Key {
+    Key::new(UPLOADS_NAMESPACE, format!("to/{namespace}/{id}"))
+        .expect("a marker key is shorter than the key limit")
+}
+
+fn collect_part_ids(references: &[ChunkReference]) -> HashSet<u64> {
+    references.iter().map(|reference| reference.name.part_id).collect()
+}

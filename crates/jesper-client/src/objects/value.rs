@@ -1,0 +1,133 @@
+//! Reads the bytes of one object version. Every chunk is checked against the hash in its proved manifest.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::cipher::Purpose;
+use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
+use super::{Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
+use crate::{Consistency, ReadOptions};
+
+/// One proved version of an object. A large value's chunks are fetched when it is read.
+#[derive(Clone)]
+pub struct Object {
+    pub info: ObjectInfo,
+    /// No quorum confirmed that this version is current.
+    pub is_stale: bool,
+    pub(super) client: Client,
+    /// The record's value: the inline bytes as stored, or the manifest.
+    pub(crate) stored: Bytes,
+}
+
+impl Object {
+    /// Returns the whole value. Check `info.size` first, or use [`Self::stream_all`], if it can be large.
+    pub async fn read_all(&self) -> ObjectResult<Bytes> {
+        if self.info.upload_id.is_none() {
+            return self.info.decrypt(Purpose::Value, self.stored.clone(), self.info.size);
+        }
+        self.read_range(0..self.info.size).await
+    }
+
+    /// Returns the bytes of the value that lie in `range`.
+    pub async fn read_range(&self, range: Range<u64>) -> ObjectResult<Bytes> {
+        let mut pieces: Vec<Bytes> = self.stream_range(range).try_collect().await?;
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    pub fn stream_all(&self) -> BoxStream<'static, ObjectResult<Bytes>> {
+        self.stream_range(0..self.info.size)
+    }
+
+    /// Yields the bytes of the value that lie in `range`, each piece only after it is verified.
+    pub fn stream_range(&self, range: Range<u64>) -> BoxStream<'static, ObjectResult<Bytes>> {
+        let end = range.end.min(self.info.size);
+        let range = range.start.min(end)..end;
+        let object = Arc::new(self.clone());
+        if self.info.upload_id.is_none() {
+            let read =
+                async move { Ok(object.read_all().await?.slice(range.start as usize..range.end as usize)) };
+            return stream::once(read).boxed();
+        }
+        let convert = |object: &Self, chunk, size, bytes| {
+            Ok(object.info.decrypt(Purpose::Chunk, chunk, size)?.slice(bytes))
+        };
+        object.stream_chunks(range, false, convert)
+    }
+
+    /// Yields every index and data chunk as stored, in the order of a [`ManifestCursor`].
+    pub(crate) fn stream_stored_chunks(&self) -> BoxStream<'static, ObjectResult<Bytes>> {
+        if self.info.upload_id.is_none() {
+            return stream::empty().boxed();
+        }
+        Arc::new(self.clone()).stream_chunks(0..self.info.size, true, |_, chunk, _, _| Ok(chunk))
+    }
+
+    /// Fetches the chunks of `range` concurrently. `convert` receives each stored data chunk with its
+    /// plaintext size and the plaintext bytes that lie in `range`.
+    fn stream_chunks(
+        self: Arc<Self>,
+        range: Range<u64>,
+        yields_index_chunks: bool,
+        convert: fn(&Self, Bytes, u64, Range<usize>) -> ObjectResult<Bytes>,
+    ) -> BoxStream<'static, ObjectResult<Bytes>> {
+        let mut cursor = ManifestCursor::new(range);
+        if let Err(reason) = cursor.push_list(&self.stored, self.info.size) {
+            return stream::iter([Err(self.info.create_malformed_error(reason))]).boxed();
+        }
+        let tasks = stream::try_unfold((self, cursor), move |(object, mut cursor)| async move {
+            let task = loop {
+                match cursor.take_step() {
+                    None => return Ok(None),
+                    Some(ManifestStep::Index(reference)) => {
+                        let list = object.fetch_chunk(&reference).await?;
+                        cursor
+                            .push_list(&list, reference.size)
+                            .map_err(|reason| object.info.create_malformed_error(reason))?;
+                        if yields_index_chunks {
+                            break tokio::spawn(std::future::ready(Ok(list)));
+                        }
+                    }
+                    Some(ManifestStep::Data(reference, bytes)) => {
+                        let object = object.clone();
+                        break tokio::spawn(async move {
+                            convert(&object, object.fetch_chunk(&reference).await?, reference.size, bytes)
+                        });
+                    }
+                }
+            };
+            let task = AbortOnDropHandle::new(task);
+            Ok(Some((async move { task.await.map_err(io::Error::from)? }, (object, cursor))))
+        });
+        tasks.try_buffered(MAX_CHUNKS_IN_FLIGHT).boxed()
+    }
+
+    async fn fetch_chunk(&self, reference: &ChunkReference) -> ObjectResult<Bytes> {
+        let upload_id = self.info.upload_id.expect("only a chunked value has a manifest");
+        let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
+        let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
+        match self.client.records.get(self.info.owner, &key, options).await?.into_inner().records.pop() {
+            Some(record) if !record.header.is_live => {
+                let (key, version) = (self.info.key().clone(), self.info.header.version);
+                Err(ObjectError::Missing { key, state: MissingState::Purged, version })
+            }
+            record => record
+                .filter(|record| record.header.value_hash == reference.hash)
+                .and_then(|record| record.value)
+                .ok_or_else(|| {
+                    self.info.create_malformed_error("a chunk is absent or does not match its manifest")
+                }),
+        }
+    }
+}
+
+impl std::fmt::Debug for Object {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Object").field("info", &self.info).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,184 @@
+//! Puts. A small value is one record write; a large one goes through an [`Upload`].
+
+use bytes::Bytes;
+use jesper_types::wire::Condition;
+use jesper_types::{CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE};
+use tokio::io::AsyncRead;
+
+use super::cipher::{Purpose, RecordCipher};
+use super::envelope::{Envelope, Salt, derive_record_key};
+use super::namespace::{create_reserved_error, is_reserved};
+use super::part::read_chunk;
+use super::upload::UPLOADS_NAMESPACE;
+use super::{Client, Metadata, ObjectError, ObjectResult, Part, Upload, Visibility};
+use crate::{Error, SavedWrite, Verified, WriteOptions};
+
+/// A write that is durable on a quorum, with its certificate.
+pub type Saved = Verified<SavedWrite>;
+
+/// How often a read-modify-write starts again after a concurrent write.
+pub(super) const MAX_CONFLICT_ATTEMPTS: u32 = 32;
+
+#[derive(Clone, Debug, Default)]
+pub struct PutOptions {
+    /// Makes the put a compare-and-set, which fails with [`Error::Conflict`].
+    pub condition: Condition,
+    pub metadata: Metadata,
+    /// Applies only to reserved namespaces, which have no settings. The default is private.
+    pub visibility: Option<Visibility>,
+}
+
+/// A value that has been read completely but is not yet visible under its key.
+#[must_use = "a staged value takes effect only through commit"]
+pub struct StagedValue(Staged);
+
+enum Staged {
+    Inline { client: Client, key: Key, value: Bytes, visibility: Visibility },
+    Chunked { upload: Upload, part: Part },
+}
+
+impl Client {
+    /// Saves `value` under `key` in this client's lab.
+    pub async fn put(&self, key: &Key, value: impl Into<Bytes>) -> ObjectResult<Saved> {
+        self.put_with(key, value, PutOptions::default()).await
+    }
+
+    pub async fn put_with(
+        &self,
+        key: &Key,
+        value: impl Into<Bytes>,
+        options: PutOptions,
+    ) -> ObjectResult<Saved> {
+        let value = value.into();
+        if value.len() > self.inline_limit {
+            return Box::pin(self.put_stream(key, &*value, options)).await;
+        }
+        let visibility = self.resolve_visibility(key, &options).await?;
+        self.put_inline(key, value, visibility, options).await
+    }
+
+    /// Saves everything that `reader` yields, with at most [`super::MAX_CHUNKS_IN_FLIGHT`] chunks in memory.
+    pub async fn put_stream(
+        &self,
+        key: &Key,
+        reader: impl AsyncRead + Unpin,
+        options: PutOptions,
+    ) -> ObjectResult<Saved> {
+        self.stage_stream(key, reader, &options).await?.commit(options).await
+    }
+
+    /// The first half of [`Self::put_stream`], for callers whose metadata depends on the value's bytes.
+    pub async fn stage_stream(
+        &self,
+        key: &Key,
+        mut reader: impl AsyncRead + Unpin,
+        options: &PutOptions,
+    ) -> ObjectResult<StagedValue> {
+        let visibility = self.resolve_visibility(key, options).await?;
+        let value = read_chunk(&mut reader).await?;
+        if value.len() <= self.inline_limit {
+            return Ok(StagedValue(Staged::Inline {
+                client: self.clone(),
+                key: key.clone(),
+                value,
+                visibility,
+            }));
+        }
+        let upload = self.open_upload(key, visibility, options.metadata.clone(), false).await?;
+        let part = upload.abort_on_error(upload.write_chunks(value, reader).await).await?;
+        Ok(StagedValue(Staged::Chunked { upload, part }))
+    }
+
+    pub(crate) async fn write_record(
+        &self,
+        key: &Key,
+        operation: Operation,
+        condition: Condition,
+    ) -> Result<Saved, Error> {
+        self.records
+            .write(key.clone(), operation, WriteOptions { condition, ..WriteOptions::default() })
+            .await
+    }
+
+    pub(super) async fn resolve_visibility(
+        &self,
+        key: &Key,
+        options: &PutOptions,
+    ) -> ObjectResult<Visibility> {
+        require_writable(key)?;
+        if key.name().is_empty() {
+            return Err(ObjectError::InvalidArgument(format!("the key after {}/ is empty", key.namespace())));
+        }
+        if is_reserved(key.namespace()) {
+            return Ok(options.visibility.unwrap_or_default());
+        }
+        self.get_visibility(key.namespace()).await
+    }
+
+    pub(super) fn create_cipher(&self, key: &Key, salt: Option<&Salt>) -> ObjectResult<RecordCipher> {
+        let Some(salt) = salt else { return Ok(RecordCipher { record_key: None }) };
+        let namespace_key = self.data_keys.get_namespace_key(key.namespace());
+        let namespace_key = namespace_key.ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
+        Ok(RecordCipher { record_key: Some(derive_record_key(&namespace_key, key, salt)) })
+    }
+
+    async fn put_inline(
+        &self,
+        key: &Key,
+        value: Bytes,
+        visibility: Visibility,
+        options: PutOptions,
+    ) -> ObjectResult<Saved> {
+        let salt = (visibility == Visibility::Private).then(rand::random);
+        let cipher = self.create_cipher(key, salt.as_ref())?;
+        let envelope = Envelope {
+            size: value.len() as u64,
+            upload_id: None,
+            encryption: salt.zip(cipher.compute_key_commitment()),
+            metadata: options.metadata.encrypt(&cipher)?,
+        };
+        let operation =
+            Operation::Put { value: cipher.encrypt(Purpose::Value, value), metadata: envelope.encode() };
+        Ok(self.write_record(key, operation, options.condition).await?)
+    }
+}
+
+impl StagedValue {
+    /// Returns the number of bytes that were read.
+    pub fn size(&self) -> u64 {
+        match &self.0 {
+            Staged::Inline { value, .. } => value.len() as u64,
+            Staged::Chunked { part, .. } => part.size(),
+        }
+    }
+
+    /// Saves the value with the condition and metadata of `options`.
+    pub async fn commit(self, options: PutOptions) -> ObjectResult<Saved> {
+        match self.0 {
+            Staged::Inline { client, key, value, visibility } => {
+                client.put_inline(&key, value, visibility, options).await
+            }
+            Staged::Chunked { upload, part } => {
+                upload.abort_on_error(upload.complete(&[part], options).await).await
+            }
+        }
+    }
+
+    /// Removes the uploaded chunks now. Those of a dropped value are collected later.
+    pub async fn discard(self) -> ObjectResult<()> {
+        match self.0 {
+            Staged::Inline { .. } => Ok(()),
+            Staged::Chunked { upload, .. } => upload.abort().await,
+        }
+    }
+}
+
+/// Refuses the namespaces whose records the object layer itself depends on.
+pub(super) fn require_writable(key: &Key) -> ObjectResult<()> {
+    match key.namespace() {
+        CHUNKS_NAMESPACE | NAMESPACES_NAMESPACE | SNAPSHOTS_NAMESPACE | UPLOADS_NAMESPACE => {
+            Err(create_reserved_error(key.namespace()))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,157 @@
+//! Creates a snapshot while writes continue.
+
+use std::time::SystemTime;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_types::{Key, KeyRange, RecordHeader, SNAPSHOTS_NAMESPACE, encode, hash_value};
+use tokio::io::{AsyncWriteExt, DuplexStream};
+
+use super::SnapshotInfo;
+use super::format::{
+    Block, BlockReference, Index, MAX_FRAME_BYTES, compute_root, find_header_at, list_scope_ranges, require,
+};
+use crate::{
+    CHUNK_BYTES, Client, Consistency, Error, Metadata, ObjectError, ObjectResult, PageProof, PutOptions,
+    ReadOptions, Visibility,
+};
+
+const MAX_SNAPSHOT_NAME_BYTES: usize = 255;
+const MAX_READS_IN_FLIGHT: usize = 256;
+const PAGE_OPTIONS: ReadOptions =
+    ReadOptions { consistency: Consistency::Fresh, headers_only: true, include_deleted: true };
+
+impl Client {
+    /// Saves a snapshot of `namespace`, or of all of this lab's namespaces. It holds every write that was
+    /// saved before this call, and exactly one certified state of each shard.
+    pub async fn create_snapshot(&self, name: &str, namespace: Option<&str>) -> ObjectResult<SnapshotInfo> {
+        if !(1..=MAX_SNAPSHOT_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
+            return Err(ObjectError::InvalidArgument(format!(
+                "snapshot name {name:?} must have 1 to {MAX_SNAPSHOT_NAME_BYTES} bytes and no control character"
+            )));
+        }
+        if let Some(namespace) = namespace {
+            self.get_namespace(self.lab(), namespace).await?;
+        }
+        let key = Key::new(SNAPSHOTS_NAMESPACE, name)?;
+        if self.get_header(self.lab(), &key).await?.is_some() {
+            return Err(ObjectError::SnapshotExists(name.into()));
+        }
+        // The upload's marker suspends retention, so it must be saved before any cut is read.
+        let upload = self.open_upload(&key, Visibility::Shared, Metadata::default(), false).await?;
+        let save = async {
+            let (writer, reader) = tokio::io::duplex(CHUNK_BYTES);
+            let (part, info) = tokio::try_join!(
+                upload.write_part(reader),
+                self.write_snapshot_value(name, namespace, writer)
+            )?;
+            let saved = upload
+                .complete(&[part], PutOptions { metadata: info.to_metadata(), ..PutOptions::default() })
+                .await?;
+            SnapshotInfo::from_object(&self.describe_header(self.lab(), saved.into_inner().header))
+        };
+        upload.abort_on_error(save.await).await.map_err(|error| match error {
+            ObjectError::Record(Error::Conflict { .. }) => ObjectError::SnapshotExists(name.into()),
+            error => error,
+        })
+    }
+
+    async fn write_snapshot_value(
+        &self,
+        name: &str,
+        namespace: Option<&str>,
+        mut writer: DuplexStream,
+    ) -> ObjectResult<SnapshotInfo> {
+        let (records, owner) = (self.records(), self.lab());
+        let cuts = self.read_cuts(namespace).await?;
+        let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
+        for (cut_index, cut) in cuts.iter().enumerate() {
+            let sequence = cut.head.head.counter.sequence;
+            let mut pages = records.scan_range(owner, cut.query.range.clone(), u64::MAX, PAGE_OPTIONS);
+            while let Some(page) = pages.try_next().await? {
+                let (proof, keys) = (records.export_page(&page), page.covered.clone());
+                let headers = page.into_inner().records.into_iter().map(|record| record.header);
+                let (mut headers, changed): (Vec<_>, Vec<_>) =
+                    headers.partition(|header| header.counter.commit.sequence <= sequence);
+                let reads = stream::iter(changed).map(|header| self.read_history_to_cut(header, sequence));
+                let (histories, earlier_headers): (Vec<_>, Vec<_>) =
+                    reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
+                headers.extend(earlier_headers.into_iter().flatten());
+                for header in headers.iter().filter(|header| header.is_live) {
+                    record_count += 1;
+                    byte_count =
+                        byte_count.saturating_add(crate::objects::Envelope::from_header(header).size);
+                }
+                let encoded = encode(&Block { page: proof, histories });
+                require(
+                    encoded.len() as u64 <= MAX_FRAME_BYTES,
+                    "too many versions were written during its creation",
+                )?;
+                writer.write_all(&encoded).await?;
+                let (length, hash) = (encoded.len() as u32, hash_value(&encoded));
+                blocks.push(BlockReference { keys, cut_index: cut_index as u32, offset, length, hash });
+                offset += u64::from(length);
+            }
+        }
+        let namespace = namespace.map(str::to_owned);
+        let encoded = Index { owner, namespace: namespace.clone(), cuts, blocks }.encode(records);
+        require(encoded.len() as u64 <= MAX_FRAME_BYTES, "its index is too large")?;
+        writer.write_all(&encoded).await?;
+        let (root, created_at) = (compute_root(&encoded), SystemTime::now());
+        Ok(SnapshotInfo {
+            owner,
+            name: name.into(),
+            root,
+            namespace,
+            record_count,
+            byte_count,
+            created_at,
+            index_offset: offset,
+        })
+    }
+
+    /// Reads the current head of every shard concurrently, so that the cuts are close in time.
+    async fn read_cuts(&self, namespace: Option<&str>) -> Result<Vec<PageProof>, Error> {
+        let mut ranges = Vec::new();
+        for scope in list_scope_ranges(namespace) {
+            let shards = self.records().list_shards(self.lab(), &scope).await?;
+            ranges.extend(shards.iter().map(|shard| shard.descriptor.range.intersect(&scope)));
+        }
+        stream::iter(ranges)
+            .map(|range| self.read_range_cuts(range))
+            .buffered(MAX_READS_IN_FLIGHT)
+            .try_concat()
+            .await
+    }
+
+    /// Returns more than one cut if the shard of `range` has just split.
+    async fn read_range_cuts(&self, mut range: KeyRange) -> Result<Vec<PageProof>, Error> {
+        let mut cuts = Vec::new();
+        loop {
+            let page = self.records().read_range(self.lab(), &range, 1, PAGE_OPTIONS).await?;
+            cuts.push(self.records().export_page(&page));
+            match &page.query.range.end {
+                Some(end) if range.contains(end) => range.start.clone_from(end),
+                _ => return Ok(cuts),
+            }
+        }
+    }
+
+    /// Returns a history of the key of `header` that reaches `sequence`, and the key's header there.
+    async fn read_history_to_cut(
+        &self,
+        header: RecordHeader,
+        sequence: u64,
+    ) -> Result<(PageProof, Option<RecordHeader>), Error> {
+        let mut version_count = 1u64;
+        loop {
+            let min_version = header.version.saturating_sub(version_count);
+            let history =
+                self.records().get_history(self.lab(), &header.key, min_version, Consistency::Fresh).await?;
+            if let Some(header) = find_header_at(&history, sequence) {
+                return Ok((self.records().export_page(&history), header.cloned()));
+            }
+            require(min_version > 0, "a history does not reach the cut")?;
+            version_count = version_count.saturating_mul(4);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Snapshots: named, write-once and citable states of one namespace or of all of a lab's namespaces.
+//!
+//! A snapshot is an ordinary shared object in `_snapshots`. Its value holds certified heads and the proofs
+//! of every record under them, so replicas keep no extra state. Retention spares the versions that it lists.
+
+mod create;
+mod export;
+mod format;
+mod verify;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+pub use export::{EXPORT_MAGIC, ExportSummary};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use jesper_types::wire::Condition;
+use jesper_types::{Hash, Key, KeyRange, LabId, RecordHeader, SNAPSHOTS_NAMESPACE};
+pub use verify::{ExportReader, ExportedObject};
+
+use self::format::SnapshotIndex;
+use crate::{Client, Metadata, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
+
+const MAX_BLOCKS_IN_FLIGHT: usize = 4;
+
+/// What the owner signed about a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotInfo {
+    pub owner: LabId,
+    pub name: String,
+    /// The citable identifier. It covers the pool, the owner, the certified heads and every record.
+    pub root: Hash,
+    /// `None` for a snapshot of all of the owner's namespaces.
+    pub namespace: Option<String>,
+    pub record_count: u64,
+    pub byte_count: u64,
+    pub created_at: SystemTime,
+    /// Where the index starts in the snapshot's value.
+    index_offset: u64,
+}
+
+/// An open snapshot. Each read verifies the proofs that it uses.
+#[derive(Clone)]
+pub struct Snapshot(Arc<OpenSnapshot>);
+
+struct OpenSnapshot {
+    client: Client,
+    info: SnapshotInfo,
+    object: Object,
+    index: SnapshotIndex,
+    last_block: parking_lot::Mutex<Option<(usize, Arc<[RecordHeader]>)>>,
+}
+
+impl Client {
+    pub async fn open_snapshot(&self, owner: LabId, name: &str) -> ObjectResult<Snapshot> {
+        let key = Key::new(SNAPSHOTS_NAMESPACE, name)?;
+        let options = crate::GetOptions { version: Some(1), ..Default::default() };
+        let object =
+            self.get_with(owner, &key, options).await.map_err(|error| convert_missing(error, name))?;
+        let info = SnapshotInfo::from_object(&object.info)?;
+        let encoded_index = object
+            .read_range(info.index_offset..info.index_offset.saturating_add(format::MAX_FRAME_BYTES))
+            .await?;
+        let index = SnapshotIndex::verify(&encoded_index, &info, (*self.records().get_membership()).clone())?;
+        Ok(Snapshot(Arc::new(OpenSnapshot {
+            client: self.clone(),
+            info,
+            object,
+            index,
+            last_block: Default::default(),
+        })))
+    }
+
+    /// Returns the snapshots of `owner`, sorted by name.
+    pub async fn list_snapshots(&self, owner: LabId) -> ObjectResult<Vec<SnapshotInfo>> {
+        let objects = self.list(owner, Key::get_namespace_range(SNAPSHOTS_NAMESPACE), u64::MAX);
+        objects.map(|info| SnapshotInfo::from_object(&info?)).try_collect().await
+    }
+
+    /// Deletes one of this lab's snapshots, which releases its versions to retention. The name stays used.
+    pub async fn delete_snapshot(&self, name: &str) -> ObjectResult<()> {
+        let key = Key::new(SNAPSHOTS_NAMESPACE, name)?;
+        if self.get_header(self.lab(), &key).await?.is_none_or(|header| header.retained_bytes == 0) {
+            return Err(ObjectError::SnapshotNotFound(name.into()));
+        }
+        self.try_purge(&key, Condition::Always).await.map(drop)
+    }
+}
+
+impl Snapshot {
+    pub fn info(&self) -> &SnapshotInfo {
+        &self.0.info
+    }
+
+    /// Reads the version of `key` in this snapshot.
+    pub async fn get(&self, key: &Key) -> ObjectResult<Object> {
+        match self.list(KeyRange::point(key.as_bytes())).try_next().await? {
+            Some(info) => self.0.client.open_object(info).await,
+            None => Err(ObjectError::Missing { key: key.clone(), state: MissingState::Absent, version: 0 }),
+        }
+    }
+
+    /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover `range`.
+    pub fn list(&self, range: KeyRange) -> BoxStream<'static, ObjectResult<ObjectInfo>> {
+        if !format::list_scope_ranges(self.info().namespace.as_deref())
+            .iter()
+            .any(|scope| scope.covers(&range))
+        {
+            let SnapshotInfo { name, namespace, .. } = self.info();
+            let scope = namespace
+                .as_ref()
+                .map_or("the unreserved namespaces".into(), |name| format!("namespace {name:?}"));
+            return stream::iter([Err(ObjectError::InvalidArgument(format!(
+                "snapshot {name:?} covers only {scope}"
+            )))])
+            .boxed();
+        }
+        let snapshot = self.clone();
+        let blocks = stream::iter(self.0.index.find_blocks(&range)).map(move |block_index| {
+            let (snapshot, range) = (snapshot.clone(), range.clone());
+            async move {
+                let headers = snapshot.load_block(block_index).await?;
+                let start = headers.partition_point(|header| *header.key.as_bytes() < *range.start);
+                let selected =
+                    headers[start..].iter().take_while(|header| range.contains(header.key.as_bytes()));
+                let describe = |header: &RecordHeader| {
+                    Ok(snapshot.0.client.describe_header(snapshot.info().owner, header.clone()))
+                };
+                ObjectResult::Ok(stream::iter(Vec::from_iter(selected.map(describe))))
+            }
+        });
+        blocks.buffered(MAX_BLOCKS_IN_FLIGHT).try_flatten().boxed()
+    }
+
+    async fn load_block(&self, block_index: usize) -> ObjectResult<Arc<[RecordHeader]>> {
+        let OpenSnapshot { object, index, last_block, .. } = &*self.0;
+        if let Some((_, headers)) =
+            last_block.lock().clone().filter(|(cached_index, _)| *cached_index == block_index)
+        {
+            return Ok(headers);
+        }
+        let encoded = object.read_range(index.get_block_bytes(block_index)).await?;
+        let headers: Arc<[_]> = index.verify_block(block_index, &encoded)?.into();
+        *last_block.lock() = Some((block_index, headers.clone()));
+        Ok(headers)
+    }
+}
+
+impl SnapshotInfo {
+    fn from_object(info: &ObjectInfo) -> ObjectResult<Self> {
+        let system = &info.metadata.system;
+        let parse = || {
+            Some(Self {
+                owner: info.owner,
+                name: String::from_utf8_lossy(info.key().name()).into(),
+                root: hex::FromHex::from_hex(system.get("root")?).ok()?,
+                namespace: system.get("namespace").cloned(),
+                record_count: system.get("record-count")?.parse().ok()?,
+                byte_count: system.get("byte-count")?.parse().ok()?,
+                created_at: info.get_modified_time(),
+                index_offset: system.get("index-offset")?.parse().ok()?,
+            })
+        };
+        let parsed = parse().filter(|_| info.key().namespace() == SNAPSHOTS_NAMESPACE);
+        parsed.ok_or_else(|| info.create_malformed_error("it does not describe a snapshot"))
+    }
+
+    fn to_metadata(&self) -> Metadata {
+        let entries = [
+            ("root", hex::encode(self.root)),
+            ("record-count", self.record_count.to_string()),
+            ("byte-count", self.byte_count.to_string()),
+            ("index-offset", self.index_offset.to_string()),
+        ];
+        let entries =
+            entries.into_iter().chain(self.namespace.clone().map(|namespace| ("namespace", namespace)));
+        Metadata {
+            system: entries.map(|(name, value)| (name.to_owned(), value)).collect(),
+            ..Metadata::default()
+        }
+    }
+}
+
+fn convert_missing(error: ObjectError, name: &str) -> ObjectError {
+    match error {
+        ObjectError::Missing { .. } => ObjectError::SnapshotNotFound(name.into()),
+        error => error,
+    }
+}
