@@ -116,7 +116,8 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     pub fn investigate_answer(&mut self, node: NodeId, answer: &Answer) {
         match answer {
             Answer::Invalid(violation) if violation.needs_membership_refresh() => {
-                self.request_membership(node)
+                self.request_membership(node);
+                self.start_discovery();
             }
             Answer::Refused(Refusal::NotWriter { hint: Some(hint) })
                 if !self.membership.is_known_node(hint) =>

@@ -117,14 +117,17 @@ impl<E: Environment> RecordClient<E> {
         request: &WriteRequest,
         saved: &SavedRecord,
     ) -> Result<Watermark, Violation> {
-        let certified = self.verify_head(route, &saved.certificate.certified).await?;
         require_match(request, &saved.record.header)?;
-        let Some(ancestor) = &saved.certificate.ancestor else {
-            certified.verify_record(&saved.record)?;
-            return Ok(certified.certified.clone());
-        };
+        // The head cache holds only heads that serve reads, but a seal can certify an earlier write.
+        if !saved.certificate.certified.head.is_sealed() {
+            let certified = self.verify_head(route, &saved.certificate.certified).await?;
+            if saved.certificate.ancestor.is_none() {
+                certified.verify_record(&saved.record)?;
+                return Ok(certified.certified.clone());
+            }
+        }
         route.shard.verify_saved(saved, &self.get_membership(), self.verifier())?;
-        Ok(Arc::new(CertifiedHead { head: ancestor.head.clone(), receipts: Vec::new() }))
+        Ok(Arc::new(CertifiedHead { head: saved.certificate.head().clone(), receipts: Vec::new() }))
     }
 
     /// Determines the outcome of `request` from a fresh proved history. The inner error means that it

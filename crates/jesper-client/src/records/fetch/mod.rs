@@ -1,0 +1,148 @@
+//! Reads one page from one shard: one replica serves the data while three more members vote.
+
+mod plan;
+mod reply;
+mod request;
+
+use std::sync::Arc;
+
+use jesper_types::{
+    Counter, Member, QUORUM_SIZE, REPLICA_COUNT, Timestamp,
+    sabotage::{Rule, is_enforced},
+    wire::{Freshness, Refusal},
+};
+
+pub(super) use request::PageRequest;
+
+use super::{
+    Environment, ProvedPage, RecordClient,
+    exchange::{Event, Exchange},
+    heads::CachedHead,
+    view::Route,
+};
+use crate::{Answer, Error, Result};
+
+impl<E: Environment> RecordClient<E> {
+    /// Returns a verified page, or `None` if the shard has successors.
+    pub(super) async fn fetch_page(
+        &self,
+        route: &Route,
+        request: PageRequest<'_>,
+        deadline: Timestamp,
+    ) -> Result<Option<ProvedPage>> {
+        self.view().hedge_budget.record_operation();
+        let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
+        let result = fetch.run().await;
+        fetch.record_overdue_calls();
+        if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
+            Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
+        }
+        result
+    }
+}
+
+struct Fetch<'a, E: Environment> {
+    exchange: Exchange<'a, E, Purpose>,
+    request: PageRequest<'a>,
+    /// The replicas in descriptor order, then the signers of served heads.
+    voters: Vec<Voter>,
+    /// Replica indexes, healthiest first.
+    order: [usize; REPLICA_COUNT],
+    /// `None` until a latency is known.
+    hedge_delay: Option<u64>,
+    known_head: Option<Arc<CachedHead>>,
+    /// The verified page with the highest counter.
+    page: Option<ProvedPage>,
+    /// A certified head that was not shown to extend the watermark.
+    divergent_head: Option<Arc<CachedHead>>,
+}
+
+struct Voter {
+    member: Member,
+    vote: Option<Freshness>,
+    failure: Option<Answer>,
+    failure_count: u32,
+    /// `Timestamp::MAX` after a failure that a retry cannot cure.
+    retry_at: Timestamp,
+}
+
+struct Purpose {
+    voter_index: usize,
+    /// The `min_counter` of a request for data; `None` for a vote.
+    min_counter: Option<Counter>,
+    state: CallState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum CallState {
+    Expected,
+    /// The hedge delay passed while the hedge budget was exhausted.
+    Late,
+    Overdue,
+}
+
+impl<'a, E: Environment> Fetch<'a, E> {
+    fn new(exchange: Exchange<'a, E, Purpose>, mut request: PageRequest<'a>) -> Self {
+        let route = exchange.route;
+        request.needs_quorum &= is_enforced(Rule::ReadQuorum);
+        request.min_counter =
+            request.min_counter.max(request.watermark.map(|head| head.counter).unwrap_or_default());
+        let random = exchange.client.environment().generate_random().to_le_bytes();
+        let mut ranks: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
+            (route.replica_health[index].compute_rank(exchange.now, random[index]), index)
+        });
+        ranks.sort_unstable();
+        let mut reply_times = route.replica_health.each_ref().map(|health| health.estimate_reply_time());
+        reply_times.sort_unstable();
+        Self {
+            request,
+            voters: route.shard.descriptor.replicas.map(Voter::new).into(),
+            order: ranks.map(|(_, index)| index),
+            // The slowest replica does not set the delay, so it is hedged even if it is always slow.
+            hedge_delay: reply_times.into_iter().flatten().take(QUORUM_SIZE).last(),
+            known_head: route.heads.get_latest(),
+            page: None,
+            divergent_head: None,
+            exchange,
+        }
+    }
+
+    async fn run(&mut self) -> Result<Option<ProvedPage>> {
+        loop {
+            self.send_requests();
+            match self.exchange.wait_for_event(self.compute_wake_time()).await {
+                Event::Sealed => return Ok(None),
+                Event::Deadline => return Err(self.create_error()),
+                Event::Wake => self.mark_overdue_calls(),
+                Event::Reply(call, result) => {
+                    if let Err(answer) = self.handle_reply(&call, result).await {
+                        self.handle_failure(call.purpose.voter_index, answer)?;
+                    }
+                }
+            }
+            if self.is_page_acceptable() {
+                if let Some(evidence) = self.find_active_fork().filter(|_| self.request.needs_quorum) {
+                    return Err(Error::Forked(evidence.clone()));
+                }
+                return Ok(self.page.take());
+            }
+        }
+    }
+}
+
+impl Voter {
+    fn new(member: Member) -> Self {
+        Self { member, vote: None, failure: None, failure_count: 0, retry_at: 0 }
+    }
+
+    /// Keeps the member's lowest vote: each one was cast after the read started.
+    fn record_vote(&mut self, vote: Freshness) -> Result<(), Answer> {
+        if vote.incarnation != self.member.incarnation {
+            return Err(Answer::Refused(Refusal::Unavailable("the node has replaced its disk".into())));
+        }
+        if self.vote.is_none_or(|earlier| vote.counter < earlier.counter) {
+            self.vote = Some(vote);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Verifies the replies of a fetch, and decides when and with which error it fails.
+
+use jesper_types::{
+    Counter, Evidence, REPLICA_COUNT, Timestamp,
+    wire::{Freshness, Page, Refusal, Response},
+};
+
+use super::{Fetch, Purpose, Voter};
+use crate::{
+    Answer, Environment, Error, ProvedPage, Result, Violation,
+    records::exchange::{Call, Exchange},
+};
+
+/// This many refusals include an honest member's.
+const CREDIBLE_REFUSAL_COUNT: usize = 2;
+
+impl<E: Environment> Fetch<'_, E> {
+    pub(super) async fn handle_reply(
+        &mut self,
+        call: &Call<Purpose>,
+        result: Result<Response, Answer>,
+    ) -> Result<(), Answer> {
+        let Purpose { voter_index, min_counter, .. } = call.purpose;
+        let vote = match (result?, min_counter) {
+            (Response::Freshness(vote), None) => Some(vote),
+            (Response::Page(page), Some(min_counter)) => {
+                let vote = page.freshness;
+                let result = self.verify_page(*page, min_counter).await;
+                let page =
+                    result.inspect_err(|answer| self.exchange.investigate_answer(call.node, answer))?;
+                if self.page.as_ref().is_none_or(|best| best.head.head.counter < page.head.head.counter) {
+                    self.page = Some(page);
+                }
+                vote
+            }
+            _ => return Err(Violation::UnexpectedResponse.into()),
+        };
+        let latency = self.exchange.now.saturating_sub(call.sent_at);
+        if let Some(health) = self.get_health(voter_index) {
+            health.record_success();
+            if min_counter.is_none()
+                || (self.request.estimate_transfer_time() == 0 && !self.request.needs_quorum)
+            {
+                health.record_latency(latency);
+                self.hedge_delay.get_or_insert(2 * latency);
+            }
+        }
+        vote.map_or(Ok(()), |vote| self.voters[voter_index].record_vote(vote))
+    }
+
+    async fn verify_page(&mut self, page: Page, min_counter: Counter) -> Result<ProvedPage, Answer> {
+        let Exchange { client, route, .. } = self.exchange;
+        let head = match &page.head {
+            Some(certified) => client.verify_head(route, certified).await?,
+            None => self.known_head.clone().ok_or(Violation::UnexpectedResponse)?,
+        };
+        if head.counter < min_counter {
+            return Err(Violation::StaleHead {
+                served: head.counter.sequence,
+                required: min_counter.sequence,
+            }
+            .into());
+        }
+        if let Some(watermark) = self.request.watermark
+            && head.verify_ancestor(watermark, &page.watermark_path).is_err()
+        {
+            self.divergent_head = Some(head);
+            return Err(Violation::DivergentHead { sequence: watermark.counter.sequence }.into());
+        }
+        let (query, layout) = (self.request.query.clone(), self.request.get_layout());
+        let page = ProvedPage::verify(
+            route.shard.clone(),
+            head.certified.clone(),
+            query,
+            page.proof,
+            page.records,
+            layout,
+        )?;
+        self.request.require_values(page)
+    }
+
+    /// Records `answer`, and fails if the read can no longer succeed.
+    pub(super) fn handle_failure(&mut self, voter_index: usize, answer: Answer) -> Result<()> {
+        let is_violation =
+            matches!(&answer, Answer::Invalid(violation) if !violation.needs_membership_refresh());
+        match self.get_health(voter_index) {
+            Some(health) if is_violation => health.record_violation(self.exchange.now),
+            Some(health) if !blames_caller_or_owner(&answer) => health.record_failure(self.exchange.now),
+            _ => {}
+        }
+        let is_final = is_violation || blames_caller_or_owner(&answer);
+        let voter = &mut self.voters[voter_index];
+        voter.retry_at = if is_final {
+            Timestamp::MAX
+        } else {
+            self.exchange.compute_retry_time(voter.failure_count, &answer)
+        };
+        voter.failure_count += 1;
+        voter.failure = Some(answer);
+
+        let failures = self.voters.iter().filter_map(|voter| voter.failure.as_ref());
+        let is_credible =
+            failures.filter(|answer| blames_caller_or_owner(answer)).count() >= CREDIBLE_REFUSAL_COUNT;
+        let cannot_serve = |voter: &Voter| {
+            voter.retry_at == Timestamp::MAX || matches!(voter.failure, Some(Answer::MissingValue))
+        };
+        if is_credible
+            && self.find_active_fork().is_none()
+            && let Some(Answer::Refused(refusal)) = &self.voters[voter_index].failure
+            && let Some(error) = Error::from_final_refusal(refusal)
+        {
+            return Err(error);
+        }
+        if is_credible || self.voters[..REPLICA_COUNT].iter().all(cannot_serve) {
+            Err(self.create_error())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns evidence that a member sent, unless a certified head of a later term shows a resumption.
+    pub(super) fn find_active_fork(&self) -> Option<&Evidence> {
+        self.voters.iter().find_map(|voter| {
+            let Some(Answer::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
+            self.exchange.route.is_stopped_by(evidence).then_some(evidence)
+        })
+    }
+
+    pub(super) fn create_error(&self) -> Error {
+        if let Some(evidence) = self.find_active_fork() {
+            return Error::Forked(evidence.clone());
+        }
+        let is_newer =
+            |vote: &Freshness| self.page.as_ref().is_some_and(|page| vote.counter > page.head.head.counter);
+        let answers = self.voters.iter().enumerate().filter_map(|(index, voter)| {
+            let answer = match (&voter.failure, voter.vote) {
+                (Some(answer), _) => answer.clone(),
+                (None, Some(vote)) if is_newer(&vote) => {
+                    Answer::NewerCommit { sequence: vote.counter.sequence }
+                }
+                (None, Some(_)) => Answer::Voted,
+                (None, None) => self.list_calls_to(index).next().map(|_| Answer::NoReply)?,
+            };
+            Some((voter.member.node, answer))
+        });
+        self.exchange.name_answers(answers).into_error()
+    }
+}
+
+fn blames_caller_or_owner(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(Refusal::Forked(_) | Refusal::PermissionDenied(_) | Refusal::Invalid(_)))
+}

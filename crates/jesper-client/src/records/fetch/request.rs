@@ -1,0 +1,57 @@
+//! The parameters of a fetch.
+
+use jesper_types::{
+    CHUNKS_NAMESPACE, Counter, Head, Query, Signed,
+    wire::{Content, Record},
+};
+
+use crate::{Answer, ProvedPage, records::page::Layout};
+
+const TIME_PER_CHUNK_US: u64 = 250_000;
+const TIME_PER_ENTRY_US: u64 = 50;
+
+/// What to read, and what the served head must satisfy.
+#[derive(Clone, Copy)]
+pub(crate) struct PageRequest<'a> {
+    pub query: &'a Query,
+    pub content: Content,
+    pub needs_quorum: bool,
+    pub min_counter: Counter,
+    pub watermark: Option<&'a Signed<Head>>,
+}
+
+impl PageRequest<'_> {
+    pub(super) fn get_layout(&self) -> Layout {
+        match self.content {
+            Content::Headers | Content::Values => Layout::Entries,
+            Content::History { start, min_version, .. } => Layout::Chain { start, min_version },
+        }
+    }
+
+    /// Returns how much longer than a vote the page may take before it is hedged.
+    pub(super) fn estimate_transfer_time(&self) -> u64 {
+        let is_chunk = self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes());
+        if is_chunk { TIME_PER_CHUNK_US } else { u64::from(self.query.limit - 1) * TIME_PER_ENTRY_US }
+    }
+
+    /// Ends `page` before its first missing value. Fails if it would then make no progress.
+    pub(super) fn require_values(&self, mut page: ProvedPage) -> Result<ProvedPage, Answer> {
+        let lacks_value = |record: &Record| record.header.is_live && record.value.is_none();
+        match self.content {
+            Content::Values => match page.records.iter().position(lacks_value) {
+                Some(0) => return Err(Answer::MissingValue),
+                Some(index) => page.truncate_at(index),
+                None => {}
+            },
+            Content::History { start, min_version, with_value: true } if page.get_next_link().is_none() => {
+                let is_removed = start.is_none()
+                    && page.get_latest().is_some_and(|latest| latest.header.is_removed(min_version));
+                if !is_removed && page.find_version(min_version).is_some_and(lacks_value) {
+                    return Err(Answer::MissingValue);
+                }
+            }
+            _ => {}
+        }
+        Ok(page)
+    }
+}

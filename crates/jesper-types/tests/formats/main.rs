@@ -1,0 +1,7 @@
+//! Pins the signed formats to `docs/formats.md` and checks that forgeries of them are rejected.
+
+mod certificates;
+mod evidence;
+mod fixture;
+mod golden;
+mod lineages;
