@@ -34,7 +34,7 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> std::process::ExitCode
     if error.is::<StdoutClosed>() {
         return std::process::ExitCode::SUCCESS;
     }
-    let code = error.chain().find_map(classify_error).unwrap_or(ExitCode::Other) as u8;
+    let code = error.chain().find_map(classify_error).unwrap_or(ExitCode::Other as u8);
     let message = format!("{error:#}");
     if json {
         eprintln!("{}", serde_json::json!({ "error": message, "exit_code": code }));
@@ -53,6 +53,8 @@ struct ExitError {
 }
 
 /// Returns the exit code of one error in a chain, if its type defines one.
-fn classify_error(error: &(dyn Error + 'static)) -> Option<ExitCode> {
-    error.downcast_ref::<ExitError>().map(|error| error.code)
+fn classify_error(error: &(dyn Error + 'static)) -> Option<u8> {
+    (error.downcast_ref::<ExitError>().map(|error| error.code as u8))
+        .or_else(|| error.downcast_ref().map(jesper_client::Error::get_exit_code))
+        .or_else(|| error.downcast_ref().map(jesper_client::ObjectError::get_exit_code))
 }

@@ -1,9 +1,13 @@
 //! The `jesper` binary: parses the command line, runs one command and maps its error to an exit code.
 
 mod commands;
+mod connection;
 mod context;
 mod exit;
 mod output;
+mod output_file;
+mod progress;
+mod rows;
 
 use clap::Parser;
 

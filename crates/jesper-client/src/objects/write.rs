@@ -34,7 +34,7 @@ pub struct StagedValue(Staged);
 
 enum Staged {
     Inline { client: Client, key: Key, value: Bytes, visibility: Visibility },
-    Chunked { upload: Upload, part: Part },
+    Chunked { upload: Box<Upload>, part: Part },
 }
 
 impl Client {
@@ -86,7 +86,7 @@ impl Client {
         }
         let upload = self.open_upload(key, visibility, options.metadata.clone(), false).await?;
         let part = upload.abort_on_error(upload.write_chunks(value, reader).await).await?;
-        Ok(StagedValue(Staged::Chunked { upload, part }))
+        Ok(StagedValue(Staged::Chunked { upload: Box::new(upload), part }))
     }
 
     pub(crate) async fn write_record(

@@ -1,6 +1,16 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod gc;
+mod get;
+mod history;
+mod ls;
+mod namespace;
+mod put;
+mod rm;
+mod snapshot;
+mod stat;
+mod sync;
 mod pool_settings;
 mod dev;
 
@@ -8,6 +18,26 @@ use crate::context::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Create, list and delete namespaces, and set their retention
+    Namespace(namespace::Arguments),
+    /// Save a file or stdin under a key
+    Put(put::Arguments),
+    /// Print a proved value
+    Get(get::Arguments),
+    /// List the keys under a prefix, with a completeness proof
+    Ls(ls::Arguments),
+    /// Print a key's size, version and metadata
+    Stat(stat::Arguments),
+    /// List every version of a key
+    History(history::Arguments),
+    /// Delete or purge keys
+    Rm(rm::Arguments),
+    /// Copy a directory to or from the pool
+    Sync(sync::Arguments),
+    /// Create, export and verify citable snapshots
+    Snapshot(snapshot::Arguments),
+    /// Remove expired versions and abandoned uploads now
+    Gc(gc::Arguments),
     /// Run a pool for development on this machine
     Dev(dev::Arguments),
     /// Print a shell completion script
@@ -17,6 +47,16 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
+            Self::Namespace(arguments) => namespace::run(arguments, context),
+            Self::Put(arguments) => put::run(arguments, context),
+            Self::Get(arguments) => get::run(arguments, context),
+            Self::Ls(arguments) => ls::run(arguments, context),
+            Self::Stat(arguments) => stat::run(arguments, context),
+            Self::History(arguments) => history::run(arguments, context),
+            Self::Rm(arguments) => rm::run(arguments, context),
+            Self::Sync(arguments) => sync::run(arguments, context),
+            Self::Snapshot(arguments) => snapshot::run(arguments, context),
+            Self::Gc(arguments) => gc::run(arguments, context),
             Self::Dev(arguments) => dev::run(arguments, context),
             Self::Completions(arguments) => completions::run(arguments, context),
         }

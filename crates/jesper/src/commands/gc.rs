@@ -1,0 +1,43 @@
+//! `jesper gc`: runs one maintenance pass now, instead of waiting for the lab's nodes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use jesper_client::DEFAULT_UPLOAD_IDLE_TIMEOUT;
+use serde_json::json;
+
+use crate::context::{Context, block_on};
+use crate::output::format_bytes;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Abort uploads that have saved no chunk for this long [default: 24h]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    upload_idle_timeout: Option<Duration>,
+}
+
+pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let client = context.connect()?;
+        let upload_bytes =
+            client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
+        let (mut expired_count, mut expired_bytes) = (0, 0);
+        for namespace in client.list_namespaces(client.lab()).await? {
+            let report = client.apply_retention(&namespace).await?;
+            expired_count += report.version_count;
+            expired_bytes += report.byte_count;
+            if report.is_suspended {
+                eprintln!(
+                    "warning: retention of {} waits until an unfinished snapshot is saved or aborted",
+                    namespace.name
+                );
+            }
+        }
+        let text = format!(
+            "removed {expired_count} expired versions ({}) and {} of abandoned uploads",
+            format_bytes(expired_bytes),
+            format_bytes(upload_bytes)
+        );
+        context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes }), text)
+    })
+}

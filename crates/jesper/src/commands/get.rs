@@ -1,0 +1,105 @@
+//! `jesper get`: writes a proved value, or a byte range of it, to stdout or a file.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use futures::TryStreamExt;
+use jesper_client::{Address, GetOptions, Object, ProofClaim};
+
+use crate::context::{Context, block_on};
+use crate::output::{convert_stdout_error, print_json};
+use crate::output_file::{OutputFile, write_proof_file};
+use crate::progress::create_byte_progress;
+use crate::rows::ObjectRow;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// OWNER:NAMESPACE/KEY
+    address: Address,
+    /// Write the value to FILE, which changes only once the whole value is verified
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Read version N instead of the latest
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// Read the version in the owner's snapshot NAME
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["version", "proof", "allow_stale"])]
+    snapshot: Option<String>,
+    /// Skip the first BYTES bytes of the value
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    offset: u64,
+    /// Read at most BYTES bytes
+    #[arg(long, value_name = "BYTES")]
+    length: Option<u64>,
+    /// Write the proof of the value, or of its absence, to FILE, for `jesper verify`
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+    /// Accept one replica's proved answer, which can miss other clients' recent writes
+    #[arg(long)]
+    allow_stale: bool,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let object = open_object(&arguments, context).await?;
+        let is_stale = arguments.allow_stale && object.is_stale;
+        if is_stale {
+            eprintln!(
+                "warning: version {} may be stale: no quorum confirmed that it is current",
+                object.info.header.version
+            );
+        }
+        let range = arguments.offset..arguments.offset.saturating_add(arguments.length.unwrap_or(u64::MAX));
+        let Some(path) = arguments.output.filter(|path| path.as_os_str() != "-") else {
+            // `Stdout` is line-buffered, which would scan and split every chunk.
+            let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+            let mut pieces = object.stream_range(range);
+            while let Some(piece) = pieces.try_next().await? {
+                output.write_all(&piece).map_err(convert_stdout_error)?;
+            }
+            return Ok(());
+        };
+        write_file(&object, range, &path)
+            .await
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        if context.json {
+            print_json(&ObjectRow { stale: Some(is_stale), ..ObjectRow::new(&object.info) })?;
+        }
+        Ok(())
+    })
+}
+
+async fn open_object(arguments: &Arguments, context: &Context) -> Result<Object> {
+    let Address { owner, key } = &arguments.address;
+    let client = context.connect()?;
+    let owner = client.records().resolve_lab(owner).await?;
+    if let Some(name) = &arguments.snapshot {
+        return Ok(client.open_snapshot(owner, name).await?.get(key).await?);
+    }
+    let options =
+        GetOptions { version: arguments.version, allow_stale: arguments.allow_stale, record_key: None };
+    let page = client.get_page(owner, key, &options).await?;
+    if let Some(path) = &arguments.proof {
+        write_proof_file(
+            path,
+            client.records(),
+            ProofClaim::Record(Box::new(client.records().export_page(&page))),
+        )?;
+    }
+    Ok(client.open_page(key, page, options)?)
+}
+
+async fn write_file(object: &Object, range: Range<u64>, path: &Path) -> Result<()> {
+    let progress = create_byte_progress(Some(range.end.min(object.info.size).saturating_sub(range.start)));
+    let mut output = OutputFile::create(path, 0o666)?;
+    let mut pieces = object.stream_range(range);
+    while let Some(piece) = pieces.try_next().await? {
+        output.file.write_all(&piece)?;
+        progress.inc(piece.len() as u64);
+    }
+    Ok(output.commit()?)
+}

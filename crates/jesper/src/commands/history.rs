@@ -1,0 +1,64 @@
+//! `jesper history`: lists every version of a key, oldest first.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use jesper_client::{Address, Consistency, MissingState, ObjectError, ProofClaim, Version};
+
+use crate::context::{Context, block_on};
+use crate::output_file::write_proof_file;
+use crate::rows::{ObjectRow, RowPrinter};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// OWNER:NAMESPACE/KEY
+    address: Address,
+    /// List only version N and later ones
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    from_version: u64,
+    /// Write the proof of the history to FILE, for `jesper verify`
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+}
+
+pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Context) -> Result<()> {
+    let versions = block_on(async {
+        let client = context.connect()?;
+        let owner = client.records().resolve_lab(&address.owner).await?;
+        let page =
+            client.records().get_history(owner, &address.key, from_version, Consistency::Fresh).await?;
+        if page.is_stale {
+            eprintln!(
+                "warning: the shard is forked, so this history comes from one replica and may be stale"
+            );
+        }
+        if let Some(path) = proof {
+            write_proof_file(
+                &path,
+                client.records(),
+                ProofClaim::Record(Box::new(client.records().export_page(&page))),
+            )?;
+        }
+        Ok(client.describe_history(page))
+    })?;
+    if versions.is_empty() {
+        return Err(ObjectError::Missing { key: address.key, state: MissingState::Absent, version: 0 }.into());
+    }
+    let mut printer = RowPrinter::new(context);
+    for Version { info, state } in
+        versions.iter().rev().filter(|entry| entry.info.header.version >= from_version)
+    {
+        let row = ObjectRow { state: Some(state.as_str()), ..ObjectRow::new(info) };
+        printer.print_row(&row, || {
+            format!(
+                "{} {:>13} v{:<4} {:<7} counter {}",
+                row.modified,
+                row.size,
+                row.version,
+                state.as_str(),
+                info.header.counter
+            )
+        })?;
+    }
+    printer.flush()
+}

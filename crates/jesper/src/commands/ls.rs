@@ -1,0 +1,93 @@
+//! `jesper ls`: lists the keys under a prefix, each page with a completeness proof.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt};
+use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof, ReadOptions};
+use jesper_types::{Key, KeyRange};
+
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
+use crate::output_file::write_proof_file;
+use crate::rows::{ObjectRow, RowPrinter};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// OWNER:NAMESPACE/PREFIX
+    address: Address,
+    /// List only keys from K on; K is a whole key, as listed
+    #[arg(long, value_name = "K")]
+    start: Option<String>,
+    /// List only keys before K
+    #[arg(long, value_name = "K")]
+    end: Option<String>,
+    /// List at most N keys
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+    /// List the owner's snapshot NAME
+    #[arg(long, value_name = "NAME", conflicts_with = "proof")]
+    snapshot: Option<String>,
+    /// Write the completeness proof to FILE, for `jesper verify`
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    let Arguments { address: Address { owner, key: prefix }, start, end, limit, snapshot, proof } = arguments;
+    let namespace = prefix.namespace();
+    let build_bound = |name| Key::new(namespace, name).map(|key| key.as_bytes().to_vec());
+    let bounds =
+        KeyRange { start: build_bound(start.unwrap_or_default())?, end: end.map(build_bound).transpose()? };
+    let (range, max_count) =
+        (KeyRange::prefix(prefix.as_bytes()).intersect(&bounds), limit.unwrap_or(u64::MAX));
+    if proof.is_some() && (range.is_empty() || max_count == 0) {
+        return Err(ExitCode::Usage
+            .with_message("--proof needs a non-empty key range: check --start, --end and --limit"));
+    }
+    let mut printer = RowPrinter::new(context);
+    block_on(async {
+        let client = context.connect()?;
+        let owner = client.records().resolve_lab(&owner).await?;
+        if let Some(name) = snapshot {
+            let mut entries = client.open_snapshot(owner, &name).await?.list(range).take(max_count as usize);
+            while let Some(info) = entries.try_next().await? {
+                print_entry(&mut printer, &info)?;
+            }
+            return Ok(());
+        }
+        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+        let mut pages = client.records().scan_range(owner, range.clone(), max_count, options);
+        let (mut proved_pages, mut is_empty) = (Vec::new(), true);
+        while let Some(page) = pages.try_next().await? {
+            is_empty &= page.records.is_empty();
+            if proof.is_some() {
+                proved_pages.push(client.records().export_page(&page));
+            }
+            for record in page.into_inner().records {
+                print_entry(&mut printer, &client.describe_header(owner, record.header))?;
+            }
+        }
+        if let Some(path) = proof {
+            write_proof_file(
+                &path,
+                client.records(),
+                ProofClaim::Range(RangeProof { range, limit, pages: proved_pages }),
+            )?;
+        }
+        if is_empty
+            && !namespace.starts_with('_')
+            && let Err(jesper_client::ObjectError::NamespaceNotFound(_)) =
+                client.get_namespace(owner, namespace).await
+        {
+            eprintln!("warning: namespace {namespace:?} does not exist");
+        }
+        Ok(())
+    })?;
+    printer.flush()
+}
+
+fn print_entry(printer: &mut RowPrinter, info: &ObjectInfo) -> Result<()> {
+    let row = ObjectRow::new(info);
+    printer.print_row(&row, || format!("{} {:>13} v{:<4} {}", row.modified, row.size, row.version, row.key))
+}

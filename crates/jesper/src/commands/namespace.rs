@@ -1,0 +1,109 @@
+//! `jesper namespace`: creates, lists and deletes namespaces, and sets their retention periods.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use jesper_client::{Namespace, Visibility};
+use serde::Serialize;
+
+use crate::context::{Context, block_on};
+use crate::rows::format_time;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a namespace in your lab
+    Create {
+        /// Up to 63 ASCII letters, digits, '-' and '_'
+        name: String,
+        /// Let every pool member read it. The default encrypts it for your lab. This cannot be changed later
+        #[arg(long)]
+        shared: bool,
+        /// Remove a version this long after it is replaced or deleted, such as 30d
+        #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
+        retention: Option<Retention>,
+    },
+    /// List the namespaces of a lab
+    List {
+        /// The default is your lab
+        owner: Option<String>,
+    },
+    /// Set how long replaced and deleted versions are kept
+    Retention {
+        name: String,
+        /// A duration such as 30d, or `forever`
+        #[arg(value_parser = parse_retention)]
+        period: Retention,
+    },
+    /// Delete a namespace that has no live key
+    Delete { name: String },
+}
+
+#[derive(Clone, Copy)]
+struct Retention(Option<Duration>);
+
+#[derive(Serialize)]
+struct NamespaceRow {
+    name: String,
+    visibility: String,
+    retention: String,
+    created: String,
+}
+
+pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let client = context.connect()?;
+        let namespace = match command {
+            Command::Create { name, shared, retention } => {
+                let visibility = if shared { Visibility::Shared } else { Visibility::Private };
+                let namespace = client.create_namespace(&name, visibility).await?;
+                match retention {
+                    Some(Retention(period)) => client.set_retention(&name, period).await?,
+                    None => namespace,
+                }
+            }
+            Command::Retention { name, period } => client.set_retention(&name, period.0).await?,
+            Command::List { owner } => {
+                let owner = crate::connection::resolve_owner(&client, owner.as_deref()).await?;
+                let rows =
+                    Vec::from_iter(client.list_namespaces(owner).await?.into_iter().map(NamespaceRow::from));
+                return context.print_list(&rows, ["NAME", "VISIBILITY", "RETENTION", "CREATED"], |row| {
+                    [&row.name, &row.visibility, &row.retention, &row.created].map(String::clone)
+                });
+            }
+            Command::Delete { name } => {
+                client.delete_namespace(&name).await?;
+                return context
+                    .print_result(&serde_json::json!({ "name": name }), format!("deleted namespace {name}"));
+            }
+        };
+        let row = NamespaceRow::from(namespace);
+        let lab = client.records().get_membership().get_lab_name(&client.lab());
+        context.print_result(
+            &row,
+            format!("namespace {lab}:{} is {} (retention: {})", row.name, row.visibility, row.retention),
+        )
+    })
+}
+
+impl From<Namespace> for NamespaceRow {
+    fn from(namespace: Namespace) -> Self {
+        Self {
+            name: namespace.name,
+            visibility: namespace.visibility.to_string(),
+            retention: namespace
+                .retention
+                .map_or("forever".into(), |period| humantime::format_duration(period).to_string()),
+            created: format_time(namespace.created_at),
+        }
+    }
+}
+
+fn parse_retention(text: &str) -> Result<Retention, humantime::DurationError> {
+    (text != "forever").then(|| humantime::parse_duration(text)).transpose().map(Retention)
+}

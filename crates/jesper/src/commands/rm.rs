@@ -1,0 +1,110 @@
+//! `jesper rm`: deletes or purges one key, or every key below a prefix.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, future};
+use jesper_client::{Address, Client, Error, MissingState, ObjectError, ObjectResult, Saved, format_key};
+use jesper_types::wire::Condition;
+use jesper_types::{Key, KeyRange};
+use serde_json::json;
+
+use crate::connection::build_directory_prefix;
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
+use crate::output::escape_control_characters;
+use crate::rows::print_saved;
+
+const MAX_REMOVALS_IN_FLIGHT: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// OWNER:NAMESPACE/KEY
+    address: Address,
+    /// Also remove every key that starts with KEY/
+    #[arg(short, long)]
+    recursive: bool,
+    /// Irreversibly remove the values of all versions, also those in snapshots, and free their quota
+    #[arg(long)]
+    purge: bool,
+    /// Print the keys that would be removed, and change nothing
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    /// Remove only if the key's latest version is N
+    #[arg(long, value_name = "N", conflicts_with_all = ["recursive", "dry_run"])]
+    if_version: Option<u64>,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let client = context.connect_as_owner(&arguments.address).await?;
+        if arguments.recursive || arguments.dry_run {
+            return remove_matches(&arguments, context, &client).await;
+        }
+        let saved = remove_key(&arguments, &client, &arguments.address.key).await?;
+        print_saved(context, &client, arguments.get_action(), &saved)
+    })
+}
+
+impl Arguments {
+    fn get_action(&self) -> &'static str {
+        if self.purge { "purged" } else { "deleted" }
+    }
+}
+
+/// Removes one key. A key that has nothing to remove is reported as missing and gets no tombstone.
+async fn remove_key(arguments: &Arguments, client: &Client, key: &Key) -> ObjectResult<Saved> {
+    match (arguments.purge, arguments.if_version) {
+        (true, Some(version)) => client.purge_if(key, Condition::Version(version)).await,
+        (false, Some(version)) => client.delete_if(key, Condition::Version(version)).await,
+        (true, None) => match client.get_info(client.lab(), key).await {
+            Ok(_) | Err(ObjectError::Missing { version: 1.., .. }) => client.purge(key).await,
+            Err(error) => Err(error),
+        },
+        (false, None) => client.delete_if(key, Condition::Live).await.map_err(|error| match error {
+            ObjectError::Record(Error::Conflict { version }) => {
+                let state = if version == 0 { MissingState::Absent } else { MissingState::Deleted };
+                ObjectError::Missing { key: key.clone(), state, version }
+            }
+            error => error,
+        }),
+    }
+}
+
+async fn remove_matches(arguments: &Arguments, context: &Context, client: &Client) -> Result<()> {
+    let (key, action) = (&arguments.address.key, arguments.get_action());
+    let mut ranges = vec![KeyRange::point(key.as_bytes())];
+    if arguments.recursive {
+        let below = KeyRange::prefix(build_directory_prefix(key)?.as_bytes());
+        ranges.retain(|range| !below.covers(range));
+        ranges.push(below);
+    }
+    let headers = futures::stream::iter(ranges)
+        .flat_map(|range| client.list_headers(client.lab(), range, u64::MAX, arguments.purge))
+        .try_filter(|header| future::ready(header.is_live || header.retained_bytes > 0));
+    let removals = headers.map_ok(|header| async move {
+        let saved = match (arguments.dry_run, arguments.purge) {
+            (true, _) => None,
+            (false, true) => Some(client.purge(&header.key).await?),
+            (false, false) => Some(client.delete(&header.key).await?),
+        };
+        Ok((header.key, saved))
+    });
+    let mut removals = std::pin::pin!(removals.try_buffered(MAX_REMOVALS_IN_FLIGHT));
+    let mut key_count = 0u64;
+    while let Some((key, saved)) = removals.try_next().await? {
+        key_count += 1;
+        match saved {
+            // A closed stdout must not end the removal early with exit code 0.
+            Some(saved) => {
+                print_saved(context, client, action, &saved).or_else(crate::rows::ignore_closed_stdout)?
+            }
+            None => context.print_result(
+                &json!({ "key": String::from_utf8_lossy(key.name()), "dry_run": true }),
+                format!("would be {action}: {}", escape_control_characters(&format_key(&key))),
+            )?,
+        }
+    }
+    if key_count == 0 {
+        return Err(ExitCode::Absent.with_message(format!("no key matches {}", arguments.address)));
+    }
+    Ok(())
+}

@@ -1,0 +1,225 @@
+//! `jesper snapshot`: creates, lists, deletes and exports snapshots, and verifies exports offline.
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use jesper_client::{ExportReader, ExportSummary, SnapshotInfo, format_key};
+use jesper_types::{Hash, Membership};
+use serde::Serialize;
+
+use super::sync::prepare_destination;
+use crate::connection::resolve_owner;
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
+use crate::output::{escape_control_characters, format_bytes};
+use crate::output_file::OutputFile;
+use crate::rows::format_time;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Record the current state of your lab's data under a name that is never reused
+    Create {
+        name: String,
+        /// Include only this namespace
+        #[arg(long)]
+        namespace: Option<String>,
+    },
+    /// List the snapshots of a lab
+    List {
+        /// The default is your lab
+        owner: Option<String>,
+    },
+    /// Delete a snapshot, which releases its versions to retention
+    Delete { name: String },
+    /// Write a snapshot with its values and proofs to one file
+    Export {
+        name: String,
+        /// The lab that owns the snapshot; the default is yours
+        #[arg(long)]
+        owner: Option<String>,
+        #[arg(short, long, value_name = "FILE")]
+        output: PathBuf,
+        /// Let every holder of the file read the private values in it
+        #[arg(long)]
+        include_keys: bool,
+    },
+    /// Verify an export offline, and optionally extract its values
+    Verify {
+        file: PathBuf,
+        /// The pool config
+        #[arg(long, value_name = "POOL_TOML")]
+        pool: PathBuf,
+        /// Fail unless the snapshot has this root, as cited
+        #[arg(long, value_parser = |text: &str| <Hash as hex::FromHex>::from_hex(text.trim()))]
+        root: Option<Hash>,
+        /// Write each verified value to DIRECTORY/NAMESPACE/KEY
+        #[arg(long, value_name = "DIRECTORY")]
+        extract: Option<PathBuf>,
+    },
+}
+
+#[derive(Serialize)]
+struct SnapshotRow {
+    owner: String,
+    name: String,
+    root: String,
+    namespace: Option<String>,
+    record_count: u64,
+    byte_count: u64,
+    created: String,
+}
+
+pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
+    match command {
+        Command::Create { name, namespace } => block_on(async {
+            let client = context.connect()?;
+            let info = client.create_snapshot(&name, namespace.as_deref()).await?;
+            let row = SnapshotRow::new(&info, &client.records().get_membership());
+            context.print_result(&row, row.format_text())
+        }),
+        Command::List { owner } => block_on(list_snapshots(context, owner.as_deref())),
+        Command::Delete { name } => block_on(async {
+            context.connect()?.delete_snapshot(&name).await?;
+            context.print_result(&serde_json::json!({ "name": name }), format!("deleted snapshot {name}"))
+        }),
+        Command::Export { name, owner, output, include_keys } => block_on(async {
+            let client = context.connect()?;
+            let snapshot =
+                client.open_snapshot(resolve_owner(&client, owner.as_deref()).await?, &name).await?;
+            let mode = if include_keys { 0o600 } else { 0o666 };
+            let destination = OutputFile::create(&output, mode)
+                .with_context(|| format!("cannot write {}", output.display()))?;
+            let writer = tokio::fs::File::from_std(destination.file.try_clone()?);
+            let summary = snapshot
+                .export(crate::progress::create_byte_progress(None).wrap_async_write(writer), include_keys)
+                .await?;
+            destination.commit()?;
+            print_export(
+                context,
+                "exported",
+                SnapshotRow::new(snapshot.info(), &client.records().get_membership()),
+                summary,
+            )
+        }),
+        Command::Verify { file, pool, root, extract } => {
+            verify_export(context, &file, Membership::load(&pool)?, root, extract.as_deref())
+        }
+    }
+}
+
+/// Verifies the export at `path`, and extracts its values below `output_directory` if that is given.
+pub fn verify_export(
+    context: &Context,
+    path: &Path,
+    membership: Membership,
+    expected_root: Option<Hash>,
+    output_directory: Option<&Path>,
+) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut reader = ExportReader::open(BufReader::with_capacity(1 << 16, file), membership)?;
+    let row = SnapshotRow::new(reader.info(), reader.membership());
+    if let Some(expected) = expected_root.filter(|expected| *expected != reader.info().root) {
+        let message = format!(
+            "verification failed: the snapshot has root {}; expected {}",
+            row.root,
+            hex::encode(expected)
+        );
+        return Err(ExitCode::VerificationFailed.with_message(message));
+    }
+    let failed_count = output_directory.map_or(Ok(0), |directory| extract_objects(&mut reader, directory))?;
+    print_export(context, "verified", row, reader.finish()?)?;
+    anyhow::ensure!(failed_count == 0, "{failed_count} objects could not be extracted");
+    Ok(())
+}
+
+/// Returns the number of objects whose keys are not usable as paths.
+fn extract_objects(reader: &mut ExportReader<BufReader<File>>, directory: &Path) -> Result<u64> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let mut failed_count = 0;
+    while let Some(object) = reader.read_object()? {
+        if !object.is_readable {
+            continue;
+        }
+        let key = object.info.key();
+        let path = prepare_destination(directory, &[key.namespace().as_bytes(), b"/", key.name()].concat());
+        match path.and_then(|path| Ok(OutputFile::create_replacement(path, 0o666)?)) {
+            Ok(mut output) => {
+                reader.copy_value(&mut output.file)?;
+                output.commit().with_context(|| format!("cannot extract {}", format_key(key)))
+            }
+            Err(error) => Err(error.context(format!("cannot extract {}", format_key(key)))),
+        }
+        .unwrap_or_else(|error| {
+            eprintln!("warning: {}", escape_control_characters(&format!("{error:#}")));
+            failed_count += 1;
+        });
+    }
+    Ok(failed_count)
+}
+
+async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {
+    let client = context.connect()?;
+    let snapshots = client.list_snapshots(resolve_owner(&client, owner).await?).await?;
+    let rows = Vec::from_iter(
+        snapshots.iter().map(|info| SnapshotRow::new(info, &client.records().get_membership())),
+    );
+    context.print_list(&rows, ["NAME", "NAMESPACE", "RECORDS", "SIZE", "CREATED", "ROOT"], |row| {
+        let namespace = row.namespace.clone().unwrap_or("(all)".into());
+        [
+            row.name.clone(),
+            namespace,
+            row.record_count.to_string(),
+            format_bytes(row.byte_count),
+            row.created.clone(),
+            row.root.clone(),
+        ]
+    })
+}
+
+fn print_export(context: &Context, action: &str, row: SnapshotRow, summary: ExportSummary) -> Result<()> {
+    let mut text = format!("{action} {}", row.format_text());
+    if summary.purged_count > 0 {
+        text += &format!(
+            "\n{} values are omitted, each with a proof that the owner purged it",
+            summary.purged_count
+        );
+    }
+    if summary.encrypted_count > 0 {
+        text += &format!(
+            "\n{} private values are encrypted; the owner can export them with --include-keys",
+            summary.encrypted_count
+        );
+    }
+    let mut result = serde_json::to_value(&row)?;
+    result["purged_count"] = summary.purged_count.into();
+    result["encrypted_count"] = summary.encrypted_count.into();
+    context.print_result(&result, text)
+}
+
+impl SnapshotRow {
+    fn new(info: &SnapshotInfo, membership: &Membership) -> Self {
+        Self {
+            owner: membership.get_lab_name(&info.owner),
+            name: info.name.clone(),
+            root: hex::encode(info.root),
+            namespace: info.namespace.clone(),
+            record_count: info.record_count,
+            byte_count: info.byte_count,
+            created: format_time(info.created_at),
+        }
+    }
+
+    fn format_text(&self) -> String {
+        let Self { owner, name, root, record_count, .. } = self;
+        let (name, size) = (escape_control_characters(name), format_bytes(self.byte_count));
+        format!("snapshot {name} of {owner}: {record_count} records, {size}, root {root}")
+    }
+}

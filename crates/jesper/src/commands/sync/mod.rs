@@ -1,0 +1,232 @@
+//! `jesper sync`: copies a directory to or from the pool.
+//!
+//! It keeps no journal. Each object carries its file's checksum and modification time, so a second run
+//! skips what the first one finished.
+
+mod attributes;
+mod download;
+mod paths;
+mod upload;
+
+use std::ffi::{OsStr, OsString};
+use std::sync::Arc;
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use jesper_client::{Address, CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, ObjectError};
+pub use paths::prepare_destination;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
+use crate::output::{escape_control_characters, format_bytes};
+use crate::progress::create_byte_progress;
+
+/// The most file bytes that all concurrent transfers together hold.
+const MAX_BYTES_IN_FLIGHT: usize = 4 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A local directory or OWNER:NAMESPACE/PREFIX. Write a local name that has a colon as ./NAME
+    source: OsString,
+    /// OWNER:NAMESPACE/PREFIX for a local source, and a local directory otherwise
+    destination: OsString,
+    /// Download from the owner's snapshot NAME
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+struct Options {
+    /// Also delete what the source does not have, unless a file fails
+    #[arg(long)]
+    delete: bool,
+    /// Print what would change, and change nothing
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+    /// Compare checksums even if size and modification time are equal
+    #[arg(short, long)]
+    checksum: bool,
+    /// Also upload the targets of symbolic links that leave the source directory
+    #[arg(short = 'L', long)]
+    follow_symlinks: bool,
+    /// Number of files to transfer concurrently
+    #[arg(long, value_name = "N", default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..=512))]
+    transfers: u16,
+}
+
+/// What a transfer did, or with `--dry-run` would do.
+enum Outcome {
+    Copied { byte_count: u64 },
+    Unchanged,
+    Deleted,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    copied_count: u64,
+    copied_bytes: u64,
+    unchanged_count: u64,
+    deleted_count: u64,
+    ignored_count: u64,
+    failed_count: u64,
+    dry_run: bool,
+}
+
+/// Runs transfers concurrently within the count and memory limits, and counts their outcomes.
+struct TransferQueue {
+    options: Options,
+    context: Context,
+    progress: ProgressBar,
+    tasks: JoinSet<(String, Result<Outcome>)>,
+    byte_permits: Arc<Semaphore>,
+    summary: Summary,
+    first_error: Option<anyhow::Error>,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    let Arguments { source, destination, snapshot, options } = arguments;
+    block_on(async {
+        let queue = match (parse_address(&source)?, parse_address(&destination)?) {
+            (None, Some(_)) if snapshot.is_some() => Err(ExitCode::Usage.with_message("--snapshot needs a SOURCE in the pool")),
+            (None, Some(address)) => upload::upload_directory(context, options, source.as_ref(), &address).await,
+            (Some(address), None) => download::download_prefix(context, options, &address, snapshot, destination.as_ref()).await,
+            _ => Err(ExitCode::Usage.with_message(
+                "one of SOURCE and DESTINATION must be a local directory, and the other OWNER:NAMESPACE/PREFIX",
+            )),
+        };
+        queue?.print_summary()
+    })
+}
+
+impl TransferQueue {
+    fn new(context: &Context, options: Options, total_bytes: Option<u64>) -> Self {
+        Self {
+            options,
+            context: context.clone(),
+            progress: if options.dry_run { ProgressBar::hidden() } else { create_byte_progress(total_bytes) },
+            tasks: JoinSet::new(),
+            byte_permits: Arc::new(Semaphore::new(MAX_BYTES_IN_FLIGHT)),
+            summary: Summary { dry_run: options.dry_run, ..Summary::default() },
+            first_error: None,
+        }
+    }
+
+    /// Starts the transfer of the file `name` of `size` bytes as soon as the limits allow it.
+    async fn start_transfer(
+        &mut self,
+        name: &[u8],
+        size: u64,
+        transfer: impl Future<Output = Result<Outcome>> + Send + 'static,
+    ) -> Result<()> {
+        let permit_count = size.min((MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES) as u64) as u32;
+        while self.tasks.len() >= usize::from(self.options.transfers)
+            || self.byte_permits.available_permits() < permit_count as usize
+        {
+            self.join_transfer().await?;
+        }
+        let permits = self.byte_permits.clone().try_acquire_many_owned(permit_count)?;
+        let name = String::from_utf8_lossy(name).into_owned();
+        self.tasks.spawn(async move {
+            let _permits = permits;
+            (name, transfer.await)
+        });
+        Ok(())
+    }
+
+    async fn join_all_transfers(&mut self) -> Result<()> {
+        while !self.tasks.is_empty() {
+            self.join_transfer().await?;
+        }
+        Ok(())
+    }
+
+    async fn join_transfer(&mut self) -> Result<()> {
+        let Some((name, result)) = self.tasks.join_next().await.transpose()? else { return Ok(()) };
+        let action = match result {
+            Ok(Outcome::Copied { byte_count }) => {
+                self.summary.copied_count += 1;
+                self.summary.copied_bytes += byte_count;
+                "copy"
+            }
+            Ok(Outcome::Deleted) => {
+                self.summary.deleted_count += 1;
+                "delete"
+            }
+            Ok(Outcome::Unchanged) => {
+                self.summary.unchanged_count += 1;
+                return Ok(());
+            }
+            Err(error) => return self.record_failure(error.context(name)),
+        };
+        if self.options.dry_run {
+            let text = format!("would {action} {}", escape_control_characters(&name));
+            self.context.print_result(&serde_json::json!({ "action": action, "path": name }), text)?;
+        }
+        Ok(())
+    }
+
+    /// Continues after an error of one file. An error of the pool would repeat for every file, so it is returned.
+    fn record_failure(&mut self, error: anyhow::Error) -> Result<()> {
+        if matches!(error.downcast_ref(), Some(ObjectError::Record(_) | ObjectError::NoDataKey(_))) {
+            return Err(
+                error.context(format!("sync stopped after copying {} files", self.summary.copied_count))
+            );
+        }
+        self.print_warning(&format!("{error:#}"));
+        self.summary.failed_count += 1;
+        self.first_error.get_or_insert(error);
+        Ok(())
+    }
+
+    fn print_warning(&self, message: &str) {
+        self.progress.suspend(|| eprintln!("warning: {}", escape_control_characters(message)));
+    }
+
+    /// Returns whether `--delete` applies. After a failure, the source is not known completely.
+    fn should_delete(&self) -> bool {
+        self.options.delete && self.first_error.is_none()
+    }
+
+    fn print_summary(self) -> Result<()> {
+        self.progress.finish_and_clear();
+        let Summary {
+            copied_count,
+            copied_bytes,
+            unchanged_count,
+            deleted_count,
+            ignored_count,
+            failed_count,
+            dry_run,
+        } = self.summary;
+        let text = format!(
+            "{}{copied_count} copied ({}), {unchanged_count} unchanged, {deleted_count} deleted, \
+             {ignored_count} ignored, {failed_count} failed",
+            if dry_run { "dry run: " } else { "" },
+            format_bytes(copied_bytes),
+        );
+        let printed = self.context.print_result(&self.summary, text);
+        self.first_error
+            .map_or(printed, |error| Err(error.context(format!("{failed_count} files failed; the first"))))
+    }
+}
+
+/// Returns `None` for a local path, which has no colon before its first slash.
+fn parse_address(argument: &OsStr) -> Result<Option<Address>> {
+    let text =
+        argument.to_str().filter(|text| text.split('/').next().is_some_and(|first| first.contains(':')));
+    text.map(|text| {
+        text.parse()
+            .map_err(|error| ExitCode::Usage.with_message(format!("invalid address {text:?}: {error}")))
+    })
+    .transpose()
+}
+
+/// Runs file system calls outside the async worker threads.
+async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(function).await?
+}
