@@ -18,8 +18,12 @@ pub struct StoreConfig {
     pub reclaim_delay: Duration,
     /// Bytes that one background step encodes or copies.
     pub step_bytes: usize,
+    /// A page of a state transfer ends at the first item past this size.
+    pub transfer_page_bytes: usize,
     /// Read rate of the scrubber. Zero disables it.
     pub scrub_bytes_per_second: u64,
+    /// The time between the end of one scrub pass and the start of the next.
+    pub scrub_pause: Duration,
 }
 
 impl Default for StoreConfig {
@@ -32,7 +36,9 @@ impl Default for StoreConfig {
             checkpoint_interval_bytes: 64 << 20,
             reclaim_delay: Duration::from_secs(2),
             step_bytes: 512 << 10,
+            transfer_page_bytes: 1 << 20,
             scrub_bytes_per_second: 2 << 20,
+            scrub_pause: Duration::from_secs(60),
         }
     }
 }
@@ -47,8 +53,10 @@ impl StoreConfig {
             prewrite_bytes: 2 << 10,
             checkpoint_interval_bytes: 16 << 10,
             reclaim_delay: Duration::from_millis(500),
-            step_bytes: 2 << 10,
-            scrub_bytes_per_second: 64 << 10,
+            step_bytes: 4 << 10,
+            transfer_page_bytes: 4 << 10,
+            scrub_bytes_per_second: 1 << 20,
+            scrub_pause: Duration::from_secs(2),
         }
     }
 }

@@ -17,3 +17,56 @@ pub enum StoreError {
     #[error("disk I/O failed: {0}")]
     Io(#[from] io::Error),
 }
+
+/// A tree that was valid when it was stored can fail to rebuild only if the stored data has changed.
+impl From<jesper_tree::UpdateError> for StoreError {
+    fn from(error: jesper_tree::UpdateError) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("the value is corrupt, removed or not kept on this node")]
+    ValueUnavailable,
+    #[error("the exported shard is no longer held, has no settled head or keeps no values")]
+    ExportUnavailable,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Why a commit was refused. Nothing of it is stored.
+#[derive(Debug, thiserror::Error)]
+pub enum CommitError {
+    #[error("mutation {index} is invalid: {reason}")]
+    Mutation { index: usize, reason: String },
+    #[error("the head's {0} differs from the result of replaying the commit")]
+    Mismatch(&'static str),
+    #[error(transparent)]
+    Tree(jesper_tree::UpdateError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}
+
+/// Why a state transfer was aborted. All but `NotStarted` and `Read` are the sender's fault.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("no import is in progress")]
+    NotStarted,
+    #[error("the transferred head hashes do not match the target's log_root")]
+    LogMismatch,
+    #[error("a transferred term head is out of order or not in the log")]
+    InvalidTermHeads,
+    #[error("a transferred proof is invalid: {0}")]
+    InvalidProof(#[from] jesper_tree::ProofError),
+    #[error("a transferred record is not the next link of a proved version chain")]
+    UnexpectedRecord,
+    #[error("a transferred value is missing, surplus or does not match its header")]
+    ValueMismatch,
+    #[error("the transfer omits records")]
+    Incomplete,
+    #[error("the transferred records do not produce the target's tree_root")]
+    TreeMismatch,
+    #[error(transparent)]
+    Read(#[from] ReadError),
+}

@@ -1,11 +1,18 @@
-//! Durable state of one node. Nothing here starts a thread or reads a clock.
+//! Durable state of one node: the [`Ledger`] of its shards, over a segment [`log`], over a [`Disk`].
+//!
+//! Nothing here starts a thread or reads a clock. `docs/storage.md` describes the design.
 
 mod config;
 mod disk;
 mod error;
+mod ledger;
 pub mod log;
 
 pub use config::StoreConfig;
 pub use disk::{Disk, DiskFile, FileDisk, FileInfo, MemoryDisk};
-pub use error::StoreError;
-pub use log::{WriteBatch, WriteResult};
+pub use error::{CommitError, ImportError, ReadError, StoreError};
+pub use ledger::{
+    AppliedBatch, Export, Ledger, RecordLocation, ShardState, StagedCommit, StoreStatistics, StoredRecord,
+    TransferItem, TransferPage,
+};
+pub use log::{WriteBatch, WriteResult, format_disk};

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
+use super::identity::DAMAGE_FILE;
 use super::segment::{Segment, SegmentName};
 use super::{OperationStatus, SegmentLog};
 use crate::{Disk, DiskFile, StoreError};
@@ -95,7 +96,7 @@ impl SegmentLog {
         // Otherwise this is the retry of a write that found the disk full, and it goes to the same file.
         if self.writing.is_empty() {
             let active_bytes = self.segments.last().map_or(0, |last| last.end - last.name.get_start());
-            if std::mem::take(&mut self.is_seal_requested) || active_bytes >= self.config.segment_bytes {
+            if active_bytes >= self.config.segment_bytes {
                 self.active_file = None;
             }
             if self.buffer.is_empty() {
@@ -140,6 +141,8 @@ pub(crate) enum FileOperation {
     /// Makes the temporary file durable under this name.
     PublishTemporary(String),
     Remove(Vec<String>),
+    /// Makes every later `open` fail with `Damaged`.
+    MarkDamaged,
 }
 
 impl FileOperation {
@@ -159,6 +162,7 @@ impl FileOperation {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
                 disk.rename_file(TEMPORARY_FILE, &name)?;
             }
+            Self::MarkDamaged => drop(disk.create_file(DAMAGE_FILE)?),
             Self::Remove(names) => names.iter().try_for_each(|name| disk.remove_file(name))?,
         }
         disk.sync_directory().map_err(make_fatal)

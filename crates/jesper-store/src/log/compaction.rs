@@ -28,7 +28,7 @@ pub struct Compaction {
 impl SegmentLog {
     /// Starts to compact the segment with the most garbage, if any segment needs it.
     pub fn start_compaction(&mut self) -> Option<Compaction> {
-        let source_indexes = self.select_sources()?;
+        let source_indexes = self.may_need_compaction.then(|| self.select_sources())??;
         let sources = &self.segments[source_indexes.clone()];
         let mut remaining: Vec<Extent> = sources.iter().flat_map(Segment::list_live_extents).collect();
         let mut extents = remaining.clone();
@@ -70,9 +70,12 @@ impl SegmentLog {
             let threshold = negligible_bytes.max(segment.get_live_bytes() / MAX_LIVE_BYTES_PER_GARBAGE_BYTE);
             segment.purged_location.is_some() || segment.garbage_bytes > threshold
         };
-        let (sealed, active) =
-            self.segments.split_at(self.segments.len() - usize::from(self.active_file.is_some()));
-        self.is_seal_requested |= active.iter().any(needs_compaction);
+        // A write that is in flight, or that is retried, must go to the same file.
+        if self.writing.is_empty() && self.segments.last().is_some_and(needs_compaction) {
+            self.active_file = None;
+        }
+        let sealed = &self.segments[..self.segments.len() - usize::from(self.active_file.is_some())];
+        self.may_need_compaction = self.segments.iter().any(needs_compaction);
         let candidates = sealed.iter().enumerate().filter(|(_, segment)| needs_compaction(segment));
         let (index, selected) = candidates
             .max_by_key(|(_, segment)| (segment.purged_location.is_some(), segment.garbage_bytes))?;

@@ -20,10 +20,12 @@ pub enum EntryKind {
     Event = 2,
     /// A record header, kept until it is freed.
     Record = 3,
-    /// A record's value, kept until it is freed. Recovery does not read it.
+    /// A record's value, kept until it is freed.
     Value = 4,
     /// A part of a file other than the log: the identity, a checkpoint or an extent map.
     FilePart = 5,
+    /// A block of a shard's head log, kept until it is freed.
+    HeadBlock = 6,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

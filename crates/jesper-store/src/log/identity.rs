@@ -51,3 +51,18 @@ pub(crate) fn read_identity(disk: &dyn Disk) -> Result<Identity, StoreError> {
     }
     read_file_part(&*file, IDENTITY_FILE, &mut offset)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_format_is_not_damage() {
+        let disk = crate::MemoryDisk::new(0);
+        disk.create_file(IDENTITY_FILE).unwrap().write_at(&encode_file_part(&2_u32, 0), 0).unwrap();
+        assert!(matches!(
+            read_identity(&disk),
+            Err(StoreError::UnsupportedVersion { found: 2, supported: 1 })
+        ));
+    }
+}

@@ -22,8 +22,10 @@ pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::Garbage;
 pub use identity::{FORMAT_VERSION, format_disk};
-pub use recovery::{ReplayCursor, ReplayedEntry};
+pub(crate) use read::describe_corrupt_entry;
+pub use recovery::ReplayCursor;
 pub use segment::Extent;
+pub(crate) use segment::subtract_extents;
 
 use crate::{Disk, DiskFile, StoreConfig};
 
@@ -36,7 +38,8 @@ pub struct SegmentLog {
     segment_file_bytes: u64,
     /// The last segment's file, unless that segment is sealed.
     active_file: Option<Arc<dyn DiskFile>>,
-    is_seal_requested: bool,
+    /// False if no segment has qualified for compaction since the last search.
+    may_need_compaction: bool,
     open_files: RefCell<read::FileCache>,
     durable_position: u64,
     /// The bytes from `durable_position` on that a batch is writing.
@@ -87,8 +90,8 @@ impl SegmentLog {
         self.durable_position
     }
 
-    pub fn incarnation(&self) -> u64 {
-        self.identity.incarnation
+    pub fn is_batch_in_flight(&self) -> bool {
+        self.is_batch_in_flight
     }
 
     pub fn config(&self) -> &StoreConfig {
@@ -115,12 +118,6 @@ impl SegmentLog {
 
     pub fn operation_status(&self) -> OperationStatus {
         self.operation_status
-    }
-
-    /// Makes every later `open` fail with `Damaged`.
-    pub fn mark_damaged(&self) -> std::io::Result<()> {
-        self.disk.create_file(identity::DAMAGE_FILE)?;
-        self.disk.sync_directory()
     }
 
     /// Adds `operation` to the next write batch.

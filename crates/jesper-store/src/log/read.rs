@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::SegmentLog;
-use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
-use super::segment::SegmentName;
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame};
+use super::segment::{Extent, SegmentName};
 use crate::{Disk, DiskFile, StoreError};
 
 const MAX_OPEN_SEGMENTS: usize = 256;
@@ -31,6 +31,37 @@ impl SegmentLog {
         }
         header.check_payload(&frame).ok_or_else(|| describe_corrupt_entry(location))?;
         Ok(Bytes::from(frame).slice(FRAME_HEADER_BYTES..header.get_frame_length()))
+    }
+
+    /// Decodes the adjacent entries that fill `extent`, with one disk read.
+    pub fn read_entries<T>(
+        &self,
+        extent: Extent,
+        decode_entry: impl Fn(u64, &[u8]) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        let mut bytes = Vec::new();
+        self.read_bytes(extent.start, (extent.end - extent.start) as usize, &mut bytes)?;
+        let mut entries = Vec::new();
+        let mut location = extent.start;
+        while location < extent.end {
+            let frame = &bytes[(location - extent.start) as usize..];
+            let payload = FrameHeader::decode(frame, location).and_then(|header| header.check_payload(frame));
+            let payload = payload.ok_or_else(|| describe_corrupt_entry(location))?;
+            entries.push(decode_entry(location, payload).ok_or_else(|| describe_corrupt_entry(location))?);
+            location += (FRAME_HEADER_BYTES + payload.len()) as u64;
+        }
+        Ok(entries)
+    }
+
+    /// Overwrites a corrupt entry with its original `payload`. Returns false if no file holds it.
+    /// The write is not synced: if it is lost, the corruption is found again.
+    pub fn restore_entry(&self, location: u64, kind: EntryKind, payload: &[u8]) -> std::io::Result<bool> {
+        let Some(segment) = self.segments.get(self.find_segment_index(location)) else { return Ok(false) };
+        let Some(offsets) = segment.find_offsets(location) else { return Ok(false) };
+        let mut frame = Vec::new();
+        append_frame(&mut frame, location, kind, |buffer| buffer.extend_from_slice(payload));
+        self.open_files.borrow_mut().open_file(&*self.disk, segment.name)?.write_at(&frame, offsets.start)?;
+        Ok(true)
     }
 
     /// Replaces `output` with up to `max_length` bytes from `position`. It stops early only at the
@@ -73,7 +104,7 @@ impl SegmentLog {
     }
 }
 
-pub(super) fn describe_corrupt_entry(location: u64) -> StoreError {
+pub(crate) fn describe_corrupt_entry(location: u64) -> StoreError {
     StoreError::Damaged(format!("the log entry at position {location} is corrupt or missing"))
 }
 

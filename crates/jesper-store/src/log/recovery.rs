@@ -28,7 +28,7 @@ impl SegmentLog {
             segments,
             segment_file_bytes: 0,
             active_file: None,
-            is_seal_requested: false,
+            may_need_compaction: false,
             open_files: Default::default(),
             durable_position: 0,
             writing: Arc::default(),
@@ -75,17 +75,11 @@ impl SegmentLog {
     }
 }
 
-/// Iterates over the events and records from a position to the end of the log.
+/// Iterates over the events from a position to the end of the log.
 pub struct ReplayCursor {
     position: u64,
     block: Vec<u8>,
     block_start: u64,
-}
-
-pub struct ReplayedEntry<'a> {
-    pub kind: EntryKind,
-    pub extent: Extent,
-    pub payload: &'a [u8],
 }
 
 impl ReplayCursor {
@@ -93,8 +87,8 @@ impl ReplayCursor {
         Self { position, block: Vec::new(), block_start: position }
     }
 
-    /// Returns the next event or record. Frees events and sync markers, as appending them did.
-    pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<ReplayedEntry<'_>>, StoreError> {
+    /// Returns the next event's extent and payload. Frees events and sync markers, as appending them did.
+    pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<(Extent, &[u8])>, StoreError> {
         while self.position < log.durable_position {
             let location = self.position;
             let header = FrameHeader::decode(self.load_bytes(log, location, FRAME_HEADER_BYTES)?, location)
@@ -104,10 +98,10 @@ impl ReplayCursor {
             if matches!(header.kind, EntryKind::SyncMarker | EntryKind::Event) {
                 log.free_extent(extent.clone());
             }
-            if matches!(header.kind, EntryKind::Record | EntryKind::Event) {
+            if header.kind == EntryKind::Event {
                 let frame = self.load_bytes(log, location, header.get_frame_length())?;
                 let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
-                return Ok(Some(ReplayedEntry { kind: header.kind, extent, payload }));
+                return Ok(Some((extent, payload)));
             }
         }
         Ok(None)
@@ -129,7 +123,7 @@ fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreEr
     for file in disk.list_files()? {
         match file.name.as_str() {
             DAMAGE_FILE => {
-                return Err(StoreError::Damaged("an earlier run found a corrupt record header".into()));
+                return Err(StoreError::Damaged("an earlier run found a corrupt log entry".into()));
             }
             TEMPORARY_FILE => obsolete_files.push(file.name),
             _ => files.extend(SegmentName::parse(&file.name).map(|name| (name, file))),

@@ -165,7 +165,7 @@ pub(super) fn normalize_extents(extents: &mut Vec<Extent>) {
 }
 
 /// Returns the parts of `extents` outside `removed`. Both are sorted and disjoint.
-fn subtract_extents(extents: &[Extent], removed: &[Extent]) -> Vec<Extent> {
+pub(crate) fn subtract_extents(extents: &[Extent], removed: &[Extent]) -> Vec<Extent> {
     let mut remainder = Vec::new();
     for extent in extents {
         let mut start = extent.start;

@@ -1,0 +1,175 @@
+//! Measures one node's store on a real disk: CPU per update, disk use, restart and index transfer.
+
+#[path = "../tests/store/fixtures.rs"]
+mod fixtures;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use fixtures::*;
+use jesper_store::{FileDisk, Ledger, StoreConfig};
+use jesper_types::{CommitBody, KeyRange, ShardId, Term, get_system_time};
+use rand::seq::SliceRandom;
+use rustix::time::{ClockId, clock_gettime};
+
+const CHECKED_RECORD_COUNT: u64 = 2000;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 3_300_000)]
+    record_count: u64,
+    #[arg(long, default_value_t = 6)]
+    shard_count: u64,
+    #[arg(long, default_value_t = 1024)]
+    value_bytes: usize,
+    #[arg(long, default_value_t = StoreConfig::default().prewrite_bytes)]
+    prewrite_bytes: usize,
+}
+
+struct Benchmark {
+    ledger: Ledger,
+    value: Bytes,
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let directory = tempfile::tempdir()?;
+    let disk = Arc::new(FileDisk::open(directory.path())?);
+    let config = StoreConfig { prewrite_bytes: arguments.prewrite_bytes, ..StoreConfig::default() };
+    let mut ledger = Ledger::format(disk.clone(), config.clone(), 0)?;
+    for slot_id in 0..arguments.shard_count {
+        ledger.create_shard(&create_descriptor(slot_id, KeyRange::full()), true);
+    }
+    let mut benchmark = Benchmark { ledger, value: generate_value(0, arguments.value_bytes) };
+    let mut keys: Vec<_> = (0..arguments.record_count / arguments.shard_count).collect();
+    println!("phase      updates/commit commits/sync  apply_us  total_cpu_us  updates/s  longest_step_ms");
+    for (name, key_count, commit_size, commits_per_sync) in [
+        ("insert", keys.len(), 1000, 1),
+        ("overwrite", 50_000, 1000, 1),
+        ("overwrite", 20_000, 1, 100),
+        ("overwrite", 1000, 1, 1),
+    ] {
+        keys.shuffle(&mut rand::rng());
+        benchmark.run_phase(name, &keys[..key_count.min(keys.len())], commit_size, commits_per_sync)?;
+    }
+
+    let mut ledger = benchmark.ledger;
+    let shard_ids = ledger.list_shards();
+    let list_summaries = |ledger: &Ledger| Vec::from_iter(shard_ids.iter().map(|id| ledger.get_summary(id)));
+    let summaries = list_summaries(&ledger);
+    let retained_bytes: u64 = summaries.iter().map(|summary| summary.byte_count).sum();
+    let ratio = ledger.disk_bytes() as f64 / retained_bytes as f64;
+    println!("disk use: {ratio:.3} times {retained_bytes} value bytes; {:?}", ledger.get_statistics());
+    for is_cold in [false, true] {
+        drop(ledger);
+        if is_cold {
+            evict_page_cache(directory.path())?;
+        }
+        let started_at = Instant::now();
+        ledger = Ledger::open(disk.clone(), config.clone())?;
+        println!("restart, is_cold={is_cold}: {:.2?}", started_at.elapsed());
+        ensure!(list_summaries(&ledger) == summaries, "the restart changed a shard");
+        check_values(&ledger)?;
+        if !is_cold {
+            measure_index_transfer(&mut ledger, &shard_ids[0])?;
+        }
+    }
+    Ok(())
+}
+
+impl Benchmark {
+    /// Writes each of `keys` to every shard.
+    fn run_phase(
+        &mut self,
+        name: &str,
+        keys: &[u64],
+        commit_size: usize,
+        commits_per_sync: usize,
+    ) -> Result<()> {
+        let shard_ids = self.ledger.list_shards();
+        let (started_at, initial_cpu_time) = (Instant::now(), get_cpu_time());
+        let (mut apply_time, mut longest_step) = (Duration::ZERO, Duration::ZERO);
+        let commits = keys.chunks(commit_size).flat_map(|keys| shard_ids.iter().map(move |id| (keys, id)));
+        for (commit_count, (keys, shard_id)) in (1..).zip(commits) {
+            let mutations = keys.iter().map(|key| create_put(&format!("{key:027}"), self.value.clone()));
+            let (body, now) = (CommitBody::Write(mutations.collect()), get_system_time());
+            let applied_at = Instant::now();
+            let commit = write_commit(&mut self.ledger, shard_id, Term::default(), now, body)?;
+            self.ledger.settle(shard_id, certify_head(&commit.head));
+            apply_time += applied_at.elapsed();
+            if commit_count % commits_per_sync == 0 {
+                self.ledger.run_background_step(now);
+                longest_step = longest_step.max(flush_ledger(&mut self.ledger)?);
+            }
+        }
+        flush_ledger(&mut self.ledger)?;
+        let update_count = (keys.len() * shard_ids.len()) as f64;
+        let [apply_us, cpu_us] = [apply_time, get_cpu_time() - initial_cpu_time]
+            .map(|time| time.as_secs_f64() * 1e6 / update_count);
+        let rate = update_count / started_at.elapsed().as_secs_f64();
+        let step_ms = longest_step.as_secs_f64() * 1e3;
+        println!(
+            "{name:10} {commit_size:14} {commits_per_sync:12} {apply_us:9.2} {cpu_us:13.2} {rate:10.0} {step_ms:16.1}"
+        );
+        Ok(())
+    }
+}
+
+/// Returns the most CPU time that one checkpoint or compaction step took from the node's main thread.
+fn flush_ledger(ledger: &mut Ledger) -> Result<Duration> {
+    let mut longest_step = Duration::ZERO;
+    loop {
+        let initial_cpu_time = get_cpu_time();
+        let Some(batch) = ledger.take_write_batch() else { return Ok(longest_step) };
+        longest_step = longest_step.max(get_cpu_time() - initial_cpu_time);
+        ledger.finish_write_batch(batch.execute())?;
+    }
+}
+
+fn measure_index_transfer(source: &mut Ledger, shard_id: &ShardId) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut writer = Ledger::format(Arc::new(FileDisk::open(directory.path())?), StoreConfig::default(), 0)?;
+    let shard = source.get_shard(shard_id).context("the shard is missing")?;
+    let target = shard.settled().context("the shard has no settled head")?;
+    writer.create_shard(shard.descriptor(), false);
+    writer.begin_import(shard_id, target.clone(), target.head.tree_root);
+    let mut export = source.begin_export(shard_id, 0, false);
+    let (mut export_time, mut import_time, mut is_complete) = (Duration::ZERO, Duration::ZERO, false);
+    while !is_complete {
+        let started_at = get_cpu_time();
+        let page = source.export_page(&mut export)?;
+        let exported_at = get_cpu_time();
+        is_complete = writer.import_page(shard_id, page)?;
+        export_time += exported_at - started_at;
+        import_time += get_cpu_time() - exported_at;
+        flush_ledger(&mut writer)?;
+    }
+    source.end_export(export);
+    let key_count = writer.get_summary(shard_id).leaf_count;
+    println!("index transfer of {key_count} keys: export {export_time:.2?}, import {import_time:.2?} of CPU");
+    Ok(())
+}
+
+fn check_values(ledger: &Ledger) -> Result<()> {
+    for (_, shard_id) in (0..CHECKED_RECORD_COUNT).zip(ledger.list_shards().iter().cycle()) {
+        let location = ledger.select_record(shard_id, rand::random(), false).context("the shard is empty")?;
+        let record = ledger.read_record(location)?;
+        ensure!(record.header.matches_value(&ledger.read_value(&record)?), "a value is wrong");
+    }
+    Ok(())
+}
+
+fn evict_page_cache(directory: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        rustix::fs::fadvise(std::fs::File::open(entry?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}

@@ -1,0 +1,191 @@
+//! Write batches and the scheduling of background work.
+//!
+//! At most one checkpoint or compaction runs at a time. It adds one bounded file operation to each
+//! write batch, so it proceeds at the disk's pace and delays a commit by at most one step.
+
+use std::time::Duration;
+
+use jesper_types::Timestamp;
+
+use super::Ledger;
+use super::checkpoint::{CheckpointInfo, CheckpointWriter};
+use crate::log::{Compaction, FileOperation, OperationStatus};
+use crate::{StoreError, WriteBatch, WriteResult};
+
+/// The period of logging settled heads and of measuring the free space.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// One step counts at most this much time, whatever the clock did.
+const MAX_STEP_TIME: Duration = Duration::from_secs(1);
+/// The pause after a checkpoint or compaction has failed.
+const RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A checkpoint is due when the log has grown by this multiple of the last one's size.
+const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
+/// Limits the average write rate of the checkpoints that only reclaim space.
+const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
+/// Garbage is worth a checkpoint from this fraction of the disk use.
+const RECLAIM_DIVISOR: u64 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    /// `"checkpoint"` or `"compaction"` while one runs.
+    pub running_task: Option<&'static str>,
+    /// The log bytes that a restart would replay.
+    pub replay_bytes: u64,
+    /// The memory that all tree versions use.
+    pub index_bytes: u64,
+    /// Purges, expiries and dropped shards whose records are not yet freed.
+    pub queued_release_count: u64,
+    pub checkpoint_count: u64,
+    pub compaction_count: u64,
+    pub scrub_pass_count: u64,
+    pub repaired_value_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Background {
+    pub last_checkpoint: CheckpointInfo,
+    /// The release queue has freed something since the last checkpoint started.
+    pub has_released_records: bool,
+    pub statistics: StoreStatistics,
+    task: Option<Task>,
+    /// Monotonic time since the ledger was opened.
+    uptime: Duration,
+    last_step_at: Option<Timestamp>,
+    next_tick_at: Duration,
+    next_task_at: Duration,
+    reclaimable_since: Option<Duration>,
+    is_damage_marked: bool,
+}
+
+enum Task {
+    Checkpoint(CheckpointWriter),
+    Compaction(Compaction),
+}
+
+impl Background {
+    pub fn new(last_checkpoint: CheckpointInfo) -> Self {
+        Self { last_checkpoint, ..Self::default() }
+    }
+}
+
+impl Ledger {
+    /// Returns the next disk work, unless there is none or a batch is still in flight.
+    pub fn take_write_batch(&mut self) -> Option<WriteBatch> {
+        if !self.log.is_batch_in_flight() {
+            self.advance_task();
+        }
+        self.log.take_write_batch()
+    }
+
+    /// Advances the durable position. After an error the node must stop; a full disk is not an error.
+    pub fn finish_write_batch(&mut self, result: WriteResult) -> Result<(), StoreError> {
+        match self.damage.get() {
+            Some(reason) if self.background.is_damage_marked => Err(StoreError::Damaged(reason.clone())),
+            _ => self.log.finish_write_batch(result),
+        }
+    }
+
+    /// Runs timers, the release queue and the scrubber. Returns whether more work is ready now.
+    pub fn run_background_step(&mut self, now: Timestamp) -> bool {
+        let previous = self.background.last_step_at.replace(now).unwrap_or(now);
+        let elapsed = Duration::from_micros(now.saturating_sub(previous)).min(MAX_STEP_TIME);
+        self.background.uptime += elapsed;
+        if self.background.uptime >= self.background.next_tick_at {
+            self.background.next_tick_at = self.background.uptime + TICK_INTERVAL;
+            self.log_settles();
+            self.log.refresh_available_space();
+        }
+        // Damage has been noted by the read. Any other read error is retried by a later step or pass.
+        let _ = self.run_scrub_step(elapsed);
+        let has_more_work = self.run_release_step().unwrap_or(false);
+        if self.has_reclaimable_garbage() {
+            self.background.reclaimable_since.get_or_insert(self.background.uptime);
+        }
+        has_more_work
+    }
+
+    /// The counts start at zero when the ledger is opened.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        StoreStatistics {
+            running_task: self.background.task.as_ref().map(|task| match task {
+                Task::Checkpoint(_) => "checkpoint",
+                Task::Compaction(_) => "compaction",
+            }),
+            replay_bytes: self.appended_position() - self.background.last_checkpoint.position,
+            index_bytes: self.forest.get_used_bytes() as u64,
+            queued_release_count: self.state.releases.len() as u64,
+            ..self.background.statistics
+        }
+    }
+
+    fn advance_task(&mut self) {
+        if self.damage.get().is_some() {
+            self.background.is_damage_marked = true;
+            return self.log.submit_operation(FileOperation::MarkDamaged);
+        }
+        self.background.task = self.background.task.take().and_then(|task| self.continue_task(task));
+        let is_idle =
+            self.background.task.is_none() && self.log.operation_status() != OperationStatus::Pending;
+        if is_idle && self.background.uptime >= self.background.next_task_at {
+            self.background.task = self.start_task();
+        }
+    }
+
+    /// Compaction goes first: its work is finite until the next checkpoint, and it frees space for that.
+    fn start_task(&mut self) -> Option<Task> {
+        if let Some(compaction) = self.log.start_compaction() {
+            return Some(Task::Compaction(compaction));
+        }
+        self.is_checkpoint_due().then(|| {
+            self.background.has_released_records = false;
+            self.background.reclaimable_since = None;
+            Task::Checkpoint(self.start_checkpoint())
+        })
+    }
+
+    fn continue_task(&mut self, task: Task) -> Option<Task> {
+        match (task, self.log.operation_status()) {
+            (Task::Checkpoint(writer), OperationStatus::Succeeded) => {
+                let writer = self.continue_checkpoint(writer);
+                self.background.statistics.checkpoint_count += u64::from(writer.is_none());
+                return writer.map(Task::Checkpoint);
+            }
+            (Task::Compaction(compaction), OperationStatus::Succeeded) => {
+                match self.log.continue_compaction(compaction) {
+                    Ok(compaction) => {
+                        self.background.statistics.compaction_count += u64::from(compaction.is_none());
+                        return compaction.map(Task::Compaction);
+                    }
+                    Err(error) => self.note_damage(&error),
+                }
+            }
+            (Task::Checkpoint(writer), _) => {
+                self.background.has_released_records = true;
+                self.abort_checkpoint(writer);
+            }
+            (Task::Compaction(_), _) => {}
+        }
+        self.background.next_task_at = self.background.uptime + RETRY_DELAY;
+        None
+    }
+
+    fn has_reclaimable_garbage(&self) -> bool {
+        let garbage = self.log.pending_garbage();
+        let negligible_bytes = self.log.config().segment_bytes / RECLAIM_DIVISOR;
+        let tolerated_bytes =
+            if self.has_space(negligible_bytes) { self.disk_bytes() / RECLAIM_DIVISOR } else { 0 };
+        self.background.has_released_records
+            || garbage.has_purged_values()
+            || garbage.byte_count() > tolerated_bytes.max(negligible_bytes)
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let (config, last) = (self.log.config(), self.background.last_checkpoint);
+        let interval_bytes =
+            config.checkpoint_interval_bytes.max(last.byte_count * LOG_BYTES_PER_CHECKPOINT_BYTE);
+        let delay =
+            config.reclaim_delay + Duration::from_millis(last.byte_count / RECLAIM_BYTES_PER_MILLISECOND);
+        self.appended_position() - last.position >= interval_bytes
+            || self.background.reclaimable_since.is_some_and(|since| self.background.uptime >= since + delay)
+    }
+}

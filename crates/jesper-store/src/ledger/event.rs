@@ -1,0 +1,123 @@
+//! Events: the logged state changes. A running ledger and recovery apply them with the same code.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::{CertifiedHead, Descriptor, Receipt, ShardId};
+
+use super::Ledger;
+use super::import::ImportedState;
+use super::shard::{ShardState, TailCommit};
+use crate::log::frame::append_encoded;
+use crate::log::{EntryKind, Extent};
+
+/// An event follows the records, values and head blocks that it refers to.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Event {
+    SetIncarnation(u64),
+    PutMetadata {
+        key: Vec<u8>,
+        value: Vec<u8>,
+    },
+    DeleteMetadata {
+        key: Vec<u8>,
+    },
+    CreateShard {
+        descriptor: Descriptor,
+        keeps_values: bool,
+    },
+    /// Without successors, this drops the shard.
+    ReplaceShard {
+        parent_id: ShardId,
+        successors: Vec<Descriptor>,
+    },
+    AppendCommit(TailCommit),
+    TruncateTail {
+        shard_id: ShardId,
+        next_sequence: u64,
+    },
+    Settle {
+        shard_id: ShardId,
+        sequence: u64,
+        receipts: Vec<Receipt>,
+    },
+    EvictHeadBlock {
+        shard_id: ShardId,
+        location: u64,
+    },
+    ExtendImport {
+        shard_id: ShardId,
+        extent: Extent,
+    },
+    AbortImport {
+        shard_id: ShardId,
+    },
+    FinishImport {
+        shard_id: ShardId,
+        imported: ImportedState,
+    },
+    /// Frees entries whose event a crash cut off.
+    Discard(Extent),
+}
+
+impl Ledger {
+    /// Logs and applies `event`.
+    pub(super) fn record_event(&mut self, event: Event) {
+        self.log_settles();
+        self.log_event(&event);
+        self.apply_event(event);
+    }
+
+    /// Logs the settled heads that have been applied but not logged, only the latest of each shard.
+    pub(super) fn log_settles(&mut self) {
+        for shard_id in std::mem::take(&mut self.unlogged_settles) {
+            let settled = self.state.shards[&shard_id].settled().expect("the shard has settled");
+            let sequence = settled.head.counter.sequence;
+            self.log_event(&Event::Settle { shard_id, sequence, receipts: settled.receipts.clone() });
+            while let Some(location) =
+                self.state.shards[&shard_id].head_log.write_block(&mut self.log, sequence)
+            {
+                self.record_event(Event::EvictHeadBlock { shard_id, location });
+            }
+        }
+    }
+
+    /// Applies `event`, whose tree version, if it has one, must already be built.
+    pub(super) fn apply_event(&mut self, event: Event) {
+        match event {
+            Event::SetIncarnation(incarnation) => self.state.incarnation = incarnation,
+            Event::PutMetadata { key, value } => drop(self.state.metadata.insert(key, value)),
+            Event::DeleteMetadata { key } => drop(self.state.metadata.remove(&key)),
+            Event::CreateShard { descriptor, keeps_values } => {
+                self.state.shards.insert(descriptor.compute_id(), ShardState::new(descriptor, keeps_values));
+            }
+            Event::ReplaceShard { parent_id, successors } => self.apply_replacement(&parent_id, successors),
+            Event::AppendCommit(commit) => self.state.get_shard_mut(&commit.head.shard).push_commit(commit),
+            Event::TruncateTail { shard_id, next_sequence } => {
+                self.apply_truncation(&shard_id, next_sequence)
+            }
+            Event::Settle { shard_id, sequence, receipts } => {
+                let head =
+                    self.state.shards[&shard_id].get_tail_head(sequence).expect("a settled head is logged");
+                self.apply_settle(&shard_id, Arc::new(CertifiedHead { head: head.clone(), receipts }));
+            }
+            Event::EvictHeadBlock { shard_id, location } => {
+                self.state.get_shard_mut(&shard_id).head_log.evict_block(location);
+            }
+            Event::ExtendImport { shard_id, extent } => {
+                self.state.import_extents.entry(shard_id).or_default().push(extent);
+            }
+            Event::AbortImport { shard_id } => {
+                for extent in self.state.import_extents.remove(&shard_id).unwrap_or_default() {
+                    self.log.erase_extent(extent);
+                }
+            }
+            Event::FinishImport { shard_id, imported } => self.apply_import(&shard_id, imported),
+            Event::Discard(extent) => self.log.erase_extent(extent),
+        }
+    }
+
+    fn log_event(&mut self, event: &Event) {
+        self.log.append_entry(EntryKind::Event, |buffer| append_encoded(buffer, event));
+    }
+}

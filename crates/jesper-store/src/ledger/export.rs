@@ -1,0 +1,179 @@
+//! The sending side of a state transfer: everything that changed since the receiver's settled head.
+//!
+//! Head hashes come first. Then each "changed since" proof is followed by the version chains of its
+//! entries, newest link first, so that the receiver can verify every item before it stores it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_tree::{Hash, KeyRange, Proof, Query, Root, verify_proof};
+use jesper_types::wire::Record;
+use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
+
+use super::{Ledger, RecordLocation};
+use crate::ReadError;
+
+const MAX_ENTRIES_PER_PROOF: u32 = 1024;
+
+/// Untrusted until [`Ledger::import_page`] has verified it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransferPage {
+    pub head_hashes: Vec<Hash>,
+    pub items: Vec<TransferItem>,
+    /// In the last page only. The importer checks their hashes but not their signatures.
+    pub term_heads: Vec<Signed<Head>>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all items are links")]
+pub enum TransferItem {
+    Proof(Proof),
+    Link(Record),
+}
+
+impl TransferPage {
+    pub fn byte_count(&self) -> usize {
+        get_encoded_length(self)
+    }
+}
+
+/// Pins a shard's settled version until it is passed to [`Ledger::end_export`].
+#[must_use]
+pub struct Export {
+    id: u64,
+    root: Root,
+    scope: TransferScope,
+    remaining_sequences: Range<u64>,
+    term_heads: Vec<Signed<Head>>,
+    /// The proved entries whose chains have not been started.
+    proved_locations: VecDeque<RecordLocation>,
+    /// The latest header of the chain in progress, and the location of its next link.
+    chain: Option<(RecordHeader, RecordLocation)>,
+}
+
+/// What a transfer contains. The exporter and the importer derive it in the same way.
+pub(super) struct TransferScope {
+    next_sequence: u64,
+    with_values: bool,
+    head_timestamp: Timestamp,
+    /// Where the next proof starts; `None` after the last proof.
+    pub resume_key: Option<Vec<u8>>,
+}
+
+impl TransferScope {
+    pub fn new(next_sequence: u64, with_values: bool, head_timestamp: Timestamp) -> Self {
+        Self { next_sequence, with_values, head_timestamp, resume_key: Some(Vec::new()) }
+    }
+
+    pub fn take_query(&mut self) -> Option<Query> {
+        let range = KeyRange { start: self.resume_key.take()?, end: None };
+        let changed_since = self.next_sequence.checked_sub(1);
+        Some(Query { range, changed_since, include_deleted: true, limit: MAX_ENTRIES_PER_PROOF })
+    }
+
+    pub fn includes_value(&self, latest: &RecordHeader, link: &RecordHeader) -> bool {
+        self.with_values && link.value_size > 0 && !link.is_amendment && !latest.is_removed(link.version)
+    }
+
+    /// An index needs links only to recognize retries. Its chain ends with the first link that is too
+    /// old for that, which proves that no younger one was withheld.
+    pub fn omits_predecessors(&self, link: &RecordHeader) -> bool {
+        !self.with_values && link.timestamp < self.head_timestamp.saturating_sub(REQUEST_ID_RETENTION_US)
+    }
+}
+
+impl Ledger {
+    /// Starts to export the settled state to a receiver that has settled all heads before `next_sequence`.
+    pub fn begin_export(&mut self, shard_id: &ShardId, next_sequence: u64, with_values: bool) -> Export {
+        let shard = &self.state.shards[shard_id];
+        let head = shard.settled().map(|settled| &settled.head);
+        let (sequence, timestamp) = head.map_or((0, 0), |head| (head.counter.sequence, head.timestamp));
+        self.next_export_id += 1;
+        if head.is_some() && (shard.keeps_values || !with_values) {
+            self.exports.insert(self.next_export_id, (*shard_id, sequence));
+        }
+        Export {
+            id: self.next_export_id,
+            root: self.forest.retain(shard.settled_root),
+            scope: TransferScope::new(next_sequence, with_values, timestamp),
+            remaining_sequences: next_sequence..sequence,
+            term_heads: shard
+                .term_heads
+                .iter()
+                .filter(|head| head.counter.sequence < sequence)
+                .cloned()
+                .collect(),
+            proved_locations: VecDeque::new(),
+            chain: None,
+        }
+    }
+
+    /// Returns the next page. After an error, the export can only be ended.
+    pub fn export_page(&mut self, export: &mut Export) -> Result<TransferPage, ReadError> {
+        let (shard_id, _) = self.exports.get(&export.id).ok_or(ReadError::ExportUnavailable)?;
+        let max_bytes = self.log.config().transfer_page_bytes;
+        let mut reader = self.state.shards[shard_id].head_log.create_reader(&self.log);
+        let sequences = export.remaining_sequences.by_ref().take(max_bytes.div_ceil(size_of::<Hash>()));
+        let head_hashes: Result<Vec<_>, _> = sequences.map(|sequence| reader.read_hash(sequence)).collect();
+        let head_hashes = head_hashes.inspect_err(|error| self.note_damage(error))?;
+
+        let mut byte_count = head_hashes.len() * size_of::<Hash>();
+        let mut page = TransferPage { head_hashes, ..TransferPage::default() };
+        while byte_count < max_bytes {
+            let Some(item) = self.export_item(shard_id, export)? else {
+                page.term_heads = std::mem::take(&mut export.term_heads);
+                page.is_last = true;
+                break;
+            };
+            byte_count += get_encoded_length(&item);
+            page.items.push(item);
+        }
+        Ok(page)
+    }
+
+    pub fn end_export(&mut self, export: Export) {
+        self.exports.remove(&export.id);
+        self.forest.release(export.root);
+    }
+
+    fn export_item(
+        &self,
+        shard_id: &ShardId,
+        export: &mut Export,
+    ) -> Result<Option<TransferItem>, ReadError> {
+        let older_link =
+            export.chain.take().map(|(latest, next)| self.read_record(next).map(|link| (latest, link)));
+        let (latest, link) = match older_link.transpose()? {
+            Some((latest, link)) if link.header.counter.commit.sequence >= export.scope.next_sequence => {
+                (Some(latest), link)
+            }
+            _ => match export.proved_locations.pop_front() {
+                Some(location) => (None, self.read_record(location)?),
+                None => return Ok(self.export_proof(export).map(TransferItem::Proof)),
+            },
+        };
+        let has_value = export.scope.includes_value(latest.as_ref().unwrap_or(&link.header), &link.header);
+        let value = has_value.then(|| self.read_retained_value(shard_id, &link)).transpose()?;
+        if let Some(next) = link.previous.filter(|_| !export.scope.omits_predecessors(&link.header)) {
+            export.chain = Some((latest.unwrap_or_else(|| link.header.clone()), next));
+        }
+        Ok(Some(TransferItem::Link(Record { header: link.header, value })))
+    }
+
+    fn export_proof(&self, export: &mut Export) -> Option<Proof> {
+        let query = export.scope.take_query()?;
+        let (proof, locations) = self.forest.prove_with_locations(export.root, &query);
+        // The next proof must start at exactly the key that the importer's verifier derives.
+        let proved = verify_proof(&self.forest.get_root_hash(export.root), &query, &proof);
+        export.scope.resume_key =
+            proved.expect("a generated proof verifies").resume_key().map(<[u8]>::to_vec);
+        export.proved_locations = locations.into();
+        Some(proof)
+    }
+}
+
+fn get_encoded_length(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("counting bytes cannot fail")
+}

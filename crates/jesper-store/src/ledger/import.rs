@@ -1,0 +1,300 @@
+//! The receiving side of a state transfer.
+//!
+//! Each record is verified against the target's tree root before it is stored. The shard is unchanged
+//! until the last page; an abort or a restart frees whatever the import has stored.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_tree::{Hash, Leaf, Proof, ProvedEntry, Root, verify_proof};
+use jesper_types::wire::Record;
+use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
+
+use super::event::Event;
+use super::export::TransferScope;
+use super::head_log::HeadLog;
+use super::record::{append_record, append_value, create_leaf};
+use super::release::{Release, ReleaseWork, RemovedVersions};
+use super::shard::set_last_head;
+use super::{Ledger, RecordLocation, TransferItem, TransferPage};
+use crate::{ImportError, ReadError};
+
+pub(super) struct Import {
+    tree_root: Hash,
+    scope: TransferScope,
+    /// The shard's settled tree, which the import extends.
+    base_root: Root,
+    /// The proved entries whose chains have not been started.
+    proved_entries: VecDeque<ProvedEntry>,
+    chain: Option<Chain>,
+    /// The leaves that the current page adds to `imported.root`.
+    updates: Vec<(Vec<u8>, Leaf)>,
+    imported: ImportedState,
+}
+
+/// What replaces a shard's state when its import finishes.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ImportedState {
+    target: Arc<CertifiedHead>,
+    head_log: HeadLog,
+    term_heads: Vec<Signed<Head>>,
+    /// The latest record of each changed key.
+    pub leaf_locations: Vec<RecordLocation>,
+    deferred_links: Vec<(RecordLocation, RecordLocation)>,
+    releases: Vec<ReleaseWork>,
+    #[borsh(skip)]
+    pub root: Root,
+}
+
+/// A version chain that is being received, newest link first.
+struct Chain {
+    latest: RecordHeader,
+    /// The key's leaf in the settled tree, where the new links end.
+    base_leaf: Option<Leaf>,
+    next_digest: Option<Hash>,
+    /// The links that are not stored yet, with their values' locations.
+    links: Vec<(RecordHeader, Option<u64>)>,
+    referrer: Referrer,
+}
+
+/// What must point to the first of a chain's unstored links.
+enum Referrer {
+    Leaf(ProvedEntry),
+    Link(RecordLocation),
+}
+
+impl Ledger {
+    /// Starts to import the changes from the settled head to `target`, whose tree has `tree_root`.
+    pub fn begin_import(&mut self, shard_id: &ShardId, target: Arc<CertifiedHead>, tree_root: Hash) {
+        self.abort_import(shard_id);
+        self.log_settles();
+        let shard = &self.state.shards[shard_id];
+        let mut head_log = shard.head_log.clone();
+        head_log.truncate(shard.get_tail_start());
+        let import = Import {
+            tree_root,
+            scope: TransferScope::new(shard.get_tail_start(), shard.keeps_values, target.head.timestamp),
+            base_root: shard.settled_root,
+            proved_entries: VecDeque::new(),
+            chain: None,
+            updates: Vec::new(),
+            imported: ImportedState {
+                target,
+                head_log,
+                term_heads: Vec::new(),
+                leaf_locations: Vec::new(),
+                deferred_links: Vec::new(),
+                releases: Vec::new(),
+                root: self.forest.retain(shard.settled_root),
+            },
+        };
+        self.imports.insert(*shard_id, import);
+    }
+
+    /// Verifies and stores `page`. Returns true after the last one: the tail is then dropped, and the
+    /// target is the settled head. An error aborts the import.
+    pub fn import_page(&mut self, shard_id: &ShardId, page: TransferPage) -> Result<bool, ImportError> {
+        let mut import = self.imports.remove(shard_id).ok_or(ImportError::NotStarted)?;
+        self.log_settles();
+        let (start, is_last) = (self.appended_position(), page.is_last);
+        let result = self.store_page(&mut import, page);
+        if start < self.appended_position() {
+            self.record_event(Event::ExtendImport {
+                shard_id: *shard_id,
+                extent: start..self.appended_position(),
+            });
+        }
+        if result.is_ok() && is_last {
+            self.record_event(Event::FinishImport { shard_id: *shard_id, imported: import.imported });
+        } else {
+            self.imports.insert(*shard_id, import);
+        }
+        result.map(|()| is_last).inspect_err(|_| self.abort_import(shard_id))
+    }
+
+    /// Abandons the shard's import, if it has one.
+    pub fn abort_import(&mut self, shard_id: &ShardId) {
+        if let Some(import) = self.imports.remove(shard_id) {
+            self.forest.release(import.imported.root);
+        }
+        if self.state.import_extents.contains_key(shard_id) {
+            self.record_event(Event::AbortImport { shard_id: *shard_id });
+        }
+    }
+
+    pub(super) fn apply_import(&mut self, shard_id: &ShardId, imported: ImportedState) {
+        self.apply_truncation(shard_id, 0);
+        let sequence = imported.target.head.counter.sequence;
+        let releases =
+            imported.releases.into_iter().map(|work| Release { shard_id: *shard_id, sequence, work });
+        self.state.releases.extend(releases);
+        self.state.deferred_links.extend(imported.deferred_links);
+        self.state.import_extents.remove(shard_id);
+        let shard = self.state.get_shard_mut(shard_id);
+        shard.settled = Some(imported.target);
+        shard.head_log = imported.head_log;
+        shard.term_heads = imported.term_heads;
+        self.forest.release(std::mem::replace(&mut shard.settled_root, imported.root));
+    }
+
+    fn store_page(&mut self, import: &mut Import, page: TransferPage) -> Result<(), ImportError> {
+        self.store_head_hashes(&mut import.imported, &page.head_hashes)?;
+        for item in page.items {
+            match item {
+                TransferItem::Proof(proof) => import.accept_proof(&proof)?,
+                TransferItem::Link(record) => self.accept_link(import, record)?,
+            }
+        }
+        if let Some(mut chain) = import.chain.take() {
+            chain.referrer = self.store_links(import, std::mem::take(&mut chain.links), chain.referrer, None);
+            import.chain = Some(chain);
+        }
+        let updates = std::mem::take(&mut import.updates);
+        let root =
+            self.forest.update(import.imported.root, &updates).map_err(|_| ImportError::TreeMismatch)?;
+        self.forest.release(std::mem::replace(&mut import.imported.root, root));
+        if page.is_last { self.verify_completion(import, page.term_heads) } else { Ok(()) }
+    }
+
+    fn store_head_hashes(
+        &mut self,
+        imported: &mut ImportedState,
+        head_hashes: &[Hash],
+    ) -> Result<(), ImportError> {
+        let head_log = &mut imported.head_log;
+        if head_log.get_length() + head_hashes.len() as u64 > imported.target.head.counter.sequence {
+            return Err(ImportError::LogMismatch);
+        }
+        for head_hash in head_hashes {
+            head_log.push(*head_hash);
+            if let Some(location) = head_log.write_block(&mut self.log, head_log.get_length()) {
+                head_log.evict_block(location);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept_link(
+        &mut self,
+        import: &mut Import,
+        Record { header, value }: Record,
+    ) -> Result<(), ImportError> {
+        let mut chain = match import.chain.take() {
+            Some(chain) => chain,
+            None => {
+                let entry = import.proved_entries.pop_front().ok_or(ImportError::UnexpectedRecord)?;
+                Chain {
+                    latest: header.clone(),
+                    base_leaf: self.forest.get(import.base_root, &entry.key),
+                    next_digest: Some(entry.digest),
+                    links: Vec::with_capacity(1),
+                    referrer: Referrer::Leaf(entry),
+                }
+            }
+        };
+        if chain.next_digest != Some(header.compute_hash()) {
+            return Err(ImportError::UnexpectedRecord);
+        }
+        let expected_match = import.scope.includes_value(&chain.latest, &header).then_some(true);
+        if value.as_ref().map(|value| header.matches_value(value)) != expected_match {
+            return Err(ImportError::ValueMismatch);
+        }
+        let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest);
+        let is_complete = is_connected || import.scope.omits_predecessors(&header);
+        chain.next_digest = header.previous;
+        chain.links.push((header, value.and_then(|value| append_value(&mut self.log, &value))));
+        if !is_complete {
+            import.chain = Some(chain);
+            return Ok(());
+        }
+
+        let base_location = chain.base_leaf.map(|leaf| leaf.location);
+        match base_location {
+            Some(location) if !is_connected => {
+                import.imported.releases.push(ReleaseWork::Chains(vec![location]))
+            }
+            Some(next) if !chain.latest.removed.is_empty() => {
+                let versions =
+                    RemovedVersions::from_difference(&self.read_record(next)?.header, &chain.latest);
+                import.imported.releases.push(ReleaseWork::Values { next, versions, is_purge: true });
+            }
+            _ => {}
+        }
+        self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
+        Ok(())
+    }
+
+    /// Stores `links` as a chain that continues at `previous`, and points `referrer` to it.
+    /// Returns the referrer of any older links that a later page brings.
+    fn store_links(
+        &mut self,
+        import: &mut Import,
+        links: Vec<(RecordHeader, Option<u64>)>,
+        referrer: Referrer,
+        mut previous: Option<RecordLocation>,
+    ) -> Referrer {
+        let mut oldest = None;
+        for (header, value_location) in links.iter().rev() {
+            previous = Some(append_record(&mut self.log, header, previous, *value_location));
+            oldest = oldest.or(previous);
+        }
+        let Some((oldest, newest)) = oldest.zip(previous) else { return referrer };
+        match referrer {
+            Referrer::Link(location) => import.imported.deferred_links.push((location, newest)),
+            Referrer::Leaf(entry) => {
+                import.updates.push((entry.key, create_leaf(&links[0].0, entry.digest, newest)));
+                import.imported.leaf_locations.push(newest);
+            }
+        }
+        Referrer::Link(oldest)
+    }
+
+    fn verify_completion(
+        &self,
+        import: &mut Import,
+        mut term_heads: Vec<Signed<Head>>,
+    ) -> Result<(), ImportError> {
+        let ImportedState { target, head_log, root, .. } = &mut import.imported;
+        if head_log.get_length() != target.head.counter.sequence
+            || head_log.compute_root() != target.head.log_root
+        {
+            return Err(ImportError::LogMismatch);
+        }
+        if import.chain.is_some() || !import.proved_entries.is_empty() || import.scope.resume_key.is_some() {
+            return Err(ImportError::Incomplete);
+        }
+        if self.forest.get_root_hash(*root) != import.tree_root {
+            return Err(ImportError::TreeMismatch);
+        }
+        head_log.push(target.head.compute_hash());
+        set_last_head(&mut term_heads, &target.head);
+        let is_ascending = |earlier: &Signed<Head>, later: &Signed<Head>| {
+            earlier.counter.term < later.counter.term && earlier.counter.sequence < later.counter.sequence
+        };
+        if !term_heads.is_sorted_by(is_ascending) {
+            return Err(ImportError::InvalidTermHeads);
+        }
+        let mut reader = head_log.create_reader(&self.log);
+        for head in &term_heads {
+            let logged_hash =
+                reader.read_hash(head.counter.sequence).inspect_err(|error| self.note_damage(error));
+            if logged_hash.map_err(ReadError::from)? != head.compute_hash() {
+                return Err(ImportError::InvalidTermHeads);
+            }
+        }
+        import.imported.term_heads = term_heads;
+        Ok(())
+    }
+}
+
+impl Import {
+    fn accept_proof(&mut self, proof: &Proof) -> Result<(), ImportError> {
+        let is_expected = self.chain.is_none() && self.proved_entries.is_empty();
+        let query = self.scope.take_query().filter(|_| is_expected).ok_or(ImportError::Incomplete)?;
+        let proved = verify_proof(&self.tree_root, &query, proof)?;
+        self.scope.resume_key = proved.resume_key().map(<[u8]>::to_vec);
+        self.proved_entries = proved.into_entries().into();
+        Ok(())
+    }
+}

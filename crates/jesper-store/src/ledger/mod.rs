@@ -1,0 +1,135 @@
+//! The ledger: all durable shard state of one node.
+//!
+//! Every change is logged in call order, and recovery yields a prefix of the calls. A change is durable
+//! once `durable_position()` reaches the `appended_position()` that followed it; `settle` alone is
+//! logged later. The ledger checks structure and roots. Signatures, terms and quorums are the caller's.
+//!
+//! A `ShardId` argument must name a held shard, unless the method returns an `Option`.
+
+mod background;
+mod checkpoint;
+mod event;
+mod export;
+mod head_log;
+mod import;
+mod lifecycle;
+mod query;
+mod record;
+mod recovery;
+mod release;
+mod scrub;
+mod shard;
+mod stage;
+mod tail;
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+pub use background::StoreStatistics;
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use export::{Export, TransferItem, TransferPage};
+use jesper_tree::Forest;
+use jesper_types::ShardId;
+pub use record::{RecordLocation, StoredRecord};
+pub use shard::ShardState;
+pub use stage::StagedCommit;
+pub use tail::AppliedBatch;
+
+use self::event::Event;
+use crate::StoreError;
+use crate::log::{Extent, SegmentLog};
+
+pub struct Ledger {
+    log: SegmentLog,
+    forest: Forest,
+    state: DurableState,
+    /// Shards whose settled head is newer than the one in the log.
+    unlogged_settles: BTreeSet<ShardId>,
+    imports: BTreeMap<ShardId, import::Import>,
+    /// The shard and the settled sequence that each export pins, by export id.
+    exports: BTreeMap<u64, (ShardId, u64)>,
+    next_export_id: u64,
+    background: background::Background,
+    scrubber: scrub::Scrubber,
+    /// The first damage that a read found. It ends the ledger's use.
+    damage: OnceCell<String>,
+}
+
+/// What a checkpoint stores besides the trees' leaves, and what events change.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct DurableState {
+    incarnation: u64,
+    metadata: BTreeMap<Vec<u8>, Vec<u8>>,
+    shards: BTreeMap<ShardId, ShardState>,
+    /// The predecessor of each record that was imported before its predecessor.
+    deferred_links: BTreeMap<RecordLocation, RecordLocation>,
+    /// What each unfinished import has written, to be freed if it is aborted.
+    import_extents: BTreeMap<ShardId, Vec<Extent>>,
+    releases: VecDeque<release::Release>,
+}
+
+impl Ledger {
+    pub fn incarnation(&self) -> u64 {
+        self.state.incarnation
+    }
+
+    /// Changes the incarnation and keeps the data.
+    pub fn set_incarnation(&mut self, incarnation: u64) {
+        self.record_event(Event::SetIncarnation(incarnation));
+    }
+
+    pub fn appended_position(&self) -> u64 {
+        self.log.appended_position()
+    }
+
+    /// Never decreases, even across restarts.
+    pub fn durable_position(&self) -> u64 {
+        self.log.durable_position()
+    }
+
+    /// Returns whether `byte_count` more bytes fit within both the disk limit and the file system.
+    pub fn has_space(&self, byte_count: u64) -> bool {
+        self.disk_bytes().saturating_add(byte_count) <= self.log.config().disk_limit_bytes
+            && self.log.has_space(byte_count)
+    }
+
+    /// The size of the data directory.
+    pub fn disk_bytes(&self) -> u64 {
+        self.log.get_used_bytes() + self.background.last_checkpoint.byte_count
+    }
+
+    pub fn put_metadata(&mut self, key: &[u8], value: Vec<u8>) {
+        self.record_event(Event::PutMetadata { key: key.to_vec(), value });
+    }
+
+    pub fn get_metadata(&self, key: &[u8]) -> Option<&[u8]> {
+        self.state.metadata.get(key).map(Vec::as_slice)
+    }
+
+    pub fn delete_metadata(&mut self, key: &[u8]) {
+        if self.state.metadata.contains_key(key) {
+            self.record_event(Event::DeleteMetadata { key: key.to_vec() });
+        }
+    }
+
+    /// Returns the entries whose key starts with `prefix`, in key order.
+    pub fn list_metadata(&self, prefix: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let entries = self.state.metadata.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        let entries = entries.take_while(|(key, _)| key.starts_with(prefix));
+        entries.map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    /// Remembers `error` if it is damage, so that the next write batch stops the node.
+    fn note_damage(&self, error: &StoreError) {
+        if let StoreError::Damaged(reason) = error {
+            self.damage.get_or_init(|| reason.clone());
+        }
+    }
+}
+
+impl DurableState {
+    fn get_shard_mut(&mut self, shard_id: &ShardId) -> &mut ShardState {
+        self.shards.get_mut(shard_id).expect("the shard is held")
+    }
+}

@@ -1,0 +1,84 @@
+//! Read-only questions about a shard's trees and head log.
+
+use jesper_tree::{Hash, KeyRange, Proof, Query, Root, Summary};
+use jesper_types::{Key, ShardId};
+
+use super::{Ledger, RecordLocation, StoredRecord};
+use crate::ReadError;
+
+impl Ledger {
+    /// Proves `query` at `sequence`, which is the settled one or in the tail. Also returns the
+    /// locations of the proved entries, in order.
+    pub fn prove(&self, shard_id: &ShardId, sequence: u64, query: &Query) -> (Proof, Vec<RecordLocation>) {
+        let shard = &self.state.shards[shard_id];
+        let root = if sequence + 1 == shard.get_tail_start() {
+            shard.settled_root
+        } else {
+            shard.get_tail_commit(sequence).expect("sequence is the settled one or in the tail").root
+        };
+        self.forest.prove_with_locations(root, query)
+    }
+
+    /// Returns the latest record of `key` at the last head, also if it is a tombstone.
+    pub fn find_record(&self, shard_id: &ShardId, key: &Key) -> Result<Option<StoredRecord>, ReadError> {
+        let leaf = self.forest.get(self.get_last_root(shard_id), key.as_bytes());
+        leaf.map(|leaf| self.read_record(leaf.location)).transpose()
+    }
+
+    /// Returns the sequence of the last change to `range` at the last head.
+    pub fn get_max_sequence(&self, shard_id: &ShardId, range: &KeyRange) -> Option<u64> {
+        self.forest.get_max_sequence(self.get_shard(shard_id)?.get_last_root(), range)
+    }
+
+    /// Returns the totals at the last head.
+    pub fn get_summary(&self, shard_id: &ShardId) -> Summary {
+        self.forest.get_summary(self.get_last_root(shard_id))
+    }
+
+    /// Returns a key that splits the last head's tree into two non-empty halves.
+    pub fn find_median_key(&self, shard_id: &ShardId) -> Option<Vec<u8>> {
+        self.forest.get_median_key(self.get_shard(shard_id)?.get_last_root()).map(<[u8]>::to_vec)
+    }
+
+    /// Returns the root hash of the last head's tree, restricted to `range`.
+    pub fn compute_restricted_root(&mut self, shard_id: &ShardId, range: &KeyRange) -> Hash {
+        let root = self.forest.restrict(self.get_last_root(shard_id), range);
+        let root_hash = self.forest.get_root_hash(root);
+        self.forest.release(root);
+        root_hash
+    }
+
+    /// Selects a key of the settled tree, uniformly or weighted by its retained bytes.
+    pub fn select_record(&self, shard_id: &ShardId, random: u64, by_bytes: bool) -> Option<RecordLocation> {
+        let root = self.get_shard(shard_id)?.settled_root;
+        let summary = self.forest.get_summary(root);
+        let leaf = if by_bytes {
+            self.forest.select_by_byte_offset(root, random.checked_rem(summary.byte_count)?)?.1
+        } else {
+            self.forest.select_by_index(root, random.checked_rem(summary.leaf_count)?)?.1
+        };
+        Some(leaf.location)
+    }
+
+    /// Returns the hash of any head in the shard's log.
+    pub fn get_head_hash(&self, shard_id: &ShardId, sequence: u64) -> Option<Hash> {
+        let shard = self.get_shard(shard_id).filter(|shard| sequence < shard.next_sequence())?;
+        let hash = shard.head_log.create_reader(&self.log).read_hash(sequence);
+        hash.inspect_err(|error| self.note_damage(error)).ok()
+    }
+
+    /// Returns the path of the head at `sequence` in the log of the first `log_size` heads. Unless
+    /// `sequence < log_size <= next_sequence`, the path is empty and proves nothing.
+    pub fn prove_head(&self, shard_id: &ShardId, sequence: u64, log_size: u64) -> Vec<Hash> {
+        let shard = &self.state.shards[shard_id];
+        if sequence >= log_size || log_size > shard.next_sequence() {
+            return Vec::new();
+        }
+        let path = shard.head_log.create_reader(&self.log).prove_inclusion(sequence, log_size);
+        path.inspect_err(|error| self.note_damage(error)).unwrap_or_default()
+    }
+
+    fn get_last_root(&self, shard_id: &ShardId) -> Root {
+        self.state.shards[shard_id].get_last_root()
+    }
+}

@@ -1,0 +1,124 @@
+//! Stored records: a header with the locations of its predecessor and its value.
+
+use bytes::Bytes;
+use jesper_tree::{Hash, Leaf};
+use jesper_types::RecordHeader;
+
+use super::Ledger;
+use crate::log::frame::append_encoded;
+use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_corrupt_entry};
+use crate::{ReadError, StoreError};
+
+/// Covers a record with a key and metadata of about 250 bytes. A longer one takes a second read.
+const RECORD_LENGTH_HINT: usize = 480;
+
+pub type RecordLocation = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredRecord {
+    pub header: RecordHeader,
+    /// `None` for a key's first link, and where the imported chain of an index-only shard ends.
+    pub previous: Option<RecordLocation>,
+    /// `None` for an empty value, an amendment, and a value that was never stored here.
+    pub(super) value_location: Option<u64>,
+    pub(super) extent: Extent,
+}
+
+impl StoredRecord {
+    pub fn location(&self) -> RecordLocation {
+        self.extent.start
+    }
+
+    pub(super) fn get_value_extent(&self) -> Option<Extent> {
+        let frame_length = FRAME_HEADER_BYTES as u64 + u64::from(self.header.value_size);
+        self.value_location.map(|location| location..location + frame_length)
+    }
+}
+
+impl Ledger {
+    /// Reads the record at `location`, which must come from a version or chain that is still held.
+    pub fn read_record(&self, location: RecordLocation) -> Result<StoredRecord, ReadError> {
+        Ok(self.load_record(location)?)
+    }
+
+    /// Returns the checksummed value. A removed value may stay readable until compaction, so the
+    /// caller checks the key's latest header.
+    pub fn read_value(&self, record: &StoredRecord) -> Result<Bytes, ReadError> {
+        let value_size = record.header.value_size as usize;
+        if value_size == 0 {
+            return Ok(Bytes::new());
+        }
+        let location = if record.header.is_amendment {
+            self.find_link(record.previous, |link| !link.is_amendment)?.and_then(|link| link.value_location)
+        } else {
+            record.value_location
+        };
+        let value =
+            location.and_then(|location| self.log.read_entry(location, EntryKind::Value, value_size).ok());
+        value.ok_or(ReadError::ValueUnavailable)
+    }
+
+    pub(super) fn load_record(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
+        self.log
+            .read_entry(location, EntryKind::Record, RECORD_LENGTH_HINT)
+            .and_then(|payload| {
+                self.decode_record(location, &payload).ok_or_else(|| describe_corrupt_entry(location))
+            })
+            .inspect_err(|error| self.note_damage(error))
+    }
+
+    /// Reads the records of one commit.
+    pub(super) fn load_records(&self, extent: &Extent) -> Result<Vec<StoredRecord>, StoreError> {
+        if extent.is_empty() {
+            return Ok(Vec::new());
+        }
+        let records =
+            self.log.read_entries(extent.clone(), |location, payload| self.decode_record(location, payload));
+        records.inspect_err(|error| self.note_damage(error))
+    }
+
+    /// Returns the newest link of the chain from `next` that satisfies `is_match`.
+    pub(super) fn find_link(
+        &self,
+        mut next: Option<RecordLocation>,
+        mut is_match: impl FnMut(&RecordHeader) -> bool,
+    ) -> Result<Option<StoredRecord>, ReadError> {
+        while let Some(location) = next {
+            let link = self.load_record(location)?;
+            if is_match(&link.header) {
+                return Ok(Some(link));
+            }
+            next = link.previous;
+        }
+        Ok(None)
+    }
+
+    fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
+        let (header, previous, value_location): (RecordHeader, Option<u64>, _) =
+            borsh::from_slice(payload).ok()?;
+        let previous = previous.or_else(|| self.state.deferred_links.get(&location).copied());
+        let extent = location..location + (FRAME_HEADER_BYTES + payload.len()) as u64;
+        Some(StoredRecord { header, previous, value_location, extent })
+    }
+}
+
+/// Appends `value` unless it is empty.
+pub(super) fn append_value(log: &mut SegmentLog, value: &[u8]) -> Option<u64> {
+    (!value.is_empty())
+        .then(|| log.append_entry(EntryKind::Value, |buffer| buffer.extend_from_slice(value)).start)
+}
+
+pub(super) fn append_record(
+    log: &mut SegmentLog,
+    header: &RecordHeader,
+    previous: Option<RecordLocation>,
+    value_location: Option<u64>,
+) -> RecordLocation {
+    log.append_entry(EntryKind::Record, |buffer| append_encoded(buffer, &(header, previous, value_location)))
+        .start
+}
+
+pub(super) fn create_leaf(header: &RecordHeader, digest: Hash, location: RecordLocation) -> Leaf {
+    let sequence = header.counter.commit.sequence;
+    Leaf { digest, sequence, byte_count: header.retained_bytes, is_live: header.is_live, location }
+}

@@ -1,0 +1,136 @@
+//! The release queue: walks version chains in the background and frees what is no longer retained.
+//!
+//! Progress is not logged. A checkpoint stores the queue, and recovery repeats the later work, which
+//! is harmless. Work runs in queue order, so nothing walks a chain that has already been freed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_tree::{KeyRange, Root};
+use jesper_types::{RecordHeader, ShardId};
+
+use super::{Ledger, RecordLocation};
+use crate::StoreError;
+use crate::log::subtract_extents;
+
+const MAX_READS_PER_STEP: usize = 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Release {
+    pub shard_id: ShardId,
+    /// The work waits for the shard's exports that pin a sequence below this one.
+    pub sequence: u64,
+    pub work: ReleaseWork,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum ReleaseWork {
+    /// The values that the purge or expiry at this location removed.
+    Removal(RecordLocation),
+    /// The values of `versions` in the chain from `next`.
+    Values { next: RecordLocation, versions: RemovedVersions, is_purge: bool },
+    /// All records and values of the chains from these locations.
+    Chains(Vec<RecordLocation>),
+    /// All chains of a tree.
+    Tree {
+        #[borsh(skip)]
+        root: Root,
+    },
+}
+
+/// Sorted, disjoint ranges of one key's versions.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RemovedVersions(Vec<std::ops::Range<u64>>);
+
+impl RemovedVersions {
+    /// Returns the versions that `later` lists as removed and `earlier` does not.
+    pub fn from_difference(earlier: &RecordHeader, later: &RecordHeader) -> Self {
+        let list_ranges = |header: &RecordHeader| -> Vec<_> {
+            header.removed.iter().map(|range| range.first.max(1)..range.last.saturating_add(1)).collect()
+        };
+        Self(subtract_extents(&list_ranges(later), &list_ranges(earlier)))
+    }
+
+    /// Returns whether `link` stored the value of one of the versions.
+    pub fn contains_link(&self, link: &RecordHeader) -> bool {
+        !link.is_amendment && self.0.iter().any(|range| range.contains(&link.version))
+    }
+
+    /// Returns whether no link older than `link` has one of the versions.
+    pub fn is_last_link(&self, link: &RecordHeader) -> bool {
+        self.0.first().is_none_or(|oldest| !link.is_amendment && link.version <= oldest.start)
+    }
+}
+
+impl Ledger {
+    /// Does a bounded amount of work. Returns whether more is ready.
+    pub(super) fn run_release_step(&mut self) -> Result<bool, StoreError> {
+        let mut index = 0;
+        for _ in 0..MAX_READS_PER_STEP {
+            index += self.state.releases.range(index..).take_while(|release| self.is_pinned(release)).count();
+            let Some(mut release) = self.state.releases.remove(index) else { return Ok(false) };
+            self.background.has_released_records = true;
+            let chains = self.split_off_chains(&mut release.work);
+            let (shard_id, sequence) = (release.shard_id, release.sequence);
+            let is_finished = self.advance_release(&mut release.work);
+            if !matches!(is_finished, Ok(true)) {
+                self.state.releases.insert(index, release);
+            }
+            if let Some(work) = chains {
+                self.state.releases.insert(index, Release { shard_id, sequence, work });
+            }
+            is_finished?;
+        }
+        Ok(true)
+    }
+
+    fn is_pinned(&self, release: &Release) -> bool {
+        self.exports
+            .values()
+            .any(|&(shard_id, sequence)| shard_id == release.shard_id && sequence < release.sequence)
+    }
+
+    /// Removes the first leaves from a tree that is being released, and returns their chains.
+    fn split_off_chains(&mut self, work: &mut ReleaseWork) -> Option<ReleaseWork> {
+        let ReleaseWork::Tree { root } = work else { return None };
+        let mut leaves = self.forest.iter_from(*root, &[], None);
+        let locations = leaves.by_ref().take(MAX_READS_PER_STEP).map(|(_, leaf)| leaf.location).collect();
+        let remaining = leaves.next().map(|(key, _)| KeyRange { start: key.to_vec(), end: None });
+        let remaining = remaining.map_or(Root::EMPTY, |range| self.forest.restrict(*root, &range));
+        self.forest.release(std::mem::replace(root, remaining));
+        Some(ReleaseWork::Chains(locations))
+    }
+
+    /// Handles one link. Returns whether `work` is finished; after an error it is unchanged.
+    fn advance_release(&mut self, work: &mut ReleaseWork) -> Result<bool, StoreError> {
+        match work {
+            ReleaseWork::Removal(location) => {
+                let removal = self.load_record(*location)?;
+                let Some(next) = removal.previous else { return Ok(true) };
+                let versions =
+                    RemovedVersions::from_difference(&self.load_record(next)?.header, &removal.header);
+                *work = ReleaseWork::Values { next, versions, is_purge: !removal.header.is_amendment };
+                Ok(false)
+            }
+            ReleaseWork::Values { next, versions, is_purge } => {
+                let link = self.load_record(*next)?;
+                match link.get_value_extent().filter(|_| versions.contains_link(&link.header)) {
+                    Some(extent) if *is_purge => self.log.erase_extent(extent),
+                    Some(extent) => self.log.free_extent(extent),
+                    None => {}
+                }
+                *next = link.previous.unwrap_or(*next);
+                Ok(link.previous.is_none() || versions.is_last_link(&link.header))
+            }
+            ReleaseWork::Chains(locations) => {
+                let Some(&location) = locations.last() else { return Ok(true) };
+                let link = self.load_record(location)?;
+                self.log.free_extent(link.get_value_extent().unwrap_or_default());
+                self.log.free_extent(link.extent);
+                self.state.deferred_links.remove(&location);
+                locations.pop();
+                locations.extend(link.previous);
+                Ok(locations.is_empty())
+            }
+            ReleaseWork::Tree { root } => Ok(*root == Root::EMPTY),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Scrubbing: reading every retained record at a limited rate, and repairing corrupt values.
+
+use std::cell::RefCell;
+use std::ops::Bound;
+use std::time::Duration;
+
+use jesper_types::{RecordHeader, ShardId};
+
+use super::{Ledger, RecordLocation, StoredRecord};
+use crate::ReadError;
+use crate::log::EntryKind;
+
+/// Further corrupt values are reported by a later pass.
+const MAX_CORRUPT_VALUES: usize = 1024;
+/// What a link costs beyond its value's size: two random disk reads.
+const LINK_COST_BYTES: i64 = 8 << 10;
+
+#[derive(Default)]
+pub(super) struct Scrubber {
+    /// The shard and the first key that this pass has not reached. `None` between passes.
+    cursor: Option<(ShardId, Vec<u8>)>,
+    next_link: Option<RecordLocation>,
+    /// Negative after a value that was larger than the remaining budget.
+    budget_bytes: i64,
+    paused_time: Duration,
+    corrupt_values: RefCell<Vec<(ShardId, RecordHeader)>>,
+}
+
+impl Scrubber {
+    /// Skips the rest of the current chain, which may be about to be freed.
+    pub fn forget_chain(&mut self) {
+        self.next_link = None;
+    }
+}
+
+impl Ledger {
+    /// Returns the corrupt values found since the last call. Each pass reports those still unrepaired.
+    pub fn take_corrupt_values(&mut self) -> Vec<(ShardId, RecordHeader)> {
+        let mut corrupt_values = self.scrubber.corrupt_values.take();
+        corrupt_values.retain(|(shard_id, _)| self.state.shards.contains_key(shard_id));
+        corrupt_values
+    }
+
+    /// Overwrites the stored value of `header`'s version if `value` matches the stored header.
+    /// Returns whether it did.
+    pub fn repair_value(&mut self, shard_id: &ShardId, header: &RecordHeader, value: &[u8]) -> bool {
+        let Some(shard) = self.get_shard(shard_id) else { return false };
+        let latest = self.forest.get(shard.get_last_root(), header.key.as_bytes()).map(|leaf| leaf.location);
+        let link = self.find_link(latest, |link| !link.is_amendment && link.version <= header.version);
+        let link = link.ok().flatten().filter(|link| link.header.matches_value(value));
+        let Some(location) = link.and_then(|link| link.value_location) else { return false };
+        let is_repaired = self.log.restore_entry(location, EntryKind::Value, value).unwrap_or(false);
+        self.background.statistics.repaired_value_count += u64::from(is_repaired);
+        is_repaired
+    }
+
+    /// Reads a value that the shard must hold, and reports it as corrupt if that fails.
+    pub(super) fn read_retained_value(
+        &self,
+        shard_id: &ShardId,
+        record: &StoredRecord,
+    ) -> Result<bytes::Bytes, ReadError> {
+        self.read_value(record).inspect_err(|_| {
+            let mut corrupt_values = self.scrubber.corrupt_values.borrow_mut();
+            let report = (*shard_id, record.header.clone());
+            if corrupt_values.len() < MAX_CORRUPT_VALUES && !corrupt_values.contains(&report) {
+                corrupt_values.push(report);
+            }
+        })
+    }
+
+    /// Reads as much as the rate limit allows for `elapsed`.
+    pub(super) fn run_scrub_step(&mut self, elapsed: Duration) -> Result<(), ReadError> {
+        if self.scrubber.cursor.is_none() {
+            self.scrubber.paused_time += elapsed;
+            if self.scrubber.paused_time < self.log.config().scrub_pause {
+                return Ok(());
+            }
+            self.scrubber.paused_time = Duration::ZERO;
+            self.select_scrubbed_shard(Bound::Unbounded);
+        }
+        let allowance = self.log.config().scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
+        self.scrubber.budget_bytes = self.scrubber.budget_bytes.min(0) + allowance as i64;
+        while self.scrubber.budget_bytes > 0
+            && let Some((shard_id, next_key)) = &mut self.scrubber.cursor
+        {
+            let shard_id = *shard_id;
+            let root = self.state.shards.get(&shard_id).map(|shard| shard.settled_root).unwrap_or_default();
+            if let Some(location) = self.scrubber.next_link.take() {
+                self.scrub_link(&shard_id, location)?;
+            } else if let Some((key, leaf)) = self.forest.iter_from(root, next_key, None).next() {
+                *next_key = [key, &[0]].concat();
+                self.scrubber.next_link = Some(leaf.location);
+            } else {
+                self.select_scrubbed_shard(Bound::Excluded(shard_id));
+            }
+        }
+        Ok(())
+    }
+
+    fn select_scrubbed_shard(&mut self, lower_bound: Bound<ShardId>) {
+        let next =
+            self.state.shards.range((lower_bound, Bound::Unbounded)).find(|(_, shard)| shard.keeps_values);
+        self.scrubber.cursor = next.map(|(shard_id, _)| (*shard_id, Vec::new()));
+        self.background.statistics.scrub_pass_count += u64::from(next.is_none());
+    }
+
+    fn scrub_link(&mut self, shard_id: &ShardId, location: RecordLocation) -> Result<(), ReadError> {
+        self.scrubber.budget_bytes -= LINK_COST_BYTES;
+        let link = self.read_record(location)?;
+        self.scrubber.next_link = link.previous;
+        if link.value_location.is_none() {
+            return Ok(());
+        }
+        let latest = self.find_record(shard_id, &link.header.key)?;
+        if latest.is_some_and(|latest| !latest.header.is_removed(link.header.version)) {
+            self.scrubber.budget_bytes -= i64::from(link.header.value_size);
+            let _ = self.read_retained_value(shard_id, &link);
+        }
+        Ok(())
+    }
+}

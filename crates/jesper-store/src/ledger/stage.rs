@@ -1,0 +1,160 @@
+//! Staging: deriving a commit's records, tree version and head without changing the shard.
+
+use foldhash::{HashMap, HashMapExt};
+use jesper_tree::log::MerkleLog;
+use jesper_tree::{Hash, Root};
+use jesper_types::{
+    CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
+    ShardId, Term, Timestamp,
+};
+
+use super::record::create_leaf;
+use super::release::RemovedVersions;
+use super::{AppliedBatch, Ledger, RecordLocation, ShardState};
+use crate::{CommitError, ReadError};
+
+/// Must be passed to [`Ledger::append_staged`] before any other change to its shard.
+#[must_use]
+pub struct StagedCommit {
+    pub head: Head,
+    pub(super) root: Root,
+    pub(super) batch: AppliedBatch,
+    pub(super) predecessors: Vec<Predecessor>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Predecessor {
+    Stored(Option<RecordLocation>),
+    /// The index of an earlier mutation in the same commit.
+    Staged(usize),
+}
+
+struct DerivedRecords {
+    headers: Vec<RecordHeader>,
+    digests: Vec<Hash>,
+    predecessors: Vec<Predecessor>,
+}
+
+impl Ledger {
+    /// Derives the commit that applies `body` at the shard's next sequence.
+    pub fn stage_commit(
+        &mut self,
+        shard_id: &ShardId,
+        term: Term,
+        signer: Member,
+        timestamp: Timestamp,
+        body: &CommitBody,
+    ) -> Result<StagedCommit, CommitError> {
+        let shard = &self.state.shards[shard_id];
+        let counter = Counter { term, sequence: shard.next_sequence() };
+        let DerivedRecords { headers, digests, predecessors } =
+            self.derive_records(shard, body.mutations(), counter, timestamp)?;
+
+        // The locations are set when the records are appended.
+        let updates = headers.iter().zip(&digests);
+        let updates: Vec<_> = updates
+            .map(|(header, digest)| (header.key.as_bytes(), create_leaf(header, *digest, 0)))
+            .collect();
+        let root = self.forest.update(shard.get_last_root(), &updates).map_err(|error| {
+            match updates.iter().position(|(key, _)| error.key() == Some(key)) {
+                Some(index) => reject_mutation(index, error),
+                None => CommitError::Tree(error),
+            }
+        })?;
+        let log: MerkleLog = digests.into_iter().collect();
+        let head = Head {
+            shard: *shard_id,
+            counter,
+            kind: body.kind(),
+            signer,
+            timestamp,
+            tree_root: self.forest.get_root_hash(root),
+            batch_root: body.compute_control_root().unwrap_or_else(|| log.get_root()),
+            log_root: shard.head_log.compute_root(),
+        };
+        Ok(StagedCommit { head, root, batch: AppliedBatch { headers, log }, predecessors })
+    }
+
+    /// Abandons a staged commit instead of appending it.
+    pub fn discard_staged(&mut self, staged: StagedCommit) {
+        self.forest.release(staged.root);
+    }
+
+    fn derive_records(
+        &self,
+        shard: &ShardState,
+        mutations: &[Mutation],
+        commit: Counter,
+        timestamp: Timestamp,
+    ) -> Result<DerivedRecords, CommitError> {
+        let mut derived = DerivedRecords {
+            headers: Vec::with_capacity(mutations.len()),
+            digests: Vec::with_capacity(mutations.len()),
+            predecessors: Vec::with_capacity(mutations.len()),
+        };
+        let keys: Vec<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
+        let leaves = self.forest.get_many(shard.get_last_root(), &keys);
+        let mut latest_indexes = HashMap::with_capacity(mutations.len());
+        for (index, mutation) in mutations.iter().enumerate() {
+            let key = keys[index];
+            if !shard.descriptor.range.contains(key) {
+                return Err(reject_mutation(index, "its key is outside the shard's range"));
+            }
+            let stored;
+            let (predecessor, current) = if let Some(earlier) = latest_indexes.insert(key, index) {
+                (Predecessor::Staged(earlier), Some((&derived.headers[earlier], derived.digests[earlier])))
+            } else if let Some(leaf) = leaves[index] {
+                stored = self.read_record(leaf.location)?;
+                (Predecessor::Stored(Some(leaf.location)), Some((&stored.header, leaf.digest)))
+            } else {
+                (Predecessor::Stored(None), None)
+            };
+            let counter = RecordCounter { commit, index: index as u32 };
+            let header = mutation
+                .derive_header(current, counter, timestamp)
+                .map_err(|error| reject_mutation(index, error))?;
+            if let (Operation::Expire { byte_count, .. }, Some((current, _))) = (&mutation.operation, current)
+            {
+                let expired = RemovedVersions::from_difference(current, &header);
+                if self
+                    .sum_value_sizes(&derived, predecessor, &expired)?
+                    .is_some_and(|sum| sum != *byte_count)
+                {
+                    return Err(reject_mutation(index, MutationError::InvalidExpiry));
+                }
+            }
+            derived.digests.push(header.compute_hash());
+            derived.headers.push(header);
+            derived.predecessors.push(predecessor);
+        }
+        Ok(derived)
+    }
+
+    /// Returns the total size of `versions`, or `None` if an index-only shard lacks some of their links.
+    fn sum_value_sizes(
+        &self,
+        derived: &DerivedRecords,
+        mut predecessor: Predecessor,
+        versions: &RemovedVersions,
+    ) -> Result<Option<u64>, ReadError> {
+        let mut byte_count = 0;
+        let mut add_link = |link: &RecordHeader| {
+            if versions.contains_link(link) {
+                byte_count += u64::from(link.value_size);
+            }
+            versions.is_last_link(link)
+        };
+        let is_complete = loop {
+            match predecessor {
+                Predecessor::Staged(index) if add_link(&derived.headers[index]) => break true,
+                Predecessor::Staged(index) => predecessor = derived.predecessors[index],
+                Predecessor::Stored(location) => break self.find_link(location, add_link)?.is_some(),
+            }
+        };
+        Ok(is_complete.then_some(byte_count))
+    }
+}
+
+fn reject_mutation(index: usize, reason: impl ToString) -> CommitError {
+    CommitError::Mutation { index, reason: reason.to_string() }
+}

@@ -1,0 +1,172 @@
+//! A shard's tail: appending, reading back, truncating and settling commits.
+
+use std::sync::Arc;
+
+use jesper_tree::log::MerkleLog;
+use jesper_types::{CertifiedHead, Commit, CommitBody, Head, Mutation, Operation, RecordHeader, ShardId};
+
+use super::event::Event;
+use super::record::{append_record, append_value};
+use super::release::{Release, ReleaseWork};
+use super::shard::{StoredBody, TailCommit};
+use super::stage::Predecessor;
+use super::{Ledger, StagedCommit, StoredRecord};
+use crate::CommitError;
+
+/// The records of one commit.
+pub struct AppliedBatch {
+    pub headers: Vec<RecordHeader>,
+    /// The Merkle log of the headers' hashes.
+    pub log: MerkleLog,
+}
+
+impl Ledger {
+    /// Appends `commit`, which has the head and the body of `staged`.
+    pub fn append_staged(&mut self, staged: StagedCommit, commit: &Commit) -> AppliedBatch {
+        let StagedCommit { head, root, batch, predecessors } = staged;
+        assert_eq!(head, *commit.head, "the commit has the staged head");
+        assert_eq!(
+            head.counter.sequence,
+            self.state.shards[&head.shard].next_sequence(),
+            "the shard is unchanged"
+        );
+        self.log_settles();
+
+        // All values come first, so that a writer frees them as one extent.
+        let mutations = commit.body.mutations();
+        let values_start = self.appended_position();
+        let value_locations: Vec<_> =
+            mutations.iter().map(|mutation| append_value(&mut self.log, mutation.value())).collect();
+        let values = values_start..self.appended_position();
+        let mut locations = Vec::with_capacity(mutations.len());
+        let mut removal_locations = Vec::new();
+        for (index, header) in batch.headers.iter().enumerate() {
+            let previous = match predecessors[index] {
+                Predecessor::Stored(location) => location,
+                Predecessor::Staged(earlier) => Some(locations[earlier]),
+            };
+            let location = append_record(&mut self.log, header, previous, value_locations[index]);
+            self.forest.set_location(root, header.key.as_bytes(), location);
+            locations.push(location);
+            if matches!(mutations[index].operation, Operation::Purge | Operation::Expire { .. }) {
+                removal_locations.push(location);
+            }
+        }
+        let records = locations.first().map_or(0..0, |&start| start..self.appended_position());
+
+        let copy_unless_put = |mutation: &Mutation| {
+            (!matches!(mutation.operation, Operation::Put { .. })).then(|| Box::new(mutation.clone()))
+        };
+        let body = match &commit.body {
+            CommitBody::Write(mutations) => {
+                StoredBody::Write(mutations.iter().map(copy_unless_put).collect())
+            }
+            control => StoredBody::Control(control.clone()),
+        };
+        let head = commit.head.clone();
+        self.record_event(Event::AppendCommit(TailCommit {
+            head,
+            body,
+            values,
+            records,
+            removal_locations,
+            root,
+        }));
+        batch
+    }
+
+    /// Replays `commit` and appends it if that yields its head.
+    pub fn append_commit(&mut self, commit: &Commit) -> Result<(), CommitError> {
+        let head = &commit.head;
+        let staged =
+            self.stage_commit(&head.shard, head.counter.term, head.signer, head.timestamp, &commit.body)?;
+        if staged.head != **head {
+            let field = find_differing_field(&staged.head, head);
+            self.discard_staged(staged);
+            return Err(CommitError::Mismatch(field));
+        }
+        self.append_staged(staged, commit);
+        Ok(())
+    }
+
+    /// Drops the tail commits from `next_sequence` on. Settled commits always stay.
+    pub fn truncate_tail(&mut self, shard_id: &ShardId, next_sequence: u64) {
+        if next_sequence < self.state.shards[shard_id].next_sequence() {
+            self.record_event(Event::TruncateTail { shard_id: *shard_id, next_sequence });
+        }
+    }
+
+    /// Makes the tail up to `certified` permanent. Does nothing if that head is already settled.
+    ///
+    /// It causes no sync of its own: it is logged with the next change, or within a second.
+    pub fn settle(&mut self, shard_id: &ShardId, certified: Arc<CertifiedHead>) {
+        let shard = &self.state.shards[shard_id];
+        let sequence = certified.head.counter.sequence;
+        if sequence < shard.get_tail_start() {
+            return;
+        }
+        let logged_head = shard.get_tail_head(sequence).map(|head| &head.payload);
+        assert_eq!(logged_head, Some(&certified.head.payload), "the certified head is in the log");
+        self.abort_import(shard_id);
+        self.apply_settle(shard_id, certified);
+        self.unlogged_settles.insert(*shard_id);
+    }
+
+    /// Rebuilds a tail commit from the log. Returns `None` outside the tail or if a value is corrupt.
+    pub fn read_commit(&self, shard_id: &ShardId, sequence: u64) -> Option<Arc<Commit>> {
+        let commit = self.get_shard(shard_id)?.get_tail_commit(sequence)?;
+        let body = match &commit.body {
+            StoredBody::Control(body) => body.clone(),
+            StoredBody::Write(stored) => {
+                let mutations = stored.iter().zip(self.load_records(&commit.records).ok()?);
+                let mutations = mutations.map(|(stored, record)| match stored {
+                    Some(mutation) => Some(Mutation::clone(mutation)),
+                    None => self.rebuild_put(shard_id, record),
+                });
+                CommitBody::Write(mutations.collect::<Option<_>>()?)
+            }
+        };
+        Some(Arc::new(Commit { head: commit.head.clone(), body }))
+    }
+
+    pub(super) fn apply_truncation(&mut self, shard_id: &ShardId, next_sequence: u64) {
+        for commit in self.state.get_shard_mut(shard_id).split_tail(next_sequence) {
+            self.forest.release(commit.root);
+            // A retry may store the same values again, and a purge would not find this copy.
+            self.log.erase_extent(commit.values);
+            self.log.free_extent(commit.records);
+        }
+    }
+
+    pub(super) fn apply_settle(&mut self, shard_id: &ShardId, certified: Arc<CertifiedHead>) {
+        let shard = self.state.shards.get_mut(shard_id).expect("the shard is held");
+        let sequence = certified.head.counter.sequence;
+        for commit in shard.tail.drain(..=(sequence - shard.get_tail_start()) as usize) {
+            self.forest.release(std::mem::replace(&mut shard.settled_root, commit.root));
+            if !shard.keeps_values {
+                self.log.free_extent(commit.values);
+            }
+            for location in commit.removal_locations {
+                let work = ReleaseWork::Removal(location);
+                self.state.releases.push_back(Release { shard_id: *shard_id, sequence, work });
+            }
+        }
+        shard.settled = Some(certified);
+    }
+
+    fn rebuild_put(&self, shard_id: &ShardId, record: StoredRecord) -> Option<Mutation> {
+        let value = self.read_retained_value(shard_id, &record).ok()?;
+        let RecordHeader { key, metadata, author, request_id, .. } = record.header;
+        Some(Mutation { key, operation: Operation::Put { value, metadata }, author, request_id })
+    }
+}
+
+fn find_differing_field(derived: &Head, claimed: &Head) -> &'static str {
+    let comparisons = [
+        ("sequence", derived.counter != claimed.counter),
+        ("log_root", derived.log_root != claimed.log_root),
+        ("batch_root", derived.batch_root != claimed.batch_root),
+        ("tree_root", derived.tree_root != claimed.tree_root),
+    ];
+    comparisons.into_iter().find(|(_, is_different)| *is_different).map_or("kind", |(field, _)| field)
+}

@@ -1,0 +1,68 @@
+//! Purged, expired and settled values leave the disk.
+
+use jesper_types::Operation;
+
+use crate::commits::create_expiry;
+use crate::harness::*;
+
+#[test]
+fn a_purge_erases_even_a_small_value_and_survives_a_restart() {
+    for keeps_values in [true, false] {
+        let (mut node, shard_id) = TestNode::with_shard(keeps_values);
+        let secrets = [1, 2].map(|seed| generate_value(seed, 16));
+        node.commit(
+            &shard_id,
+            vec![create_put("secret", secrets[0].clone()), create_put("kept", generate_value(3, 6000))],
+        );
+        node.run_for_seconds(2);
+        node.commit(&shard_id, vec![create_put("secret", secrets[1].clone())]);
+        node.commit(&shard_id, vec![create_mutation("secret", Operation::Purge)]);
+        node.commit(&shard_id, Vec::new());
+        node.flush();
+        node.restart_after_power_loss();
+        assert!(node.disk.contains_bytes(&secrets[1]));
+
+        node.run_for_seconds(2);
+        assert!(!secrets.iter().any(|secret| node.disk.contains_bytes(secret)));
+        assert_eq!(node.read_latest_value(&shard_id, "kept"), keeps_values.then(|| generate_value(3, 6000)));
+    }
+}
+
+#[test]
+fn an_unsettled_purge_removes_nothing() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.commit(&shard_id, vec![create_put("a", generate_value(1, 30_000))]);
+    node.append(&shard_id, vec![create_mutation("a", Operation::Purge)]).unwrap();
+    node.run_for_seconds(3);
+    node.ledger.truncate_tail(&shard_id, 1);
+    assert_eq!(node.read_latest_value(&shard_id, "a").unwrap(), generate_value(1, 30_000));
+}
+
+#[test]
+fn an_expiry_frees_exactly_its_versions() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    let values = [1, 2, 3, 4].map(|seed| generate_value(seed, 5000));
+    node.commit(&shard_id, values.iter().map(|value| create_put("a", value.clone())).collect());
+    node.commit(&shard_id, vec![create_expiry("a", 2, 3, 10_000)]);
+    node.run_for_seconds(5);
+    assert_eq!(values.each_ref().map(|value| node.disk.contains_bytes(value)), [true, false, false, true]);
+    assert_eq!(node.read_latest_value(&shard_id, "a").unwrap(), values[3]);
+    assert_eq!(node.ledger.take_corrupt_values(), []);
+}
+
+#[test]
+fn a_writer_keeps_only_its_index_in_few_files_and_then_goes_idle() {
+    let (mut node, shard_id) = TestNode::with_shard(false);
+    for index in 0..200 {
+        node.commit(&shard_id, vec![create_put(&index.to_string(), generate_value(index, 10_000))]);
+        node.flush();
+    }
+    node.run_for_seconds(3);
+    assert!(node.disk.get_used_bytes() < 200 * 600, "{} bytes", node.disk.get_used_bytes());
+    assert!(node.ledger.disk_bytes().abs_diff(node.disk.get_used_bytes()) < 100);
+    assert!(jesper_store::Disk::list_files(&node.disk).unwrap().len() < 25);
+
+    node.disk.fail_after(0);
+    node.run_for_seconds(10);
+    assert_eq!(node.verify_contents()[&shard_id].chains.len(), 200);
+}

@@ -1,0 +1,130 @@
+//! Damage, corrupt values, full disks and failed syncs.
+
+use std::sync::Arc;
+
+use jesper_store::{Disk, Ledger, MemoryDisk, StoreConfig, StoreError};
+
+use crate::harness::*;
+
+/// Returns a node with a checkpoint, packed and plain segments, and events to replay.
+fn create_populated_node() -> TestNode {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    for index in 0..8 {
+        node.commit(&shard_id, vec![create_put(&(index % 3).to_string(), generate_value(index, 40))]);
+        node.run_for_seconds(u64::from(index == 4));
+    }
+    node.ledger.put_metadata(b"promise", vec![1]);
+    node.flush();
+    assert!(node.ledger.get_statistics().compaction_count > 0);
+    node
+}
+
+#[test]
+fn no_flipped_bit_changes_the_state_unnoticed() {
+    let mut original = create_populated_node();
+    let expected = original.verify_contents();
+    let (mut damage_count, mut corrupt_value_count) = (0, 0);
+    for file in original.disk.list_files().unwrap() {
+        for offset in 0..file.length {
+            let disk = original.disk.copy_disk();
+            let (handle, mut byte) = (disk.open_file(&file.name).unwrap(), [0]);
+            handle.read_at(&mut byte, offset).unwrap();
+            handle.write_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+            let scrubbed = TestNode::open(disk.clone()).and_then(|mut node| {
+                (0..4).for_each(|second| _ = node.ledger.run_background_step(second * 1_000_000));
+                node.write_batch().map(|_| node)
+            });
+            let Ok(mut node) = scrubbed else {
+                assert!(matches!(TestNode::open(disk), Err(StoreError::Damaged(_))));
+                damage_count += 1;
+                continue;
+            };
+            assert_eq!(node.ledger.get_metadata(b"promise"), Some(&[1][..]), "{} at {offset}", file.name);
+            for (shard_id, header) in node.ledger.take_corrupt_values() {
+                assert!(!node.ledger.repair_value(&shard_id, &header, &generate_value(99, 40)));
+                assert!(node.ledger.repair_value(
+                    &shard_id,
+                    &header,
+                    &generate_value(header.counter.commit.sequence, 40)
+                ));
+                corrupt_value_count += 1;
+            }
+            assert_eq!(node.verify_contents(), expected, "{} at {offset}", file.name);
+        }
+    }
+    assert!(damage_count > 0);
+    assert!(corrupt_value_count >= 8 * 40, "a corrupt value alone is never damage");
+}
+
+#[test]
+fn a_missing_checkpoint_or_old_segment_is_damage() {
+    let original = create_populated_node();
+    for suffix in ["checkpoint", ".packed"] {
+        let disk = original.disk.copy_disk();
+        let file = disk.list_files().unwrap().into_iter().find(|file| file.name.ends_with(suffix)).unwrap();
+        disk.remove_file(&file.name).unwrap();
+        assert!(matches!(TestNode::open(disk.clone()), Err(StoreError::Damaged(_))), "{}", file.name);
+        let ledger = Ledger::format(Arc::new(disk), StoreConfig::for_simulation(), 9).unwrap();
+        assert_eq!((ledger.incarnation(), ledger.list_shards()), (9, Vec::new()));
+    }
+}
+
+#[test]
+fn metadata_and_the_incarnation_survive_replay_and_checkpoints() {
+    for run_seconds in [0, 2] {
+        let mut node = create_populated_node();
+        ["a/2", "a/1", "a/3", "b"].iter().for_each(|key| node.ledger.put_metadata(key.as_bytes(), vec![7]));
+        node.ledger.delete_metadata(b"a/3");
+        node.ledger.set_incarnation(4);
+        node.flush();
+        node.run_for_seconds(run_seconds);
+        node.restart_after_power_loss();
+        assert_eq!(
+            node.ledger.list_metadata(b"a/"),
+            [(b"a/1".to_vec(), vec![7]), (b"a/2".to_vec(), vec![7])]
+        );
+        assert_eq!(node.ledger.incarnation(), 4);
+    }
+}
+
+#[test]
+fn a_full_disk_serves_reads_and_resumes_when_space_returns() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.commit(&shard_id, vec![create_put("old", "one")]);
+    node.flush();
+    node.disk.set_capacity(node.disk.get_used_bytes() + 100);
+    node.commit(&shard_id, vec![create_put("new", generate_value(1, 50_000))]);
+    node.run_for_seconds(3);
+    assert!(!node.ledger.has_space(1));
+    assert!(node.ledger.durable_position() < node.ledger.appended_position());
+    assert_eq!(node.read_latest_value(&shard_id, "old").unwrap(), "one");
+    let full_copy = node.disk.copy_disk();
+    full_copy.set_capacity(0);
+    assert_eq!(TestNode::open(full_copy).unwrap().read_latest_value(&shard_id, "old").unwrap(), "one");
+
+    node.disk.set_capacity(u64::MAX);
+    node.run_for_seconds(2);
+    assert!(node.ledger.has_space(1 << 20));
+    node.restart_after_power_loss();
+    assert_eq!(node.read_latest_value(&shard_id, "new").unwrap(), generate_value(1, 50_000));
+}
+
+#[test]
+fn the_disk_limit_bounds_has_space() {
+    let config = StoreConfig { disk_limit_bytes: 10_000, ..StoreConfig::for_simulation() };
+    let mut ledger = Ledger::format(Arc::new(MemoryDisk::new(0)), config, 0).unwrap();
+    assert!(ledger.has_space(10_000) && !ledger.has_space(10_001));
+    ledger.put_metadata(b"key", vec![0; 6000]);
+    assert!(ledger.has_space(3000) && !ledger.has_space(4000));
+}
+
+#[test]
+fn a_failed_sync_is_fatal() {
+    let mut node = create_populated_node();
+    let position = node.ledger.durable_position();
+    node.ledger.put_metadata(b"key", vec![1; 1000]);
+    node.disk.fail_after(1);
+    assert!(node.write_batch().unwrap_err().to_string().contains("fsync failed"));
+    assert!(node.ledger.take_write_batch().is_none());
+    assert_eq!(node.ledger.durable_position(), position);
+}

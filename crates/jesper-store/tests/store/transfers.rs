@@ -1,0 +1,143 @@
+//! State transfer between honest nodes, and from a lying one.
+
+use jesper_store::{ImportError, ReadError, TransferItem, TransferPage};
+use jesper_types::wire::Record;
+use jesper_types::{Operation, REQUEST_ID_RETENTION_US, ShardId};
+
+use crate::commits::create_expiry;
+use crate::harness::*;
+
+fn create_source() -> (TestNode, ShardId) {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    for index in 0..60 {
+        source.term.number = index / 20;
+        source.now = index * REQUEST_ID_RETENTION_US / 10;
+        let hot = create_put("hot", generate_value(index, 500));
+        source.commit(
+            &shard_id,
+            vec![hot, create_put(&format!("key-{index}"), generate_value(100 + index, 50))],
+        );
+    }
+    (source, shard_id)
+}
+
+fn list_links(pages: &mut [TransferPage]) -> Vec<&mut Record> {
+    let items = pages.iter_mut().flat_map(|page| &mut page.items);
+    items.filter_map(|item| if let TransferItem::Link(record) = item { Some(record) } else { None }).collect()
+}
+
+#[test]
+fn a_second_transfer_sends_only_the_changes_and_replaces_the_tail() {
+    let (mut source, shard_id) = create_source();
+    source.commit(&shard_id, (0..2500).map(|index| create_put(&format!("many-{index}"), "x")).collect());
+    let (mut learner, _) = TestNode::with_shard(true);
+    let (target, pages) = source.export_to(&learner, &shard_id);
+    assert!(learner.import(&shard_id, &target, &pages).unwrap());
+    assert_eq!(learner.verify_contents(), source.verify_contents());
+
+    learner.append(&shard_id, vec![create_put("hot", "diverged")]).unwrap();
+    source.commit(&shard_id, vec![create_put("hot", "new"), create_mutation("key-7", Operation::Purge)]);
+    source.commit(&shard_id, vec![create_expiry("hot", 1, 10, 5000)]);
+    let (target, mut pages) = source.export_to(&learner, &shard_id);
+    assert_eq!(list_links(&mut pages).len(), 3);
+    assert!(learner.import(&shard_id, &target, &pages).unwrap());
+    learner.run_for_seconds(3);
+    learner.restart_after_power_loss();
+    assert_eq!(learner.verify_contents(), source.verify_contents());
+    assert!(!learner.disk.contains_bytes(&generate_value(107, 50)));
+    assert!(!learner.disk.contains_bytes(&generate_value(9, 500)));
+}
+
+#[test]
+fn an_index_transfer_has_no_values_and_only_recent_links() {
+    let (mut source, shard_id) = create_source();
+    for _ in 0..2 {
+        let (mut writer, _) = TestNode::with_shard(false);
+        let (target, mut pages) = source.export_to(&writer, &shard_id);
+        assert!(list_links(&mut pages).iter().all(|link| link.value.is_none()));
+        assert!(writer.import(&shard_id, &target, &pages).unwrap());
+        // Eleven links are within the retention period, and one more shows that the rest are older.
+        assert_eq!(writer.verify_contents()[&shard_id].chains[0].len(), 12);
+        source = writer;
+    }
+    let mut export = source.ledger.begin_export(&shard_id, 0, true);
+    assert!(matches!(source.ledger.export_page(&mut export), Err(ReadError::ExportUnavailable)));
+}
+
+#[test]
+fn a_purge_waits_for_an_export_that_began_before_it() {
+    let (mut source, shard_id) = create_source();
+    let (learner, _) = TestNode::with_shard(true);
+    let (_, expected_pages) = source.export_to(&learner, &shard_id);
+    let mut export = source.ledger.begin_export(&shard_id, 0, true);
+    source.commit(&shard_id, vec![create_mutation("hot", Operation::Purge)]);
+    source.run_for_seconds(3);
+    for expected in expected_pages {
+        assert_eq!(source.ledger.export_page(&mut export).unwrap(), expected);
+    }
+    source.ledger.end_export(export);
+    source.run_for_seconds(3);
+    assert!(!source.disk.contains_bytes(&generate_value(59, 500)));
+}
+
+#[test]
+fn an_export_reports_a_corrupt_value_and_ends_with_its_shard() {
+    let (mut source, shard_id) = create_source();
+    source.flush();
+    assert!(source.disk.corrupt_bytes(&generate_value(59, 500)));
+    let mut export = source.ledger.begin_export(&shard_id, 0, true);
+    let error = (0..3).find_map(|_| source.ledger.export_page(&mut export).err());
+    assert!(matches!(error, Some(ReadError::ValueUnavailable)));
+    assert_eq!(source.ledger.take_corrupt_values()[0].1.version, 60);
+    source.ledger.drop_shard(&shard_id);
+    assert!(matches!(source.ledger.export_page(&mut export), Err(ReadError::ExportUnavailable)));
+}
+
+#[test]
+fn each_forged_transfer_is_refused_and_leaves_nothing_behind() {
+    let (mut source, shard_id) = create_source();
+    let (mut learner, _) = TestNode::with_shard(true);
+    let (target, pages) = source.export_to(&learner, &shard_id);
+    let (initial, last_index) = (learner.verify_contents(), pages.len() - 1);
+    let mut assert_refused = |expected: ImportError, forge_pages: &dyn Fn(&mut Vec<TransferPage>)| {
+        let mut forged = pages.clone();
+        forge_pages(&mut forged);
+        assert_eq!(
+            learner.import(&shard_id, &target, &forged).unwrap_err().to_string(),
+            expected.to_string()
+        );
+        assert!(matches!(
+            learner.ledger.import_page(&shard_id, pages[0].clone()),
+            Err(ImportError::NotStarted)
+        ));
+        assert_eq!(learner.verify_contents(), initial);
+    };
+    assert_refused(ImportError::LogMismatch, &|pages| pages[0].head_hashes[3][0] ^= 1);
+    assert_refused(ImportError::LogMismatch, &|pages| pages[0].head_hashes.truncate(5));
+    assert_refused(ImportError::LogMismatch, &|pages| pages[1].head_hashes.push([0; 32]));
+    assert_refused(ImportError::InvalidProof(jesper_tree::ProofError::Truncated), &|pages| {
+        pages[0].items[0] = TransferItem::Proof(Default::default());
+    });
+    assert_refused(ImportError::UnexpectedRecord, &|pages| list_links(pages)[30].header.version += 1);
+    assert_refused(ImportError::UnexpectedRecord, &|pages| drop(pages.remove(2)));
+    assert_refused(ImportError::ValueMismatch, &|pages| list_links(pages)[30].value = None);
+    assert_refused(ImportError::ValueMismatch, &|pages| {
+        list_links(pages)[0].value = Some(generate_value(0, 500))
+    });
+    assert_refused(ImportError::Incomplete, &|pages| pages[2].is_last = true);
+    assert_refused(ImportError::Incomplete, &|pages| {
+        pages[last_index - 1].is_last = pages[last_index - 1].items.pop().is_some()
+    });
+    assert_refused(ImportError::InvalidTermHeads, &|pages| pages[last_index].term_heads.reverse());
+    assert_refused(ImportError::InvalidTermHeads, &|pages| {
+        pages[last_index].term_heads[0].payload.timestamp += 1
+    });
+    assert_refused(ImportError::InvalidTermHeads, &|pages| {
+        pages[last_index].term_heads[1].payload.counter.sequence = u64::MAX
+    });
+
+    learner.run_for_seconds(3);
+    assert!(learner.disk.get_used_bytes() < 8 << 10);
+    assert_eq!(learner.ledger.get_statistics().index_bytes, 0);
+    assert!(learner.import(&shard_id, &target, &pages).unwrap());
+}
