@@ -14,7 +14,8 @@ pub use verify::{ProofVerifier, ProvedRange};
 
 use crate::{Environment, ProvedPage, RecordClient, SaveProof, SavedWrite, Violation};
 
-const MAGIC: [u8; 12] = *b"jesper-proof";
+/// The first bytes of a proof file.
+pub const PROOF_FILE_MAGIC: [u8; 12] = *b"jesper-proof";
 
 /// Unverified contents of a proof file. [`ProofVerifier`] checks them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,11 +72,11 @@ pub struct ReceiptProof {
 
 impl ProofFile {
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(MAGIC, FORMAT_VERSION, self))
+        encode(&(PROOF_FILE_MAGIC, FORMAT_VERSION, self))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Violation> {
-        let result = match bytes.strip_prefix(&MAGIC) {
+        let result = match bytes.strip_prefix(&PROOF_FILE_MAGIC) {
             Some([FORMAT_VERSION, body @ ..]) => {
                 decode(body).map_err(|error| format!("the proof file is truncated or corrupt: {error}"))
             }
