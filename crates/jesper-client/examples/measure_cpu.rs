@@ -20,20 +20,30 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("expected CLIENT_TOML CONCURRENCY CASE...".into());
     };
     let client = RecordClient::from_config(&ClientConfig::load(config_path.as_ref())?)?.new_session();
-    if client.get(client.lab(), &create_key(KEY_COUNT - 1), ReadOptions::default()).await?.records.is_empty() {
+    if client.get(client.lab(), &create_key(KEY_COUNT - 1), ReadOptions::default()).await?.records.is_empty()
+    {
         for first in (0..KEY_COUNT).step_by(500) {
-            futures::future::try_join_all((first..first + 500).map(|index| run_operation(&client, "put", index))).await?;
+            futures::future::try_join_all(
+                (first..first + 500).map(|index| run_operation(&client, "put", index)),
+            )
+            .await?;
         }
     }
     for case in cases {
         let cpu_start = clock_gettime(ClockId::ProcessCPUTime);
-        let tasks = (0..concurrency.parse()?).map(|_: u32| tokio::spawn(run_session(client.new_session(), case.clone())));
-        let mut latencies = futures::future::try_join_all(tasks).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        let tasks = (0..concurrency.parse()?)
+            .map(|_: u32| tokio::spawn(run_session(client.new_session(), case.clone())));
+        let mut latencies =
+            futures::future::try_join_all(tasks).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
         let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime) - cpu_start)?;
         latencies.sort_unstable();
         let count = latencies.len();
-        let (rate, p50, p99) = (count as u64 / RUN_TIME.as_secs(), latencies[count / 2], latencies[count * 99 / 100]);
-        println!("{case}: {rate}/s, client CPU {:.1?} each, p50 {p50:.2?}, p99 {p99:.2?}", cpu_time / count as u32);
+        let (rate, p50, p99) =
+            (count as u64 / RUN_TIME.as_secs(), latencies[count / 2], latencies[count * 99 / 100]);
+        println!(
+            "{case}: {rate}/s, client CPU {:.1?} each, p50 {p50:.2?}, p99 {p99:.2?}",
+            cpu_time / count as u32
+        );
     }
     Ok(())
 }
@@ -56,7 +66,9 @@ async fn run_operation(client: &RecordClient, case: &str, index: u32) -> Result<
             let range = KeyRange { start: key.as_bytes().into(), ..Key::get_namespace_range("cpu") };
             client.read_range(client.lab(), &range, RANGE_KEY_COUNT, ReadOptions::default()).await?
         }
-        _ if case == "get" || (case == "mixed" && rand::random_ratio(1, 3)) => client.get(client.lab(), &key, ReadOptions::default()).await?,
+        _ if case == "get" || (case == "mixed" && rand::random_ratio(1, 3)) => {
+            client.get(client.lab(), &key, ReadOptions::default()).await?
+        }
         _ => return client.put(key, value).await.map(drop),
     };
     assert_eq!(page.records[0].value.as_deref(), Some(&value[..]));

@@ -1,9 +1,11 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod evidence;
 mod gc;
 mod get;
 mod history;
+mod locate;
 mod ls;
 mod namespace;
 mod put;
@@ -11,6 +13,7 @@ mod rm;
 mod snapshot;
 mod stat;
 mod sync;
+mod verify;
 mod pool_settings;
 mod dev;
 
@@ -38,6 +41,12 @@ pub enum Command {
     Snapshot(snapshot::Arguments),
     /// Remove expired versions and abandoned uploads now
     Gc(gc::Arguments),
+    /// Show the shard of a key, with its writer and replicas
+    Locate(locate::Arguments),
+    /// Check a proof, receipt or evidence file offline
+    Verify(verify::Arguments),
+    /// List and export evidence of forks, and resume a forked shard
+    Evidence(evidence::Arguments),
     /// Run a pool for development on this machine
     Dev(dev::Arguments),
     /// Print a shell completion script
@@ -57,6 +66,9 @@ impl Command {
             Self::Sync(arguments) => sync::run(arguments, context),
             Self::Snapshot(arguments) => snapshot::run(arguments, context),
             Self::Gc(arguments) => gc::run(arguments, context),
+            Self::Locate(arguments) => locate::run(arguments, context),
+            Self::Verify(arguments) => verify::run(arguments, context),
+            Self::Evidence(arguments) => evidence::run(arguments, context),
             Self::Dev(arguments) => dev::run(arguments, context),
             Self::Completions(arguments) => completions::run(arguments, context),
         }

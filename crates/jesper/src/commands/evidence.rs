@@ -1,0 +1,155 @@
+//! `jesper evidence`: lists and exports evidence of misbehaviour, and resumes a lab's forked shards.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use jesper_client::{Error, ProofClaim, ReadOptions, RecordClient, Verified};
+use jesper_types::{Conflict, Evidence, Membership, Timestamp};
+use serde::Serialize;
+use serde_json::json;
+
+use super::locate::{format_key_range, format_tree_key};
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
+use crate::output_file::write_proof_file;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the evidence that the pool holds; each item is verified first
+    List,
+    /// Write evidence to a file that `jesper verify` checks offline
+    Export {
+        /// An evidence id, or a unique prefix of one
+        id: String,
+        #[arg(short, long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Let your lab's shards that a fork stopped accept writes again
+    Resume {
+        /// An evidence id, or a unique prefix of one
+        id: String,
+    },
+}
+
+#[derive(Serialize)]
+pub struct EvidenceSummary {
+    pub id: String,
+    pub offender: String,
+    pub kind: &'static str,
+    /// Completes a sentence whose subject is the offender.
+    pub description: String,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let client = context.connect()?.records().clone();
+        let list = client.list_evidence().await?;
+        match arguments.command {
+            Command::List => {
+                let membership = client.get_membership();
+                let summaries: Vec<_> =
+                    list.iter().map(|evidence| EvidenceSummary::new(evidence, &membership)).collect();
+                context.print_list(&summaries, ["ID", "OFFENDER", "DESCRIPTION"], |summary| {
+                    [&summary.id, &summary.offender, &summary.description].map(String::clone)
+                })
+            }
+            Command::Export { id, output } => {
+                let evidence = find_evidence(&list, &id)?;
+                let (id, path) = (hex::encode(evidence.compute_id()), output.display().to_string());
+                write_proof_file(&output, &client, ProofClaim::Evidence(evidence.clone()))?;
+                context.print_result(
+                    &json!({ "id": id, "file": path }),
+                    format!("Wrote evidence {id} to {path}"),
+                )
+            }
+            Command::Resume { id } => {
+                let shard_count = resume_shards(&client, find_evidence(&list, &id)?).await?;
+                context.print_result(
+                    &json!({ "resumed_shard_count": shard_count }),
+                    format!("Resumed {shard_count} shard(s)"),
+                )
+            }
+        }
+    })
+}
+
+pub fn format_timestamp(timestamp: Timestamp) -> String {
+    crate::rows::format_time(UNIX_EPOCH + Duration::from_micros(timestamp))
+}
+
+impl EvidenceSummary {
+    pub fn new(evidence: &Verified<Evidence>, membership: &Membership) -> Self {
+        let (kind, description) = match &**evidence {
+            Evidence::Fork(fork) => {
+                let branch = &fork.branches[0];
+                let subject = match &fork.conflict {
+                    Conflict::Records(records) => {
+                        format!("values of {}", format_tree_key(records[0].header.key.as_bytes()))
+                    }
+                    _ => format!("heads of {}", format_key_range(&branch.descriptor.range)),
+                };
+                let (sequence, date) =
+                    (branch.head.counter.sequence, format_timestamp(branch.head.timestamp));
+                ("fork", format!("signed two {subject} for commit {sequence}, dated {date}"))
+            }
+            Evidence::FalseAudit(audit) => {
+                let (node, key) = (
+                    membership.get_node_name(&audit.statement.node),
+                    format_tree_key(audit.header.key.as_bytes()),
+                );
+                ("false_audit", format!("signed a wrong audit answer for {key} on node {node}"))
+            }
+        };
+        Self {
+            id: hex::encode(evidence.compute_id()),
+            offender: membership.get_lab_name(&evidence.offender()),
+            kind,
+            description,
+        }
+    }
+}
+
+fn find_evidence<'a>(list: &'a [Verified<Evidence>], id_prefix: &str) -> Result<&'a Evidence> {
+    let id_prefix = id_prefix.to_ascii_lowercase();
+    let matches: Vec<_> =
+        list.iter().filter(|evidence| hex::encode(evidence.compute_id()).starts_with(&id_prefix)).collect();
+    match matches[..] {
+        [evidence] => Ok(evidence),
+        [] => anyhow::bail!("no node that answered holds evidence {id_prefix:?}; see `jesper evidence list`"),
+        _ => {
+            Err(ExitCode::Usage
+                .with_message(format!("{} evidence ids start with {id_prefix:?}", matches.len())))
+        }
+    }
+}
+
+/// Resumes each stopped shard in the range of `evidence`, and returns their number.
+async fn resume_shards(client: &RecordClient, evidence: &Evidence) -> Result<usize> {
+    let fork =
+        evidence.as_fork().ok_or_else(|| ExitCode::Usage.with_message("only fork evidence stops a shard"))?;
+    if evidence.offender() != client.lab() {
+        let owner = client.get_membership().get_lab_name(&evidence.offender());
+        return Err(ExitCode::Denied.with_message(format!("only the owner, {owner}, can resume its shards")));
+    }
+    let [first, second] = &fork.branches;
+    let mut shard_count = 0;
+    for shard in
+        client.list_shards(client.lab(), &first.descriptor.range.intersect(&second.descriptor.range)).await?
+    {
+        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+        match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
+            Err(Error::Forked(_)) => client.resume_shard(&shard).await?,
+            Err(error) => return Err(error.into()),
+            Ok(_) => continue,
+        }
+        shard_count += 1;
+    }
+    Ok(shard_count)
+}

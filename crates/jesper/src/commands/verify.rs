@@ -1,0 +1,145 @@
+//! `jesper verify`: checks a proof, receipt or evidence file against the pool config, without a network.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
+use jesper_client::{
+    EXPORT_MAGIC, PROOF_FILE_MAGIC, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange,
+    SavedWrite, Violation,
+};
+use jesper_types::{ClientConfig, Membership, RecordHeader};
+use serde_json::{Value, json};
+
+use super::evidence::EvidenceSummary;
+use super::locate::{format_key_range, format_tree_key};
+use crate::context::Context;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A file from --proof, `evidence export`, `snapshot export` or `tier`
+    file: PathBuf,
+    /// The pool config to trust [default: the one that --config names]
+    #[arg(long, value_name = "POOL_TOML")]
+    pool: Option<PathBuf>,
+}
+
+/// What a file proves, as a JSON object and as text.
+pub type Statement = (Value, String);
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    let membership = match &arguments.pool {
+        Some(path) => Membership::load(path)?,
+        None => {
+            ClientConfig::load(context.get_config_path().context("--pool is missing")?)?.load_membership()?
+        }
+    };
+    let path = arguments.file.display();
+    let describe_read_error = || format!("cannot read {path}");
+    let mut file = BufReader::new(File::open(&arguments.file).with_context(describe_read_error)?);
+    let mut bytes = file.fill_buf().with_context(describe_read_error)?.to_vec();
+    if bytes.starts_with(&EXPORT_MAGIC[..]) {
+        return super::snapshot::verify_export(context, &arguments.file, membership, None, None);
+    }
+    // Any other file is rejected from its first bytes, however large it is.
+    if bytes.starts_with(&PROOF_FILE_MAGIC) {
+        bytes.clear();
+        file.read_to_end(&mut bytes).with_context(describe_read_error)?;
+    }
+    let (mut value, text) =
+        verify_file(&bytes, membership).with_context(|| format!("verification of {path} failed"))?;
+    value["valid"] = true.into();
+    context.print_result(&value, format!("Verified: {text}"))
+}
+
+fn verify_file(bytes: &[u8], membership: Membership) -> Result<Statement> {
+    let file = ProofFile::from_bytes(bytes)?;
+    let verifier = ProofVerifier::for_file(membership, &file)?;
+    let membership = verifier.membership();
+    Ok(match file.claim {
+        ProofClaim::Record(proof) => describe_record(&*verifier.verify_record(*proof)?, membership),
+        ProofClaim::Range(proof) => describe_range(&*verifier.verify_range(proof)?, membership),
+        ProofClaim::StorageReceipt(proof) => describe_receipt(&*verifier.verify_receipt(*proof)?, membership),
+        ProofClaim::Evidence(evidence) => {
+            let summary = EvidenceSummary::new(&verifier.verify_evidence(evidence)?, membership);
+            (
+                json!(summary),
+                format!("{} {}\nEvidence id: {}", summary.offender, summary.description, summary.id),
+            )
+        }
+        ProofClaim::Extension { kind, .. } => {
+            return Err(Violation::Malformed(format!("unknown claim kind {kind:?}")).into());
+        }
+    })
+}
+
+fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
+    let address =
+        format!("{}:{}", membership.get_lab_name(&page.owner()), format_tree_key(&page.query.range.start));
+    let (head, head_text) = describe_head(page);
+    let Some(latest) = page.get_latest() else {
+        return (
+            json!({ "kind": "absence", "address": address, "head": head }),
+            format!("{address} was absent {head_text}"),
+        );
+    };
+    let header = &page.min_version.and_then(|version| page.find_version(version)).unwrap_or(latest).header;
+    let (mut value, text) = describe_header("record", &address, header);
+    value["head"] = head;
+    value["latest_version"] = latest.header.version.into();
+    value["is_removed"] = latest.header.is_removed(header.version).into();
+    let removal = if latest.header.is_removed(header.version) { ", which the owner has removed" } else { "" };
+    (value, format!("{text}{removal}\nVersion {} was the latest {head_text}", latest.header.version))
+}
+
+fn describe_range(range: &ProvedRange, membership: &Membership) -> Statement {
+    let owner = membership.get_lab_name(&range.pages[0].owner());
+    let records = range.pages.iter().flat_map(|page| &page.records).filter(|record| record.header.is_live);
+    let keys: Vec<_> = records.map(|record| format_tree_key(record.header.key.as_bytes())).collect();
+    let (heads, head_texts): (Vec<_>, Vec<_>) = range.pages.iter().map(|page| describe_head(page)).unzip();
+    let mut text =
+        format!("{owner} had exactly {} live record(s) in {}", keys.len(), format_key_range(&range.covered));
+    for (page, head_text) in range.pages.iter().zip(head_texts) {
+        text += &format!("\n  {} {head_text}", format_key_range(&page.covered));
+    }
+    let (start, end) =
+        (format_tree_key(&range.covered.start), range.covered.end.as_deref().map(format_tree_key));
+    let value = json!({
+        "kind": "range", "owner": owner, "start": start, "end": end,
+        "record_count": keys.len(), "keys": keys, "heads": heads,
+    });
+    (value, text)
+}
+
+fn describe_receipt(write: &SavedWrite, membership: &Membership) -> Statement {
+    let owner = membership.get_lab_name(&write.shard.descriptor.owner);
+    let address = format!("{owner}:{}", format_tree_key(write.header.key.as_bytes()));
+    let (mut value, text) = describe_header("storage_receipt", &address, &write.header);
+    let replicas = write.list_receipt_replicas();
+    let names: Vec<_> = replicas.iter().map(|replica| membership.get_node_name(&replica.node)).collect();
+    value["replicas"] = json!(names);
+    (value, format!("{text}\nStorage receipts: {}", names.join(", ")))
+}
+
+fn describe_header(kind: &str, address: &str, header: &RecordHeader) -> Statement {
+    let RecordHeader { version, counter, value_size, is_live, .. } = header;
+    let value_hash = hex::encode(header.value_hash);
+    let state = if *is_live {
+        format!("stores {value_size} bytes with BLAKE3 {value_hash}")
+    } else {
+        "is a deletion".into()
+    };
+    let value = json!({
+        "kind": kind, "address": address, "version": version, "counter": [counter.commit.term.number, counter.commit.sequence, counter.index],
+        "is_live": is_live, "stored_size": value_size, "stored_blake3": value_hash,
+    });
+    (value, format!("{address} version {version} (counter {counter}) {state}"))
+}
+
+fn describe_head(page: &ProvedPage) -> Statement {
+    let head = &page.head.head;
+    let signed_at = super::evidence::format_timestamp(head.timestamp);
+    let text = format!("at certified commit {}, which the owner dated {signed_at}", head.counter.sequence);
+    (json!({ "shard": page.shard.id, "sequence": head.counter.sequence, "signed_at": signed_at }), text)
+}

@@ -1,0 +1,108 @@
+//! `verify`, `locate` and `evidence`.
+
+use jesper_client::{ReadOptions, RecordClient};
+use jesper_types::{Branch, ClientConfig, Conflict, Evidence, Fork, Head, Key, wire::Request};
+use serde_json::json;
+
+use crate::harness::{Output, TestPool, run_jesper, wait_until};
+
+fn start_pool_with_records() -> TestPool {
+    let pool = TestPool::start();
+    pool.run(0, &["namespace", "create", "raw", "--shared"]).assert_success();
+    for address in ["lab-00:raw/a", "lab-00:raw/b"] {
+        pool.run_with_stdin(0, &["put", "-", address, "--proof", "receipt.proof"], b"value").assert_success();
+    }
+    pool
+}
+
+/// Verifies the file `name` without a client config.
+fn verify_offline(pool: &TestPool, name: &str) -> Output {
+    run_jesper(&pool.get_path(""), &["verify", name, "--pool", "pool/pool.toml", "--json"])
+}
+
+/// Signs a second head for lab 0's latest counter with its node's key, and reports both to one replica.
+async fn report_fork(pool: &TestPool) {
+    let client =
+        RecordClient::from_config(&ClientConfig::load(&pool.get_client_config_path(0)).unwrap()).unwrap();
+    let page =
+        client.get(client.lab(), &Key::new("raw", "a").unwrap(), ReadOptions::default()).await.unwrap();
+    let node_key = jesper_admin::NodeConfig::load(&pool.nodes()[0].directory).unwrap().secret_key;
+    let forged = node_key
+        .sign(client.verifier().pool(), Head { tree_root: [1; 32], ..page.head.head.payload.clone() });
+    let descriptor = &page.shard.descriptor;
+    let branches =
+        [page.head.head.clone(), forged].map(|head| Branch { descriptor: descriptor.clone(), head });
+    let evidence = Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }));
+    client.call_node(descriptor.replicas[0].node, Request::ReportEvidence(evidence)).await.unwrap();
+}
+
+#[test]
+fn proofs_verify_with_the_pool_stopped_and_fail_when_altered() {
+    let pool = start_pool_with_records();
+    pool.run(1, &["get", "lab-00:raw/a", "--proof", "record.proof"]).assert_success();
+    pool.run(1, &["get", "lab-00:raw/missing", "--proof", "absence.proof"]).assert_exit_code(3);
+    pool.run(1, &["ls", "lab-00:raw/", "--proof", "range.proof"]).assert_success();
+    pool.kill_all().unwrap();
+
+    for (name, kind, field, expected) in [
+        ("record.proof", "record", "address", json!("lab-00:raw/a")),
+        ("absence.proof", "absence", "address", json!("lab-00:raw/missing")),
+        ("range.proof", "range", "keys", json!(["raw/a", "raw/b"])),
+        ("receipt.proof", "storage_receipt", "address", json!("lab-00:raw/b")),
+    ] {
+        let statement = verify_offline(&pool, name).parse_json();
+        assert_eq!((&statement["kind"], &statement[field]), (&json!(kind), &expected));
+        let mut bytes = std::fs::read(pool.get_path(name)).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        std::fs::write(pool.get_path(name), bytes).unwrap();
+        verify_offline(&pool, name).assert_exit_code(6);
+    }
+    verify_offline(&pool, "pool/pool.toml").assert_failure(6, "not a Jesper proof file");
+    verify_offline(&pool, "missing.proof").assert_failure(1, "cannot read missing.proof");
+}
+
+#[test]
+fn refusal_names_the_located_replicas_that_are_down() {
+    let pool = start_pool_with_records();
+    assert_eq!(pool.run(1, &["locate", "lab-00:raw/a", "--json"]).parse_json()["writer"], "lab-00.n00");
+    let replicas = pool.locate_replicas("lab-00:raw/a");
+    for replica in &replicas[..3] {
+        assert_eq!(pool.run(1, &["get", "lab-00:raw/a"]).into_text(), "value");
+        replica.kill().unwrap();
+    }
+    let output = pool.run(1, &["get", "lab-00:raw/missing", "--timeout", "2s"]).assert_exit_code(4);
+    assert!(
+        replicas[..3]
+            .iter()
+            .all(|replica| output.stderr.contains(&format!("{}: cannot connect", replica.name))),
+        "{}",
+        output.stderr
+    );
+    assert_eq!(pool.run(1, &["get", "lab-00:raw/a", "--allow-stale"]).into_text(), "value");
+}
+
+#[test]
+fn fork_is_listed_exported_and_resumed() {
+    let pool = start_pool_with_records();
+    let list_evidence = || pool.run(2, &["evidence", "list", "--json"]).parse_json_lines();
+    assert!(list_evidence().is_empty());
+    tokio::runtime::Runtime::new().unwrap().block_on(report_fork(&pool));
+    wait_until("writes report the fork", || pool.run(0, &["put", "-", "lab-00:raw/c"]).exit_code == Some(7));
+    wait_until("reads report the fork", || pool.run(1, &["get", "lab-00:raw/a"]).exit_code == Some(7));
+    pool.run(1, &["history", "lab-00:raw/a"]).assert_success();
+
+    let evidence = list_evidence().remove(0);
+    assert_eq!(evidence["offender"], "lab-00");
+    let id_prefix = &evidence["id"].as_str().unwrap()[..8];
+    pool.run(2, &["evidence", "export", id_prefix, "-o", "fork.proof"]).assert_success();
+    assert_eq!(verify_offline(&pool, "fork.proof").parse_json()["id"], evidence["id"]);
+
+    pool.run(2, &["evidence", "resume", id_prefix]).assert_failure(8, "only the owner");
+    assert_eq!(
+        pool.run(0, &["evidence", "resume", id_prefix, "--json"]).parse_json()["resumed_shard_count"],
+        1
+    );
+    pool.run_with_stdin(0, &["put", "-", "lab-00:raw/a"], b"resumed").assert_success();
+    assert_eq!(pool.run(1, &["get", "lab-00:raw/a"]).into_text(), "resumed");
+}
