@@ -39,6 +39,8 @@ pub struct CitedPromise {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TermStart {
+    /// The previous head in the log; `None` in a lab's first commit.
+    pub adopted: Option<Box<crate::Ancestor>>,
     pub promises: Vec<CitedPromise>,
     /// The ids of the fork evidence after which the owner resumes.
     pub cited_evidence: Vec<Hash>,

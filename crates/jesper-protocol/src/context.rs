@@ -1,0 +1,179 @@
+//! The node-wide state that every state machine reads, and the effects that they produce.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use jesper_store::Ledger;
+use jesper_types::{
+    status::{Counters, Suspicion, SuspicionReason},
+    wire::{Refusal, Response},
+    *,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    liveness::Liveness,
+    message::{PeerMessage, ShardMessage},
+};
+
+const SUCCESSION_PREFIX: &[u8] = b"succession/";
+const TIERS_KEY: &[u8] = b"tiers";
+
+/// An effect that the driver performs.
+#[derive(Debug)]
+pub enum Output {
+    Send(NodeId, PeerMessage),
+    Reply(u64, Response),
+}
+
+/// A statement that may be signed only after the ledger entries before it are durable.
+pub(crate) enum Statement {
+    Receipt { shard: ShardId, counter: Counter, head_hash: Hash },
+    Promise(Box<Promise>),
+}
+
+pub(crate) struct Context {
+    pub now: Timestamp,
+    pub me: Member,
+    pub key: SecretKey,
+    pub rng: ChaCha8Rng,
+    pub verifier: Arc<Verifier>,
+    pub membership: Arc<Membership>,
+    pub directory: Directory,
+    pub ledger: Ledger,
+    pub liveness: Liveness,
+    pub counters: Counters,
+    pub outputs: VecDeque<Output>,
+    /// Statements with the ledger position that each one waits for.
+    pub statements: VecDeque<(u64, Statement)>,
+    /// Successions whose shards the core has not yet activated.
+    pub new_successions: Vec<Arc<Succession>>,
+    pub failed_audits: BTreeMap<NodeId, Suspicion>,
+    /// Labs under audit, which get no state transfer of a shard until the given time.
+    pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
+    pub tiers: BTreeMap<LabId, usize>,
+    /// The bytes that state transfers may still send in this tick.
+    pub transfer_budget: i64,
+    /// The value bytes of all writes that are queued or not yet certified.
+    pub pending_write_bytes: usize,
+    pub is_stopping: bool,
+}
+
+impl Context {
+    pub fn new(node: NodeId, key: SecretKey, membership: Arc<Membership>, ledger: Ledger, seed: [u8; 32], now: Timestamp) -> Self {
+        Self {
+            now,
+            me: Member { node, incarnation: ledger.incarnation() },
+            key,
+            rng: ChaCha8Rng::from_seed(seed),
+            verifier: Arc::new(Verifier::new(membership.pool_id())),
+            directory: Directory::new(&membership),
+            tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
+            membership,
+            ledger,
+            liveness: Liveness::default(),
+            counters: Counters::default(),
+            outputs: VecDeque::new(),
+            statements: VecDeque::new(),
+            new_successions: Vec::new(),
+            failed_audits: BTreeMap::new(),
+            withheld_transfers: BTreeMap::new(),
+            transfer_budget: 0,
+            pending_write_bytes: 0,
+            is_stopping: false,
+        }
+    }
+
+    /// Returns whether `duration` has passed since `start`. A clock that jumps back also expires timers.
+    pub fn has_elapsed(&self, start: Timestamp, duration: u64) -> bool {
+        self.now.abs_diff(start) >= duration
+    }
+
+    /// Returns whether `interval` has passed since `last_run`, and if so restarts the interval.
+    pub fn poll_interval(&self, last_run: &mut Timestamp, interval: u64) -> bool {
+        let is_due = self.has_elapsed(*last_run, interval);
+        if is_due {
+            *last_run = self.now;
+        }
+        is_due
+    }
+
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        if to != self.me.node {
+            self.outputs.push_back(Output::Send(to, message));
+        }
+    }
+
+    pub fn reply(&mut self, token: u64, response: Response) {
+        self.counters.refused_requests += u64::from(matches!(response, Response::Refused(_)));
+        self.outputs.push_back(Output::Reply(token, response));
+    }
+
+    pub fn refuse(&mut self, token: u64, refusal: Refusal) {
+        self.reply(token, Response::Refused(refusal));
+    }
+
+    pub fn send_shard_message(&mut self, to: NodeId, shard: ShardId, message: ShardMessage) {
+        self.send(to, PeerMessage::Shard(shard, message));
+    }
+
+    pub fn sign_when_durable(&mut self, statement: Statement, rule: sabotage::Rule) {
+        let position = if sabotage::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
+        self.statements.push_back((position, statement));
+    }
+
+    pub fn is_down(&self, node: &NodeId) -> bool {
+        self.liveness.get_down_since(node).is_some()
+    }
+
+    /// Checks whether `node` answers, unless it just did.
+    pub fn probe(&mut self, node: NodeId) {
+        if node != self.me.node && self.liveness.start_probe(node, self.now) {
+            self.send(node, PeerMessage::Ping);
+        }
+    }
+
+    /// Returns why this node's own checks of `node` justify replacing it.
+    pub fn get_suspicion(&self, node: &NodeId) -> Option<SuspicionReason> {
+        if self.failed_audits.contains_key(node) {
+            return Some(SuspicionReason::FailedAudit);
+        }
+        let grace_period = self.membership.limits().repair_grace_ms * crate::MILLISECOND;
+        self.has_elapsed(self.liveness.get_down_since(node)?, grace_period).then_some(SuspicionReason::Unreachable)
+    }
+
+    /// Stores `tiers`, so that a restarted node does not apply the base tier's quota to every lab.
+    pub fn set_tiers(&mut self, tiers: BTreeMap<LabId, usize>) {
+        if tiers != self.tiers {
+            self.ledger.put_metadata(TIERS_KEY, encode(&tiers));
+            self.tiers = tiers;
+        }
+    }
+
+    pub fn get_tier(&self, lab: &LabId) -> usize {
+        self.tiers.get(lab).copied().unwrap_or(0)
+    }
+
+    /// Verifies and stores `succession`. Returns whether it is new.
+    pub fn add_succession(&mut self, succession: &Arc<Succession>) -> Result<bool, VerifyError> {
+        let is_new = self.directory.add_succession(succession, &self.membership, &self.verifier)?;
+        if is_new {
+            // Sequences rise along a lineage, so key order lists parents first.
+            let sequence = succession.certificate.head().counter.sequence.to_be_bytes();
+            self.ledger.put_metadata(&[SUCCESSION_PREFIX, &sequence, &succession.parent().0].concat(), encode(succession));
+            self.new_successions.push(succession.clone());
+        }
+        Ok(is_new)
+    }
+
+    pub fn load_successions(&mut self) {
+        for (_, bytes) in self.ledger.list_metadata(SUCCESSION_PREFIX) {
+            let succession = decode(&bytes).expect("the ledger returns the metadata that was stored");
+            self.directory.add_trusted_succession(&succession);
+            self.new_successions.push(succession);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Routes messages from other nodes to the state machine that handles them.
+
+use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
+
+use super::Core;
+use crate::{
+    gossip::Gossip,
+    message::{PeerMessage, ShardMessage},
+};
+
+impl Core {
+    pub(super) fn process_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        let verifier = &self.context.verifier;
+        let claims = inbox.iter().filter_map(|(_, message)| match message {
+            PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
+                Some(verifier.create_claim(&commit.head.signer.node.key, &*commit.head, &commit.head.signature))
+            }
+            _ => None,
+        });
+        verifier.verify_batch(claims.collect());
+        for (from, message) in inbox.drain(..) {
+            self.process_message(from, message);
+            self.activate_successions();
+        }
+        self.inbox = inbox;
+    }
+
+    /// Compares `head` with every local log that shares history with its shard.
+    pub(super) fn compare_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
+        let shard = self.context.directory.get_shard(&head.shard)?.clone();
+        let Descriptor { owner, range, .. } = &shard.descriptor;
+        let mut related = self.shards.values_mut().filter(|local| local.descriptor().owner == *owner && local.descriptor().range.overlaps(range));
+        related.find_map(|local| local.compare_head(&mut self.context, &mut self.gossip, head))
+    }
+
+    fn process_message(&mut self, from: NodeId, message: PeerMessage) {
+        let context = &mut self.context;
+        match message {
+            PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
+            PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
+            PeerMessage::Ping => context.send(from, if context.is_stopping { PeerMessage::Leaving } else { PeerMessage::Pong }),
+            PeerMessage::Pong => {}
+            PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
+            PeerMessage::RequestLineage(id) => context.send(from, PeerMessage::Lineage(context.directory.get_lineage(&id))),
+            PeerMessage::Lineage(successions) => match successions.iter().try_for_each(|succession| context.add_succession(succession).map(drop)) {
+                Err(VerifyError::UnknownShard(_)) => {
+                    let last = successions.last().and_then(|succession| succession.seal.successors.first());
+                    last.inspect(|descriptor| self.request_lineage(from, descriptor.compute_id()));
+                }
+                Err(_) => self.gossip.request_membership(context, from),
+                Ok(()) => {}
+            },
+            PeerMessage::CompareHead(head) => drop(self.compare_head(&head)),
+            PeerMessage::Position(position) => {
+                if self.rollback.handle_position(context, from, position) {
+                    self.take_new_incarnation();
+                }
+            }
+            PeerMessage::Audit(id, message) => {
+                if let Some(local) = self.shards.get(&id).filter(|local| local.descriptor().has_replica_node(&from) && local.descriptor().owner != context.me.node.lab) {
+                    self.auditor.handle_message(context, &mut self.gossip, local, from, message);
+                }
+            }
+        }
+    }
+
+    fn process_shard_message(&mut self, from: NodeId, id: ShardId, message: ShardMessage) {
+        if !self.shards.contains_key(&id) {
+            let Some(shard) = self.context.directory.get_shard(&id).cloned() else { return self.request_lineage(from, id) };
+            if self.context.directory.get_succession(&id).is_some() {
+                return self.answer_for_sealed_shard(from, &shard, &message);
+            }
+            let (descriptor, me) = (&shard.descriptor, self.context.me.node);
+            let is_invited = match message {
+                ShardMessage::Learn => from.lab == descriptor.owner || descriptor.has_replica_node(&from),
+                ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
+                _ => false,
+            };
+            if !is_invited && !descriptor.has_replica_node(&me) {
+                return;
+            }
+            self.open_shard(&shard);
+        }
+        let local = self.shards.get_mut(&id).expect("the shard was just found or opened");
+        local.handle_message(&mut self.context, &mut self.gossip, from, message);
+        self.dirty.insert(id);
+        if local.take_rollback_proof() {
+            self.take_new_incarnation();
+        }
+    }
+
+    /// Compares the message's head with the successors' logs, and tells the sender about the seal.
+    fn answer_for_sealed_shard(&mut self, from: NodeId, shard: &Shard, message: &ShardMessage) {
+        let head = match message {
+            ShardMessage::Append { commit, .. } => Some(&commit.head),
+            ShardMessage::Probe(report) | ShardMessage::Report(report) => report.last_head.as_ref(),
+            ShardMessage::Prepare { .. } | ShardMessage::Fetch(_) => None,
+            _ => return,
+        };
+        head.and_then(|head| self.compare_head(head));
+        let successions = self.context.directory.list_descendants(&shard.id, &shard.descriptor.range, MAX_ROUTE_SUCCESSIONS);
+        self.context.send(from, PeerMessage::Lineage(successions));
+    }
+
+    /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
+    fn take_new_incarnation(&mut self) {
+        let context = &mut self.context;
+        context.me.incarnation = context.now.max(context.me.incarnation + 1);
+        tracing::warn!(incarnation = context.me.incarnation, "the data directory is older than this node's own statements; rejoining as a learner");
+        context.ledger.set_incarnation(context.me.incarnation);
+        self.shards.values_mut().for_each(|local| local.resign(context));
+        self.gossip = Gossip::new(context);
+    }
+}

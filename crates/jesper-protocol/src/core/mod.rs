@@ -1,0 +1,270 @@
+//! The node's event loop body. Inputs only record state; [`Core::flush`] then verifies, commits and
+//! signs in batches across all shards.
+
+mod lifecycle;
+mod messages;
+mod requests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use jesper_store::Ledger;
+use jesper_types::{
+    status::{NodeStatus, Suspicion, SuspicionReason},
+    *,
+};
+
+use self::lifecycle::Lifecycle;
+use crate::{
+    MILLISECOND, SECOND,
+    audit::Auditor,
+    context::{Context, Output, Statement},
+    gossip::Gossip,
+    message::{PeerMessage, ShardMessage},
+    rollback::RollbackDetector,
+    shard::LocalShard,
+};
+
+const TICK_INTERVAL: u64 = 100 * MILLISECOND;
+
+/// All protocol state of one node process.
+pub struct Core {
+    context: Context,
+    gossip: Gossip,
+    auditor: Auditor,
+    rollback: RollbackDetector,
+    lifecycle: Lifecycle,
+    shards: BTreeMap<ShardId, LocalShard>,
+    inbox: Vec<(NodeId, PeerMessage)>,
+    /// The shards that the next flush must advance.
+    dirty: BTreeSet<ShardId>,
+    ticked_at: Timestamp,
+    commit_deadline: Option<Timestamp>,
+    has_background_work: bool,
+}
+
+impl Core {
+    /// `seed` must be fresh for each process: it makes the process's terms unique.
+    pub fn new(node: NodeId, key: SecretKey, membership: Arc<Membership>, ledger: Ledger, seed: [u8; 32], now: Timestamp) -> Self {
+        let mut context = Context::new(node, key, membership, ledger, seed, now);
+        let gossip = Gossip::new(&mut context);
+        context.load_successions();
+        let mut core = Self {
+            rollback: RollbackDetector::new(&mut context),
+            context,
+            gossip,
+            auditor: Auditor::default(),
+            lifecycle: Lifecycle::default(),
+            shards: BTreeMap::new(),
+            inbox: Vec::new(),
+            dirty: BTreeSet::new(),
+            ticked_at: 0,
+            commit_deadline: None,
+            has_background_work: false,
+        };
+        core.open_stored_shards();
+        core
+    }
+
+    /// Queues a message from an authenticated node for the next flush.
+    pub fn handle_message(&mut self, now: Timestamp, from: NodeId, message: PeerMessage) {
+        self.context.liveness.record_contact(from, now);
+        self.inbox.push((from, message));
+    }
+
+    pub fn handle_link_down(&mut self, now: Timestamp, node: NodeId) {
+        self.context.liveness.record_failure(node, now);
+    }
+
+    /// Processes all input, timers and finished writes. Call it before polling for output.
+    pub fn flush(&mut self, now: Timestamp) {
+        self.context.now = now;
+        self.process_inbox();
+        let is_tick = self.context.poll_interval(&mut self.ticked_at, TICK_INTERVAL);
+        if is_tick {
+            self.handle_tick();
+        }
+        for evidence in self.gossip.take_new_evidence() {
+            self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
+        }
+        self.certify_commits();
+        self.for_each_dirty(|local, context, gossip| local.advance(context, gossip));
+        self.sign_statements();
+        // The writer's own receipts may have completed certificates.
+        self.certify_commits();
+        self.commit_deadline = None;
+        self.dirty.retain(|id| {
+            let deadline = self.shards.get(id).and_then(|local| local.get_commit_deadline(&self.context));
+            self.commit_deadline = self.commit_deadline.into_iter().chain(deadline).min();
+            deadline.is_some()
+        });
+        if is_tick || self.has_background_work {
+            self.has_background_work = self.context.ledger.run_background_step(now);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        // A log position precedes each report, so a recovering node learns of an old disk before it counts the reply.
+        if let Output::Send(to, PeerMessage::Shard(_, ShardMessage::Probe(_) | ShardMessage::Report(_))) = self.context.outputs.front()?
+            && let Some(announcement) = self.rollback.poll_announcement(&self.context, *to)
+        {
+            return Some(Output::Send(*to, announcement));
+        }
+        self.context.outputs.pop_front()
+    }
+
+    /// Returns the time at which [`Self::flush`] must run even without input.
+    pub fn next_timeout(&self) -> Timestamp {
+        let deadline = if self.has_background_work { Some(self.context.now + MILLISECOND) } else { None };
+        deadline.into_iter().chain(self.commit_deadline).fold(self.ticked_at + TICK_INTERVAL, u64::min)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.context.ledger
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.context.ledger
+    }
+
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.context.membership
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.context.directory
+    }
+
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.context.verifier
+    }
+
+    pub fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
+        self.gossip.list_evidence()
+    }
+
+    /// Sets the tiers that determine each lab's storage quota.
+    pub fn set_tiers(&mut self, tiers: BTreeMap<LabId, usize>) {
+        self.context.set_tiers(tiers);
+    }
+
+    /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
+    pub fn begin_shutdown(&mut self, now: Timestamp) {
+        (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);
+        self.list_lab_nodes().into_iter().for_each(|node| self.context.send(node, PeerMessage::Leaving));
+    }
+
+    /// Returns whether every accepted write has been answered.
+    pub fn is_shutdown_complete(&self) -> bool {
+        !self.shards.values().any(LocalShard::has_pending_writes)
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let context = &self.context;
+        let mut suspicions = context.failed_audits.clone();
+        for (&shard, local) in &self.shards {
+            for node in local.list_peers(context) {
+                if let Some(since) = context.liveness.get_down_since(&node) {
+                    suspicions.entry(node).or_insert(Suspicion { node, shard, reason: SuspicionReason::Unreachable, since });
+                }
+            }
+        }
+        let mut suspicions: Vec<_> = suspicions.into_values().collect();
+        suspicions.sort_by_key(|suspicion| suspicion.since);
+        NodeStatus {
+            member: context.me,
+            disk_bytes: context.ledger.disk_bytes(),
+            is_disk_full: !context.ledger.has_space(1),
+            shards: self.shards.values().map(|local| local.get_status(context)).collect(),
+            usage: self.gossip.list_usage(),
+            evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
+            suspicions,
+            counters: context.counters,
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let context = &mut self.context;
+        for node in context.liveness.handle_tick(context.now) {
+            if !context.membership.is_retired(&node) {
+                context.send(node, PeerMessage::Ping);
+            }
+        }
+        let budget = (context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL)) as i64;
+        context.transfer_budget = context.transfer_budget.saturating_add(budget).min(budget);
+        self.gossip.handle_tick(context);
+        self.rollback.handle_tick(context);
+        self.auditor.handle_tick(context, &self.shards);
+        // The shards with the fewest reachable copies use the transfer budget first.
+        let mut shards: Vec<_> = self.shards.values_mut().collect();
+        shards.sort_by_cached_key(|local| local.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node)).count());
+        shards.into_iter().for_each(|local| local.handle_tick(context, &mut self.gossip));
+        self.review_shards();
+        self.dirty = self.shards.keys().copied().collect();
+    }
+
+    fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context, &Gossip)) {
+        for id in &self.dirty {
+            if let Some(local) = self.shards.get_mut(id) {
+                action(local, &mut self.context, &self.gossip);
+            }
+        }
+    }
+
+    fn certify_commits(&mut self) {
+        let mut claims = Vec::new();
+        self.for_each_dirty(|local, context, _| local.collect_receipt_claims(context, &mut claims));
+        if !claims.is_empty() {
+            self.context.verifier.verify_batch(claims);
+            self.for_each_dirty(|local, context, _| local.certify_commits(context));
+        }
+        self.activate_successions();
+    }
+
+    /// Signs the durable receipts and the new heads of all shards under one signature.
+    fn sign_statements(&mut self) {
+        let pool = *self.context.verifier.pool();
+        let durable_position = self.context.ledger.durable_position();
+        let (mut receipts, mut digests) = (Vec::new(), Vec::new());
+        while let Some((_, statement)) = self.context.statements.pop_front_if(|(position, _)| *position <= durable_position) {
+            match statement {
+                Statement::Receipt { shard, counter, head_hash } => {
+                    if let Some(index) = self.shards.get(&shard).and_then(|local| local.authorize_receipt(&self.context, counter, &head_hash)) {
+                        receipts.push((shard, counter, index));
+                        digests.push(ReceiptPayload { head_hash, member: self.context.me }.compute_digest(&pool));
+                    }
+                }
+                Statement::Promise(promise) => self.send_promise(*promise),
+            }
+        }
+        let mut commits = Vec::new();
+        self.for_each_dirty(|local, context, gossip| commits.extend(local.stage_commit(context, gossip)));
+        digests.extend(commits.iter().map(|commit| commit.staged.head.compute_digest(&pool)));
+        let mut signatures = self.context.key.sign_digests(&digests).into_iter();
+        for ((shard, counter, member_index), signature) in receipts.into_iter().zip(&mut signatures) {
+            let local = self.shards.get_mut(&shard).expect("no shard closes while statements are signed");
+            local.handle_own_receipt(&mut self.context, counter, Receipt { member_index, signature });
+            if member_index == WRITER_INDEX {
+                self.dirty.insert(shard);
+            }
+        }
+        for (commit, signature) in commits.into_iter().zip(signatures) {
+            let local = self.shards.get_mut(&commit.staged.head.shard).expect("no shard closes while statements are signed");
+            local.publish_commit(&mut self.context, commit, signature);
+        }
+    }
+
+    fn send_promise(&mut self, promise: Promise) {
+        let (shard, candidate) = (promise.shard, promise.candidate.node);
+        let Some(local) = self.shards.get_mut(&shard).filter(|_| promise.member == self.context.me) else { return };
+        let signed = self.context.key.sign(self.context.verifier.pool(), promise);
+        if candidate == self.context.me.node {
+            local.handle_promise(&mut self.context, &mut self.gossip, signed);
+            self.dirty.insert(shard);
+        } else {
+            self.context.send_shard_message(candidate, shard, ShardMessage::Promise(Box::new(signed)));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Authorizes client requests and routes them to their shards.
+
+use std::{fmt::Display, sync::Arc};
+
+use jesper_types::{wire::*, *};
+
+use super::Core;
+use crate::{context::Context, gossip::Gossip, message::PeerMessage, shard::LocalShard};
+
+impl Core {
+    /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.
+    pub fn handle_request(&mut self, now: Timestamp, token: u64, principal: &Principal, request: Request) {
+        self.context.now = now;
+        match self.process_request(token, principal, request) {
+            Ok(Some(response)) => self.context.reply(token, response),
+            Ok(None) => {}
+            Err(refusal) => self.context.refuse(token, refusal),
+        }
+    }
+
+    /// Returns `None` if the shard sends the reply.
+    fn process_request(&mut self, token: u64, principal: &Principal, request: Request) -> Result<Option<Response>, Refusal> {
+        let membership = &self.context.membership;
+        Ok(match request {
+            Request::Write(write) => {
+                membership.authorize_write(principal, &write.key, &write.operation).map_err(deny_permission)?;
+                let (local, context, gossip) = self.find_owned_shard(principal, &write.shard)?;
+                local.handle_write(context, gossip, token, principal.key(), write)?;
+                None
+            }
+            Request::Read(read) => {
+                let (local, context, _) = self.find_shard(&read.shard, &read.query.range)?;
+                context.membership.authorize_read(principal, &local.descriptor().owner, &read.query.range).map_err(deny_permission)?;
+                local.handle_read(context, token, read)?;
+                None
+            }
+            Request::Freshness { shard, range } => {
+                let (local, context, _) = self.find_shard(&shard, &range)?;
+                Some(Response::Freshness(local.get_freshness(context, &range)?))
+            }
+            Request::Routes { shard, range } => Some(Response::Routes(self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS))),
+            Request::Membership(digest) => Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest))),
+            Request::PublishMembership(updates) => {
+                self.gossip.publish_membership(&mut self.context, updates).map_err(refuse_as_invalid)?;
+                Some(Response::Done)
+            }
+            Request::ReportHead(head) => Some(Response::Evidence(self.report_head(&head).into_iter().collect())),
+            Request::ReportEvidence(evidence) => {
+                self.gossip.publish_evidence(&mut self.context, evidence).map_err(refuse_as_invalid)?;
+                Some(Response::Done)
+            }
+            Request::ListEvidence => Some(Response::Evidence(self.list_evidence().map(|(evidence, _)| evidence.clone()).collect())),
+            Request::Deliver(commit) => Some(self.deliver_commit(commit)?),
+            Request::Split { shard, key } => {
+                membership.authorize_admin(principal).map_err(deny_permission)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard)?;
+                local.request_split(context, key)?;
+                self.lifecycle.split_requests.push((shard, token, self.context.now));
+                None
+            }
+            Request::Resume { shard } => {
+                membership.authorize_admin(principal).map_err(deny_permission)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard)?;
+                local.handle_resume(context, token);
+                None
+            }
+            Request::Status => Some(Response::Status(Box::new(self.get_status()))),
+            Request::Service { name, .. } => return Err(Refusal::Invalid(format!("the node runs no service named {name:?}"))),
+        })
+    }
+
+    fn find_shard(&mut self, id: &ShardId, range: &KeyRange) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
+        if let Some(local) = self.shards.get_mut(id) {
+            return Ok((local, &mut self.context, &mut self.gossip));
+        }
+        let successions = self.context.directory.list_descendants(id, range, MAX_ROUTE_SUCCESSIONS);
+        Err(if successions.is_empty() { Refusal::UnknownShard } else { Refusal::Moved(successions) })
+    }
+
+    /// Returns a shard of the caller's lab, which must be this node's lab, and opens it if necessary.
+    fn find_owned_shard(&mut self, principal: &Principal, id: &ShardId) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
+        let shard = self.context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.clone();
+        if shard.descriptor.owner != principal.lab() {
+            return Err(deny_permission("only the owner's lab can change a shard"));
+        }
+        if shard.descriptor.owner != self.context.me.node.lab {
+            return Err(Refusal::NotWriter { hint: None });
+        }
+        if self.context.directory.get_succession(id).is_none() {
+            self.open_shard(&shard);
+        }
+        self.find_shard(id, &shard.descriptor.range)
+    }
+
+    /// Compares `head` locally, or forwards it to the replicas if this node does not hold its shard.
+    fn report_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
+        let evidence = self.compare_head(head);
+        if evidence.is_none() && !self.shards.contains_key(&head.shard) {
+            let context = &mut self.context;
+            let descriptor = &context.directory.get_shard(&head.shard)?.descriptor;
+            head.verify_signer(descriptor, &context.membership, &context.verifier).ok()?;
+            for replica in context.directory.find_shard(&descriptor.owner, &descriptor.range.start)?.descriptor.replicas {
+                context.send(replica.node, PeerMessage::CompareHead(Box::new(head.clone())));
+            }
+        }
+        evidence
+    }
+
+    fn deliver_commit(&mut self, commit: Arc<Commit>) -> Result<Response, Refusal> {
+        if let Some(evidence) = self.report_head(&commit.head) {
+            return Err(Refusal::Forked(evidence));
+        }
+        self.dirty.insert(commit.head.shard);
+        let (local, context, gossip) = self.find_shard(&commit.head.shard, &KeyRange::full())?;
+        local.handle_commit(context, gossip, commit.clone()).inspect_err(|_| context.counters.rejected_commits += 1).map_err(refuse_as_invalid)?;
+        if local.has_commit(context, &commit) { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
+    }
+}
+
+fn deny_permission(reason: impl Display) -> Refusal {
+    Refusal::PermissionDenied(reason.to_string())
+}
+
+fn refuse_as_invalid(reason: impl Display) -> Refusal {
+    Refusal::Invalid(reason.to_string())
+}

@@ -1,0 +1,19 @@
+//! A node's state machines. Time, randomness, messages and finished fsyncs are inputs, so the
+//! node process and the simulator drive the same [`Core`].
+
+mod audit;
+mod context;
+mod core;
+pub mod gossip;
+mod liveness;
+pub mod message;
+mod rollback;
+mod shard;
+
+pub use self::core::Core;
+pub use context::Output;
+pub use message::{PeerMessage, ShardMessage};
+
+/// Durations are microseconds, like timestamps.
+const MILLISECOND: u64 = 1000;
+const SECOND: u64 = 1000 * MILLISECOND;

@@ -1,0 +1,155 @@
+//! Messages between nodes. Any of them may be lost, repeated, reordered or false.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use jesper_store::TransferPage;
+use jesper_types::{status::SuspicionReason, *};
+
+use crate::gossip::GossipMessage;
+
+/// Commits with more value bytes than this use the bulk lane.
+const BULK_COMMIT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    Shard(ShardId, ShardMessage),
+    Gossip(GossipMessage),
+    Ping,
+    Pong,
+    /// The sender is shutting down; its lab's other nodes take over its shards.
+    Leaving,
+    RequestLineage(ShardId),
+    Lineage(Vec<Arc<Succession>>),
+    /// A head that a client reported to a node that does not hold its shard.
+    CompareHead(Box<Signed<Head>>),
+    /// The sender's own log position, or the receiver's highest one that the sender remembers.
+    Position(Arc<Signed<LogPosition>>),
+    Audit(ShardId, AuditMessage),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ShardMessage {
+    Append { commit: Arc<Commit>, certificate: Option<CertificateNotice> },
+    Receipt { counter: Counter, receipt: Receipt },
+    RequestCertificate { sequence: u64 },
+    Certificate(CertificateNotice),
+    /// A report that asks for one in return.
+    Probe(Arc<Report>),
+    Report(Arc<Report>),
+    Prepare { term: Term, incarnation: u64 },
+    Promise(Box<Signed<Promise>>),
+    Fetch(FetchRequest),
+    FetchMore { id: u64, page_index: u64 },
+    Fetched { id: u64, reply: FetchReply },
+    /// Asks the receiver to copy and follow the shard without a vote.
+    Learn,
+    Propose(Box<SealPlan>),
+    Approve(Receipt),
+    /// The sender's own probes or audits of `node` failed.
+    Complaint { node: NodeId, reason: SuspicionReason },
+}
+
+/// The receipts that certify a head which the receiver already holds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CertificateNotice {
+    pub counter: Counter,
+    pub receipts: Arc<Vec<Receipt>>,
+}
+
+/// A node's state of one shard.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub incarnation: u64,
+    pub promised_term: Term,
+    pub last_head: Option<Signed<Head>>,
+    /// The sender's receipt for `last_head`, with which replicas certify it without the writer.
+    pub last_receipt: Option<Receipt>,
+    pub certified: Option<Arc<CertifiedHead>>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FetchRequest {
+    pub id: u64,
+    /// The length of the requester's settled log.
+    pub settled_length: u64,
+    /// The sequence and hash of the requester's last head.
+    pub last_entry: Option<(u64, Hash)>,
+    pub with_values: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum FetchReply {
+    Refused,
+    Page { index: u64, target: Arc<CertifiedHead>, page: Box<TransferPage> },
+    Tail {
+        /// Each commit, with its path to `anchor` if it precedes the anchor.
+        commits: Vec<(Arc<Commit>, Vec<Hash>)>,
+        /// The commit that opened the source's last term, if it is in the tail.
+        anchor: Option<Arc<Commit>>,
+        certified: Option<Arc<CertifiedHead>>,
+    },
+}
+
+/// A node's statement that its log is durable up to `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    pub member: Member,
+    pub process_nonce: u64,
+    pub position: u64,
+}
+
+/// One link of one key's version chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecordAddress {
+    pub key: Key,
+    pub counter: RecordCounter,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AuditMessage {
+    Challenge { nonce: u64, records: Vec<RecordAddress> },
+    Answer { nonce: u64, answers: Vec<AuditAnswer> },
+    /// Asks a co-replica to supply no values of these records to `lab` until the audit's deadline.
+    Withhold { lab: LabId, records: Vec<RecordAddress> },
+    /// Asks a co-replica to challenge `node` for a record that it failed to return to the sender.
+    Recheck { node: NodeId, record: RecordAddress },
+    RequestValue(RecordAddress),
+    Value(RecordAddress, Bytes),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AuditAnswer {
+    /// `signature` covers the [`AuditStatement`] for `value`.
+    Value { value: Bytes, signature: Signature },
+    Lost,
+    /// The node is behind, or the owner has removed the value. The challenge stays pending.
+    NotHeld,
+}
+
+impl Signable for LogPosition {
+    const DOMAIN: &'static str = "jesper.log-position";
+}
+
+impl PeerMessage {
+    /// Returns whether the message may be large, so that it must not delay small ones.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Shard(_, ShardMessage::Append { commit, .. }) => count_value_bytes(commit) > BULK_COMMIT_BYTES,
+            Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { .. }, .. }) => true,
+            Self::Audit(_, AuditMessage::Answer { .. } | AuditMessage::Value(..)) => true,
+            _ => false,
+        }
+    }
+}
+
+impl From<&CertifiedHead> for CertificateNotice {
+    fn from(certified: &CertifiedHead) -> Self {
+        Self { counter: certified.head.counter, receipts: Arc::new(certified.receipts.clone()) }
+    }
+}
+
+pub(crate) fn count_value_bytes(commit: &Commit) -> usize {
+    commit.body.mutations().iter().map(|mutation| mutation.value().len()).sum()
+}

@@ -1,0 +1,232 @@
+//! Fetches what the log lacks: a state transfer up to the source's settled head, then its tail.
+//! Lagging replicas, learners, standbys and candidates all catch up in this way.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jesper_types::*;
+use rand::{Rng, seq::IndexedRandom};
+
+use super::{LocalShard, validation::Rejection};
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    gossip::Gossip,
+    message::{FetchReply, FetchRequest, ShardMessage, count_value_bytes},
+};
+
+/// A gap is usually a commit that is still in transit.
+const GAP_DELAY: u64 = 150 * MILLISECOND;
+const FETCH_TIMEOUT: u64 = 2 * SECOND;
+const PAGE_TIMEOUT: u64 = 10 * SECOND;
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
+const MAX_BUFFERED_COMMITS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Commits with verified signatures that do not yet continue the log.
+    buffer: BTreeMap<Counter, Arc<Commit>>,
+    buffered_bytes: usize,
+    /// A counter that a peer holds and this log lacks, with the time at which that was noticed.
+    gap: Option<(Counter, Timestamp)>,
+    fetch: Option<Fetch>,
+    failed_at: Timestamp,
+}
+
+struct Fetch {
+    id: u64,
+    source: NodeId,
+    sent_at: Timestamp,
+    next_page_index: u64,
+}
+
+impl CatchUp {
+    pub fn is_fetching(&self) -> bool {
+        self.fetch.is_some()
+    }
+
+    pub fn is_importing(&self) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.next_page_index > 0)
+    }
+
+    fn pop_commit(&mut self) -> Option<Arc<Commit>> {
+        let (_, commit) = self.buffer.pop_first()?;
+        self.buffered_bytes -= count_value_bytes(&commit);
+        Some(commit)
+    }
+}
+
+impl LocalShard {
+    pub(super) fn note_gap(&mut self, context: &Context, counter: Counter) {
+        if Some(counter) > self.get_last_counter(context) {
+            self.catch_up.gap.get_or_insert((counter, context.now));
+        }
+    }
+
+    pub(super) fn buffer_commit(&mut self, context: &mut Context, gossip: &mut Gossip, commit: Arc<Commit>) {
+        self.note_gap(context, commit.head.counter);
+        if let Some(buffered) = self.catch_up.buffer.get(&commit.head.counter) {
+            return self.compare_head_pair(context, gossip, &buffered.head, &commit.head);
+        }
+        let catch_up = &mut self.catch_up;
+        catch_up.buffered_bytes += count_value_bytes(&commit);
+        catch_up.buffer.insert(commit.head.counter, commit);
+        while catch_up.buffered_bytes > MAX_BUFFERED_BYTES || catch_up.buffer.len() > MAX_BUFFERED_COMMITS {
+            catch_up.pop_commit();
+        }
+    }
+
+    pub(super) fn replay_buffered_commits(&mut self, context: &mut Context, gossip: &mut Gossip) {
+        while let Some((counter, _)) = self.catch_up.buffer.first_key_value()
+            && self.has_base(context)
+            && self.get_last_counter(context).is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
+            && let Some(commit) = self.catch_up.pop_commit()
+        {
+            self.compare_head(context, gossip, &commit.head);
+            if !self.has_head(context, &commit.head) && self.replay_commit(context, gossip, &commit, None).is_err() {
+                context.counters.rejected_commits += 1;
+            }
+        }
+    }
+
+    /// Starts a fetch if a gap has lasted long enough.
+    pub(super) fn start_fetch(&mut self, context: &mut Context) {
+        let Some((counter, noticed_at)) = self.catch_up.gap else { return };
+        let last_counter = self.get_last_counter(context);
+        if Some(counter) <= last_counter || self.writer.is_some() {
+            self.catch_up.gap = None;
+            return;
+        }
+        let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
+        let is_due = (is_urgent || context.has_elapsed(noticed_at, GAP_DELAY)) && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
+        if !is_due || self.catch_up.is_fetching() {
+            return;
+        }
+        self.catch_up.gap = None;
+        let mut sources = self.list_nodes_ahead_of(last_counter);
+        sources.retain(|node| !context.is_down(node));
+        if sources.is_empty() {
+            sources = self.list_peers(context);
+            sources.retain(|node| !context.is_down(node));
+        }
+        if let Some(&source) = sources.choose(&mut context.rng) {
+            self.send_fetch(context, source);
+        }
+    }
+
+    pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
+        self.cancel_fetch(context);
+        self.settle_tail(context);
+        let request = FetchRequest {
+            id: context.rng.random(),
+            settled_length: self.get_settled_length(context),
+            last_entry: self.get_state(context).last_head().map(|head| (head.counter.sequence, head.compute_hash())),
+            with_values: !self.is_owner(context),
+        };
+        self.catch_up.fetch = Some(Fetch { id: request.id, source, sent_at: context.now, next_page_index: 0 });
+        context.probe(source);
+        self.send(context, source, ShardMessage::Fetch(request));
+    }
+
+    pub(super) fn handle_fetched(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, id: u64, reply: FetchReply) {
+        let Some(fetch) = self.catch_up.fetch.as_ref().filter(|fetch| (fetch.id, fetch.source) == (id, from)) else { return };
+        let progress = (self.get_last_counter(context), self.get_settled_length(context));
+        let was_transfer = matches!(reply, FetchReply::Page { .. });
+        let result = match reply {
+            FetchReply::Refused => Err("the source refused".to_owned()),
+            FetchReply::Page { index, .. } if index != fetch.next_page_index => return,
+            FetchReply::Page { index, target, page } => match self.import_page(context, gossip, index, target, *page) {
+                Ok(false) => {
+                    self.catch_up.fetch = Some(Fetch { id, source: from, sent_at: context.now, next_page_index: index + 1 });
+                    return self.send(context, from, ShardMessage::FetchMore { id, page_index: index + 1 });
+                }
+                result => result.map(drop),
+            },
+            FetchReply::Tail { commits, anchor, certified } => {
+                let result = self.replay_tail(context, gossip, &commits, anchor.as_deref());
+                certified.inspect(|certified| self.accept_certificate(context, certified));
+                result.map_err(|error| error.to_string())
+            }
+        };
+        self.replay_buffered_commits(context, gossip);
+        self.cancel_fetch(context);
+        if progress == (self.get_last_counter(context), self.get_settled_length(context)) {
+            tracing::debug!(shard = ?self.shard.id, source = ?from, ?result, "a fetch made no progress");
+            self.catch_up.failed_at = context.now;
+        } else if was_transfer {
+            self.send_fetch(context, from);
+        }
+    }
+
+    pub(super) fn tick_catch_up(&mut self, context: &mut Context) {
+        let timeout = if self.catch_up.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT };
+        if self.catch_up.fetch.as_ref().is_some_and(|fetch| context.has_elapsed(fetch.sent_at, timeout) || context.is_down(&fetch.source)) {
+            self.cancel_fetch(context);
+        }
+    }
+
+    pub(super) fn cancel_fetch(&mut self, context: &mut Context) {
+        if self.catch_up.fetch.take().is_some() {
+            context.ledger.abort_import(&self.shard.id);
+        }
+    }
+
+    /// An import starts from the settled state, so it must end before the log changes.
+    pub(super) fn cancel_import(&mut self, context: &mut Context) {
+        if self.catch_up.is_importing() {
+            self.cancel_fetch(context);
+        }
+    }
+
+    /// Returns whether the transfer is complete.
+    fn import_page(&mut self, context: &mut Context, gossip: &mut Gossip, index: u64, target: Arc<CertifiedHead>, page: jesper_store::TransferPage) -> Result<bool, String> {
+        if !context.ledger.has_space(page.byte_count() as u64) {
+            return Err(Rejection::DiskFull.to_string());
+        }
+        if index == 0 {
+            let tree_root = self.shard.verify_head(&target, &context.membership, &context.verifier).map_err(|error| error.to_string())?;
+            if self.has_head(context, &target.head) {
+                self.accept_certificate(context, &target);
+                return Ok(true);
+            }
+            self.compare_head(context, gossip, &target.head);
+            if Some(target.head.counter) <= self.get_last_counter(context) {
+                return Err(Rejection::Conflict.to_string());
+            }
+            // The import discards the tail, which may be one side of a fork. The peers can tell.
+            if self.get_settled_length(context) < self.get_state(context).next_sequence() {
+                self.probe_members(context);
+            }
+            context.ledger.begin_import(&self.shard.id, target, tree_root);
+        }
+        context.counters.transferred_bytes += page.byte_count() as u64;
+        let is_complete = context.ledger.import_page(&self.shard.id, page).map_err(|error| error.to_string())?;
+        if is_complete {
+            self.tail = Default::default();
+            self.receipt_last_head(context);
+        }
+        Ok(is_complete)
+    }
+
+    fn replay_tail(&mut self, context: &mut Context, gossip: &mut Gossip, commits: &[(Arc<Commit>, Vec<Hash>)], anchor: Option<&Commit>) -> Result<(), Rejection> {
+        if !self.has_base(context) {
+            return Err(Rejection::Conflict);
+        }
+        if let Some(anchor) = anchor {
+            self.verify_head_signer(context, gossip, &anchor.head)?;
+            self.validate_term_opening(context, anchor)?;
+        }
+        for (commit, path) in commits {
+            if self.has_head(context, &commit.head) {
+                continue;
+            }
+            self.verify_head_signer(context, gossip, &commit.head)?;
+            self.compare_head(context, gossip, &commit.head);
+            let anchor = anchor.filter(|anchor| anchor.head.counter.sequence > commit.head.counter.sequence);
+            if let Some(anchor) = anchor {
+                anchor.head.verify_ancestor(&commit.head, path)?;
+            }
+            self.replay_commit(context, gossip, commit, anchor.map(|anchor| anchor.head.counter.term))?;
+        }
+        Ok(())
+    }
+}

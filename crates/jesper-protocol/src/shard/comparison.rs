@@ -1,0 +1,239 @@
+//! Members exchange reports until they agree. That exposes forks and gaps, ends recovery after a
+//! restart, and certifies the last head when the writer is gone. A converged shard sends nothing.
+
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+
+use jesper_types::*;
+
+use super::{LocalShard, placement::is_gone};
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    gossip::Gossip,
+    message::{Report, ShardMessage},
+};
+
+const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
+const RECOVERY_PROBE_INTERVAL: u64 = 400 * MILLISECOND;
+const RECOVERY_REPORT_COUNT: usize = 3;
+/// A learner keeps its copy for this long after the last request to follow the shard.
+const LEARNER_LEASE: u64 = 10 * SECOND;
+
+pub(super) struct Comparison {
+    /// The latest report of each member, and on the writer of each learner.
+    pub reports: BTreeMap<NodeId, (Arc<Report>, Timestamp)>,
+    /// While recovering: the certified counter in each member's first report.
+    recovery: Option<BTreeMap<NodeId, Option<Counter>>>,
+    /// A valid receipt of this member names a head that it does not have.
+    has_lost_receipted_head: bool,
+    sent_at: Timestamp,
+    sent_counter: Option<Counter>,
+    rotation_index: usize,
+    learn_requested_at: Timestamp,
+}
+
+impl Comparison {
+    pub fn new(now: Timestamp) -> Self {
+        Self { reports: BTreeMap::new(), recovery: Some(BTreeMap::new()), has_lost_receipted_head: false, sent_at: 0, sent_counter: None, rotation_index: 0, learn_requested_at: now }
+    }
+}
+
+impl Report {
+    pub(super) fn get_last_counter(&self) -> Option<Counter> {
+        self.last_head.as_ref().map(|head| head.counter)
+    }
+
+    pub(super) fn get_certified_counter(&self) -> Option<Counter> {
+        self.certified.as_ref().map(|certified| certified.head.counter)
+    }
+}
+
+impl LocalShard {
+    pub fn is_recovering(&self) -> bool {
+        self.comparison.recovery.is_some()
+    }
+
+    /// Marks a successor of a shard that had already recovered.
+    pub fn skip_recovery(&mut self) {
+        self.comparison.recovery = None;
+    }
+
+    /// Returns whether a report proved that this node's disk is older than its own receipts.
+    pub fn take_rollback_proof(&mut self) -> bool {
+        std::mem::take(&mut self.comparison.has_lost_receipted_head)
+    }
+
+    /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
+    pub fn is_surplus(&self, context: &Context) -> bool {
+        let base_counter = self.shard.base().map(|base| base.counter);
+        !self.is_member_node(&context.me.node)
+            && context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE)
+            && self.descriptor().replicas.iter().all(|replica| {
+                self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter) && !context.is_down(&replica.node)
+            })
+    }
+
+    pub(super) fn send_report(&self, context: &mut Context, to: NodeId) {
+        self.send(context, to, ShardMessage::Report(self.build_report(context)));
+    }
+
+    pub(super) fn send_probe(&self, context: &mut Context, to: NodeId) {
+        self.send(context, to, ShardMessage::Probe(self.build_report(context)));
+    }
+
+    /// Probes the other replicas and the last writer.
+    pub(super) fn probe_members(&mut self, context: &mut Context) {
+        self.comparison.sent_at = context.now;
+        self.send_to_peers(context, &ShardMessage::Probe(self.build_report(context)));
+        if let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node) {
+            self.send_probe(context, signer);
+        }
+    }
+
+    pub(super) fn handle_learn(&mut self, context: &mut Context) {
+        self.comparison.learn_requested_at = context.now;
+        self.probe_members(context);
+    }
+
+    pub(super) fn handle_report(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, report: Arc<Report>) {
+        for head in report.last_head.iter().chain(report.certified.iter().map(|certified| &certified.head)) {
+            self.compare_head(context, gossip, head);
+        }
+        let is_predecessor = || {
+            let parent = self.descriptor().origin.and_then(|origin| context.directory.get_shard(&origin.parent));
+            parent.is_some_and(|parent| parent.descriptor.has_replica_node(&from))
+        };
+        if !self.is_member_node(&from) && !self.list_learners().contains(&from) && !is_predecessor() {
+            return;
+        }
+        self.comparison.reports.insert(from, (report.clone(), context.now));
+        let certified_counter = report.certified.as_ref().and_then(|certified| self.handle_reported_certificate(context, certified));
+        if self.is_member_node(&from) && let Some(recovery) = &mut self.comparison.recovery {
+            recovery.entry(from).or_insert(certified_counter);
+        }
+        if self.is_following(context) {
+            let acceptable = report.get_last_counter().filter(|counter| counter.term >= self.vote.term() && self.find_fork(counter.term).is_none());
+            acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
+        }
+        if let Some((counter, receipt)) = report.get_last_counter().zip(report.last_receipt.clone()) {
+            self.handle_receipt(from, counter, receipt);
+            self.certify_without_writer(context);
+        }
+    }
+
+    pub(super) fn finish_recovery(&mut self, context: &mut Context, gossip: &Gossip) {
+        let Some(recovery) = &self.comparison.recovery else { return };
+        let last_counter = self.get_last_counter(context);
+        // A node of the owner votes with what it has; a forked log cannot catch up before the next term.
+        let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
+        let is_caught_up = is_exempt || recovery.values().all(|counter| *counter <= last_counter);
+        let lab_count = recovery.keys().map(|node| node.lab).filter(|lab| *lab != context.me.node.lab).collect::<BTreeSet<_>>().len();
+        let remaining = self.descriptor().replicas.iter().filter(|replica| replica.node != context.me.node && !is_gone(context, gossip, replica));
+        if is_caught_up && lab_count >= remaining.count().min(RECOVERY_REPORT_COUNT) && !self.comparison.has_lost_receipted_head {
+            self.comparison.recovery = None;
+            self.receipt_last_head(context);
+        } else if context.has_elapsed(self.comparison.sent_at, RECOVERY_PROBE_INTERVAL) {
+            self.probe_members(context);
+        }
+    }
+
+    pub(super) fn tick_comparison(&mut self, context: &mut Context, gossip: &Gossip) {
+        if self.is_recovering() || !context.poll_interval(&mut self.comparison.sent_at, ROTATION_INTERVAL) {
+            return;
+        }
+        let (last_counter, certified_counter) = (self.get_last_counter(context), self.get_certified_counter(context));
+        let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
+        if self.is_owner(context) && (self.writer.is_none() || is_changing) {
+            return;
+        }
+        self.monitor_replicas(context, gossip);
+        let last_head = self.get_state(context).last_head();
+        let agrees = |node: &NodeId| {
+            self.comparison.reports.get(node).is_some_and(|(report, _)| report.last_head.as_ref() == last_head && report.get_certified_counter() == last_counter)
+        };
+        let mut peers = self.list_peers(context);
+        peers.retain(|node| !context.is_down(node) && !(agrees(node) && certified_counter == last_counter && self.has_base(context)));
+        if is_changing && !peers.is_empty() {
+            self.comparison.rotation_index += 1;
+            let offset = self.get_replica_index(context).map_or(0, usize::from);
+            self.send_report(context, peers[(self.comparison.rotation_index + offset) % peers.len()]);
+        } else {
+            for peer in peers {
+                context.probe(peer);
+                self.send_probe(context, peer);
+            }
+        }
+    }
+
+    /// Returns the latest report of `member` under its own incarnation.
+    pub(super) fn get_report(&self, member: &Member) -> Option<&Report> {
+        self.comparison.reports.get(&member.node).map(|(report, _)| &**report).filter(|report| report.incarnation == member.incarnation)
+    }
+
+    pub(super) fn list_nodes_ahead_of(&self, counter: Option<Counter>) -> Vec<NodeId> {
+        self.comparison.reports.iter().filter(|(_, (report, _))| report.get_last_counter() > counter).map(|(node, _)| *node).collect()
+    }
+
+    /// Returns whether this node keeps its copy up to date.
+    fn is_following(&self, context: &Context) -> bool {
+        self.descriptor().has_replica_node(&context.me.node)
+            || self.candidate.is_some()
+            || !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
+    }
+
+    fn build_report(&self, context: &Context) -> Arc<Report> {
+        let last_head = self.get_state(context).last_head().filter(|_| self.has_base(context));
+        let last_receipt = self.tail.last_receipt.as_ref().filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
+        Arc::new(Report {
+            incarnation: context.me.incarnation,
+            promised_term: self.vote.term(),
+            last_head: last_head.cloned(),
+            last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
+            certified: self.get_certified(context).cloned(),
+        })
+    }
+
+    /// Returns the head's counter if it is certified and this log lacks it.
+    fn handle_reported_certificate(&mut self, context: &mut Context, certified: &Arc<CertifiedHead>) -> Option<Counter> {
+        let counter = certified.head.counter;
+        if self.has_head(context, &certified.head) {
+            if self.writer.is_some() {
+                self.adopt_certificate(context, certified);
+            } else if Some(counter) > self.get_certified_counter(context) {
+                self.accept_certificate(context, certified);
+            }
+            return None;
+        }
+        self.shard.verify_head(certified, &context.membership, &context.verifier).ok()?;
+        if counter.sequence < self.get_settled_length(context) && self.find_fork(counter.term).is_none() {
+            self.is_divergent = true;
+        }
+        let is_own = |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head) == Some(context.me);
+        if Some(counter) > self.get_last_counter(context) && certified.receipts.iter().any(is_own) {
+            self.comparison.has_lost_receipted_head = true;
+        }
+        Some(counter)
+    }
+
+    fn certify_without_writer(&mut self, context: &mut Context) {
+        let Some(head) = self.get_state(context).last_head().filter(|_| self.writer.is_none()) else { return };
+        if Some(head.counter) <= self.get_certified_counter(context) {
+            return;
+        }
+        let own_report = self.build_report(context);
+        let reports = self.descriptor().replicas.iter().zip(0..).filter_map(|(member, index)| {
+            let report = if *member == context.me { &own_report } else { self.get_report(member)? };
+            let receipt = report.last_receipt.as_ref().filter(|receipt| receipt.member_index == index)?;
+            (report.last_head.as_ref() == Some(head)).then_some((*member, receipt))
+        });
+        let mut receipts: Vec<_> = reports.collect();
+        if receipts.len() >= QUORUM_SIZE {
+            let head_hash = head.compute_hash();
+            receipts.retain(|&(member, receipt)| {
+                context.verifier.verify_detached(&member.node.key, &ReceiptPayload { head_hash, member }, &receipt.signature).is_ok()
+            });
+            let receipts = receipts.into_iter().map(|(_, receipt)| receipt.clone()).collect();
+            self.accept_certificate(context, &Arc::new(CertifiedHead { head: head.clone(), receipts }));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! A candidate's campaign: check that a quorum is reachable and copy the index (pre-vote), collect
+//! promises, catch up to the highest promised head, and open the term.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    *,
+};
+use rand::{Rng, seq::IteratorRandom};
+
+use super::{
+    LocalShard,
+    placement::is_gone,
+    validation::{REPLICA_MAJORITY, is_valid_base},
+};
+use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::ShardMessage};
+
+const RESEND_INTERVAL: u64 = 300 * MILLISECOND;
+const FETCH_INTERVAL: u64 = 100 * MILLISECOND;
+const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
+/// Limits how far one lying replica can raise the term number per campaign.
+const MAX_TERM_STEP: u64 = 1000;
+
+pub(super) struct Candidate {
+    /// `None` during the pre-vote.
+    pub term: Option<Term>,
+    promises: BTreeMap<Member, Signed<Promise>>,
+    /// The nodes that have been sent a `Prepare`.
+    prepared_nodes: BTreeSet<NodeId>,
+    started_at: Timestamp,
+    sent_at: Timestamp,
+    fetched_at: Timestamp,
+}
+
+impl Candidate {
+    pub fn new(now: Timestamp) -> Self {
+        Self { term: None, promises: BTreeMap::new(), prepared_nodes: BTreeSet::new(), started_at: now, sent_at: now, fetched_at: 0 }
+    }
+}
+
+impl LocalShard {
+    pub fn handle_promise(&mut self, context: &mut Context, gossip: &mut Gossip, promise: Signed<Promise>) {
+        let is_expected = self.candidate.as_ref().is_some_and(|candidate| candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member))
+            && (promise.shard, promise.candidate) == (self.shard.id, context.me)
+            && self.is_member_node(&promise.member.node)
+            && context.membership.is_known_node(&promise.member.node)
+            && context.verifier.verify(&promise.member.node.key, &promise).is_ok();
+        if !is_expected {
+            return;
+        }
+        if let Some(head) = &promise.last_head {
+            if head.counter.term >= promise.term || (Some(head) != self.shard.base() && self.verify_head_signer(context, gossip, head).is_err()) {
+                return;
+            }
+            self.compare_head(context, gossip, head);
+        }
+        // The owner's vote needs the promises of every node that this promise names.
+        let last_term = promise.last_head.as_ref().map(|head| head.counter.term);
+        let named = promise.earlier_terms.iter().filter(|(_, term)| Some(*term) > last_term).map(|(member, _)| member.node);
+        let named: Vec<_> = named.chain(promise.last_head.as_ref().map(|head| head.signer.node)).collect();
+        self.send_prepares(context, named);
+        if let Some(candidate) = &mut self.candidate {
+            candidate.promises.insert(promise.member, promise);
+        }
+    }
+
+    /// Returns the commit that opens this node's term once it has won, and makes it the writer.
+    pub(super) fn advance_candidate(&mut self, context: &mut Context, gossip: &Gossip) -> Option<CommitBody> {
+        let candidate = self.candidate.as_ref()?;
+        if self.catch_up.is_fetching() || !self.has_base(context) || self.is_recovering() {
+            return None;
+        }
+        let Some(term) = candidate.term else {
+            self.finish_pre_vote(context, gossip, candidate.started_at);
+            return None;
+        };
+        // The candidate's own promise shows that it is durable.
+        candidate.promises.get(&context.me)?;
+        let body = self.build_term_start(context, candidate).or_else(|| self.build_forced_seal(context, gossip, candidate));
+        if body.is_some() {
+            tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
+            context.counters.started_terms += 1;
+            self.start_writer(context, term);
+        } else {
+            self.fetch_promised_head(context);
+        }
+        body
+    }
+
+    pub(super) fn tick_candidate(&mut self, context: &mut Context) {
+        let Some(candidate) = &mut self.candidate else { return };
+        if !context.poll_interval(&mut candidate.sent_at, RESEND_INTERVAL) {
+            return;
+        }
+        let (term, started_at) = (candidate.term, candidate.started_at);
+        let promises = &candidate.promises;
+        let silent = candidate.prepared_nodes.extract_if(.., |node| promises.keys().all(|member| member.node != *node)).collect();
+        let is_superseded = self.comparison.reports.values().any(|(report, _)| term.is_some_and(|term| report.promised_term > term));
+        if !self.catch_up.is_fetching() && (is_superseded || context.has_elapsed(started_at, CAMPAIGN_TIMEOUT)) {
+            return self.abandon_campaign(context);
+        }
+        self.send_prepares(context, silent);
+        if term.is_none() {
+            self.probe_members(context);
+        }
+        self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
+    }
+
+    fn finish_pre_vote(&mut self, context: &mut Context, gossip: &Gossip, started_at: Timestamp) {
+        let has_answered = |member: &Member| {
+            *member == context.me || (self.get_report(member).is_some() && self.comparison.reports[&member.node].1 >= started_at)
+        };
+        let replicas = &self.descriptor().replicas;
+        let signer = self.get_voting_head(context).map(|head| head.signer);
+        let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
+        let have_all_answered = replicas.iter().chain(&signer).all(|member| has_answered(member) || is_gone(context, gossip, member));
+        if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
+            return;
+        }
+        let mut numbers: Vec<_> = self.comparison.reports.values().map(|(report, _)| report.promised_term.number).collect();
+        numbers.sort_unstable();
+        let highest = numbers.pop().unwrap_or(0);
+        let credible = numbers.pop().unwrap_or(0).max(self.vote.term().number);
+        let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
+        let term = Term { number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(1), nonce };
+        self.candidate = Some(Candidate { term: Some(term), ..Candidate::new(context.now) });
+        self.handle_prepare(context, context.me, term);
+        let nodes = self.list_peers(context).into_iter().chain(signer.map(|member| member.node)).collect();
+        self.send_prepares(context, nodes);
+    }
+
+    fn send_prepares(&mut self, context: &mut Context, mut nodes: Vec<NodeId>) {
+        nodes.retain(|node| self.is_member_node(node) && context.membership.is_known_node(node));
+        let Some(Candidate { term: Some(term), prepared_nodes, .. }) = &mut self.candidate else { return };
+        for node in nodes.into_iter().filter(|node| prepared_nodes.insert(*node)) {
+            context.send_shard_message(node, self.shard.id, ShardMessage::Prepare { term: *term, incarnation: context.me.incarnation });
+        }
+    }
+
+    /// Returns the promises whose heads are not above this node's last head.
+    fn list_covered_promises<'a>(&self, context: &Context, candidate: &'a Candidate) -> Vec<&'a Signed<Promise>> {
+        let adopted = self.get_last_counter(context);
+        let is_covered = |promise: &&Signed<Promise>| {
+            let counter = promise.last_head.as_ref().map(|head| head.counter);
+            // Branches of a fork are not ordered; `is_valid_base` selects among them.
+            let is_forked = counter.is_some_and(|counter| Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some());
+            counter <= adopted || is_forked || !is_enforced(Rule::AdoptHighestHead)
+        };
+        candidate.promises.values().filter(is_covered).collect()
+    }
+
+    /// Removes the promises that name a node with a term above the adopted head's, unless that
+    /// node's own promise remains or `is_excused` holds for it. Such a node may hold a saved write.
+    fn remove_contested_promises(&self, context: &Context, promises: &mut Vec<&Signed<Promise>>, is_excused: impl Fn(&Member) -> bool) {
+        let adopted_term = self.get_last_counter(context).map(|counter| counter.term);
+        while is_enforced(Rule::OwnerVote) {
+            let members: Vec<_> = promises.iter().map(|promise| promise.member).collect();
+            promises.retain(|promise| {
+                promise.earlier_terms.iter().all(|(member, term)| Some(*term) <= adopted_term || members.contains(member) || is_excused(member))
+            });
+            if promises.len() == members.len() {
+                return;
+            }
+        }
+    }
+
+    fn build_term_start(&self, context: &Context, candidate: &Candidate) -> Option<CommitBody> {
+        let state = self.get_state(context);
+        let adopted = state.last_head();
+        let is_replica = |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
+        let mut promises = self.list_covered_promises(context, candidate);
+        let required_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
+        if promises.iter().copied().filter(is_replica).count() < required_count {
+            self.remove_contested_promises(context, &mut promises, |_| false);
+            let signer = adopted?.signer;
+            promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerVote))?;
+        }
+        promises.retain(is_replica);
+        let reports = promises.iter().map(|promise| promise.last_head.as_deref().filter(|head| !self.has_head(context, head) && is_enforced(Rule::AdoptHighestHead)));
+        if !is_valid_base(adopted.map(|head| &head.payload), reports.collect()) {
+            return None;
+        }
+        let prove_head = |head: &Signed<Head>| state.prove_head(head.counter.sequence, state.next_sequence());
+        let cite_promise = |promise: &Signed<Promise>| CitedPromise {
+            path: promise.last_head.as_ref().filter(|head| self.has_head(context, head)).map_or_else(Vec::new, prove_head),
+            promise: promise.clone(),
+        };
+        Some(CommitBody::TermStart(TermStart {
+            adopted: adopted.map(|head| Box::new(Ancestor { head: head.clone(), path: prove_head(head) })),
+            promises: promises.into_iter().map(cite_promise).collect(),
+            cited_evidence: self.find_stopping_fork(context).map(Evidence::compute_id).into_iter().collect(),
+            follows_seal: adopted.is_some_and(|head| head.shard == self.shard.id && head.is_sealed()),
+        }))
+    }
+
+    /// Returns a forced seal if fewer than four members remain and all of them have promised.
+    fn build_forced_seal(&self, context: &mut Context, gossip: &Gossip, candidate: &Candidate) -> Option<CommitBody> {
+        let replicas = self.descriptor().replicas;
+        let signer = self.get_voting_head(context).map(|head| head.signer);
+        let remaining: Vec<_> = replicas.into_iter().chain(signer).filter(|member| !is_gone(context, gossip, member)).collect();
+        let mut promises = self.list_covered_promises(context, candidate);
+        self.remove_contested_promises(context, &mut promises, |member| is_gone(context, gossip, member));
+        if remaining.len() >= QUORUM_SIZE || !remaining.iter().all(|member| promises.iter().any(|promise| promise.member == *member)) {
+            return None;
+        }
+        promises.retain(|promise| replicas.contains(&promise.member) && remaining.contains(&promise.member));
+        // Only replicas hold values, so a successor needs at least one of them.
+        promises.first()?;
+        let forced = ForcedStart {
+            promises: promises.into_iter().cloned().collect(),
+            incarnations: replicas.iter().filter_map(|replica| gossip.get_incarnation(&replica.node).cloned()).collect(),
+        };
+        let plan = self.plan_forced_replacement(context, gossip)?;
+        let successors = self.build_successors(context, candidate.term?, &plan, None);
+        Some(CommitBody::Seal(Seal { successors, excluded: plan.excluded, approvals: Vec::new(), forced: Some(forced) }))
+    }
+
+    fn fetch_promised_head(&mut self, context: &mut Context) {
+        let Some(candidate) = self.candidate.as_ref().filter(|candidate| context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL)) else { return };
+        let is_resuming = self.leadership.is_resuming();
+        let is_needed = |head: &Signed<Head>| Some(head.counter) > self.get_last_counter(context) || (is_resuming && !self.has_head(context, head));
+        let sources = candidate.promises.values().filter(|promise| promise.member != context.me && promise.last_head.as_ref().is_some_and(is_needed));
+        let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
+        let Some(source) = sources.into_iter().choose(&mut context.rng) else { return };
+        if let Some(candidate) = &mut self.candidate {
+            candidate.fetched_at = context.now;
+        }
+        if is_resuming {
+            // This node may hold the branch that the replicas do not support.
+            self.truncate_tail(context, self.get_settled_length(context));
+        }
+        self.send_fetch(context, source);
+    }
+}

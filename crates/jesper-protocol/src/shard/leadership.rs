@@ -1,0 +1,113 @@
+//! Decides which node of the owner campaigns: the first in rendezvous order that is not down.
+//! Nodes probe their predecessors when a write arrives, so there are no heartbeats.
+
+use jesper_types::{wire::*, *};
+use rand::Rng;
+
+use super::{LocalShard, failover::Candidate};
+use crate::{MILLISECOND, SECOND, context::Context};
+
+const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
+/// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
+const MIN_TERM_DURATION: u64 = 10 * SECOND;
+const RESUME_TIMEOUT: u64 = 10 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Leadership {
+    /// Whether this node is the first in rendezvous order that is not down.
+    is_preferred: bool,
+    /// The start and length of the pause before the next campaign.
+    delay: (Timestamp, u64),
+    /// Requests to resume after a fork, with their arrival times.
+    resume_requests: Vec<(u64, Timestamp)>,
+}
+
+impl Leadership {
+    pub fn is_resuming(&self) -> bool {
+        !self.resume_requests.is_empty()
+    }
+
+    pub fn complete_resume(&mut self, context: &mut Context) {
+        self.resume_requests.drain(..).for_each(|(token, _)| context.reply(token, Response::Done));
+    }
+}
+
+impl LocalShard {
+    /// Returns the node that should be the writer of `descriptor`, as far as this node knows.
+    pub fn find_preferred_writer(context: &Context, descriptor: &Descriptor) -> Option<NodeId> {
+        let is_available = |node: &NodeId| if *node == context.me.node { !context.is_stopping } else { !context.is_down(node) };
+        context.membership.list_writers(descriptor).into_iter().find(is_available)
+    }
+
+    pub fn set_preferred(&mut self, is_preferred: bool) {
+        self.leadership.is_preferred = is_preferred;
+    }
+
+    pub fn handle_resume(&mut self, context: &mut Context, token: u64) {
+        if self.find_stopping_fork(context).is_some() {
+            self.leadership.resume_requests.push((token, context.now));
+        } else {
+            context.reply(token, Response::Done);
+        }
+    }
+
+    /// Ends this node's term or campaign because its incarnation changed.
+    pub fn resign(&mut self, context: &mut Context) {
+        self.stop_writer(context, "the writer's disk was older than its own statements");
+        self.abandon_campaign(context);
+        self.tail.last_receipt = None;
+    }
+
+    /// On a node of the owner that is not the writer: campaigns, or redirects the queued writes.
+    pub(super) fn route_writes(&mut self, context: &mut Context) {
+        for (token, _) in self.leadership.resume_requests.extract_if(.., |(_, time)| context.has_elapsed(*time, RESUME_TIMEOUT)).collect::<Vec<_>>() {
+            context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+        if self.writer.is_some() && !context.is_stopping {
+            return;
+        }
+        if !self.queue.is_empty() {
+            let preferred = Self::find_preferred_writer(context, self.descriptor());
+            self.leadership.is_preferred = preferred == Some(context.me.node);
+            // The previous writer keeps serving while a returning node copies a large index.
+            let previous = self.find_reported_writer().filter(|node| self.catch_up.is_importing() && context.liveness.has_recent_contact(node, context.now));
+            let hint = if self.leadership.is_preferred { previous } else { preferred };
+            hint.inspect(|node| context.probe(*node));
+            if context.is_stopping || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now)) {
+                self.queue.refuse_all(context, &Refusal::NotWriter { hint });
+            }
+        }
+        let is_eligible = self.leadership.is_resuming() || (self.leadership.is_preferred && self.get_stop_refusal(context).is_none());
+        if !is_eligible || context.is_stopping {
+            self.candidate = None;
+        } else if self.candidate.is_none() && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1) {
+            self.candidate = Some(Candidate::new(context.now));
+            self.probe_members(context);
+        }
+    }
+
+    pub(super) fn abandon_campaign(&mut self, context: &mut Context) {
+        self.candidate = None;
+        self.delay_campaign(context);
+    }
+
+    pub(super) fn delay_campaign(&mut self, context: &mut Context) {
+        self.leadership.delay = (context.now, context.rng.random_range(CAMPAIGN_DELAY));
+    }
+
+    /// Stops the writer if a replica has promised a higher term and therefore no longer receipts.
+    pub(super) fn check_writer_term(&mut self, context: &mut Context) {
+        let Some(writer) = &self.writer else { return };
+        let is_superseded = |replica: &&Member| self.get_report(replica).is_some_and(|report| report.promised_term > writer.term);
+        let count = self.descriptor().replicas.iter().filter(is_superseded).count();
+        if count > 1 || (count == 1 && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION))) {
+            self.stop_writer(context, "a replica has promised a later term");
+        }
+    }
+
+    /// Returns the signer of the highest head that a member has reported.
+    pub(super) fn find_reported_writer(&self) -> Option<NodeId> {
+        let heads = self.comparison.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
+        heads.max_by_key(|head| head.counter).map(|head| head.signer.node).filter(|node| node.lab == self.descriptor().owner)
+    }
+}

@@ -1,0 +1,230 @@
+//! One node's part in one shard. The ledger owns the log and the trees; a [`LocalShard`] owns the
+//! rest, of which only its [`Vote`] is durable. Each submodule adds one protocol.
+
+mod catch_up;
+mod comparison;
+mod export;
+mod failover;
+mod forks;
+mod leadership;
+mod placement;
+mod reads;
+mod reconfiguration;
+mod replica;
+mod validation;
+mod vote;
+mod write_queue;
+mod writer;
+
+use std::sync::Arc;
+
+use jesper_store::ShardState;
+use jesper_types::{
+    status::{ShardRole, ShardStatus},
+    wire::Refusal,
+    *,
+};
+
+use self::{
+    catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
+    reads::WaitingRead, replica::Tail, vote::Vote, write_queue::WriteQueue, writer::Writer,
+};
+use crate::{context::Context, gossip::Gossip, message::ShardMessage};
+
+pub(crate) struct LocalShard {
+    pub shard: Arc<Shard>,
+    vote: Vote,
+    tail: Tail,
+    comparison: Comparison,
+    catch_up: CatchUp,
+    exports: Exports,
+    waiting_reads: Vec<WaitingRead>,
+    /// The evidence of this owner's forks that overlap the shard.
+    forks: Vec<Evidence>,
+    is_divergent: bool,
+    leadership: Leadership,
+    queue: WriteQueue,
+    candidate: Option<Candidate>,
+    writer: Option<Box<Writer>>,
+}
+
+impl LocalShard {
+    /// Opens the ledger's copy of `shard`, or creates an empty one.
+    pub fn open(context: &mut Context, gossip: &Gossip, shard: Arc<Shard>) -> Self {
+        if context.ledger.get_shard(&shard.id).is_none() {
+            context.ledger.create_shard(&shard.descriptor, shard.descriptor.owner != context.me.node.lab);
+        }
+        let mut local = Self {
+            vote: Vote::load(context, &shard),
+            tail: Tail::default(),
+            comparison: Comparison::new(context.now),
+            catch_up: CatchUp::default(),
+            exports: Exports::default(),
+            waiting_reads: Vec::new(),
+            forks: Vec::new(),
+            is_divergent: false,
+            leadership: Leadership::default(),
+            queue: WriteQueue::default(),
+            candidate: None,
+            writer: None,
+            shard,
+        };
+        gossip.list_evidence().for_each(|(evidence, _)| local.add_evidence(context, evidence));
+        local
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, message: ShardMessage) {
+        let is_from_owner = from.lab == self.descriptor().owner;
+        match message {
+            ShardMessage::Append { commit, certificate } if is_from_owner => {
+                if let Some(notice) = certificate {
+                    self.handle_certificate_notice(context, from, &notice);
+                }
+                if let Err(error) = self.handle_commit(context, gossip, commit) {
+                    tracing::debug!(shard = ?self.shard.id, %error, "rejected a commit");
+                    context.counters.rejected_commits += 1;
+                    self.send_report(context, from);
+                }
+            }
+            ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, &notice),
+            ShardMessage::Receipt { counter, receipt } => self.handle_receipt(from, counter, receipt),
+            ShardMessage::RequestCertificate { sequence } => self.handle_certificate_request(context, from, sequence),
+            ShardMessage::Probe(report) => {
+                self.handle_report(context, gossip, from, report);
+                self.send_report(context, from);
+            }
+            ShardMessage::Report(report) => self.handle_report(context, gossip, from, report),
+            ShardMessage::Prepare { term, incarnation } if is_from_owner => {
+                self.handle_prepare(context, Member { node: from, incarnation }, term);
+            }
+            ShardMessage::Promise(promise) => self.handle_promise(context, gossip, *promise),
+            ShardMessage::Fetch(request) => self.handle_fetch(context, from, request),
+            ShardMessage::FetchMore { id, page_index } => self.handle_fetch_more(context, from, id, page_index),
+            ShardMessage::Fetched { id, reply } => self.handle_fetched(context, gossip, from, id, reply),
+            ShardMessage::Learn if self.is_member_node(&from) => self.handle_learn(context),
+            ShardMessage::Propose(plan) if is_from_owner => self.handle_proposal(context, gossip, from, &plan),
+            ShardMessage::Approve(approval) => self.handle_approval(context, approval),
+            ShardMessage::Complaint { node, reason } if self.is_member_node(&from) => {
+                self.handle_complaint(context, from, node, reason);
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs whatever the input since the last flush has made possible.
+    pub fn advance(&mut self, context: &mut Context, gossip: &Gossip) {
+        self.finish_recovery(context, gossip);
+        self.start_fetch(context);
+        self.route_writes(context);
+        self.serve_waiting_reads(context);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
+        self.tick_comparison(context, gossip);
+        self.tick_catch_up(context);
+        self.tick_exports(context);
+        self.tick_tail(context, gossip);
+        self.tick_reads(context);
+        self.tick_queue(context);
+        self.tick_candidate(context);
+        self.tick_writer(context);
+    }
+
+    /// Answers every waiting request and releases the ledger's resources.
+    pub fn close(mut self, context: &mut Context, refusal: &Refusal) {
+        self.stop_writer(context, "the shard was closed");
+        self.refuse_waiting_requests(context, refusal);
+        self.leadership.complete_resume(context);
+        self.cancel_fetch(context);
+        self.exports.cancel_all(context);
+    }
+
+    pub fn delete_vote(context: &mut Context, id: &ShardId) {
+        context.ledger.delete_metadata(&vote::get_metadata_key(id));
+    }
+
+    pub fn get_status(&self, context: &Context) -> ShardStatus {
+        let summary = context.ledger.get_summary(&self.shard.id);
+        let role = match (self.is_owner(context), self.writer.is_some(), self.get_replica_index(context)) {
+            (true, true, _) => ShardRole::Writer,
+            (true, false, _) => ShardRole::Standby,
+            (false, _, Some(_)) => ShardRole::Replica,
+            (false, _, None) => ShardRole::Learner,
+        };
+        ShardStatus {
+            id: self.shard.id,
+            owner: self.descriptor().owner,
+            range: self.descriptor().range.clone(),
+            role,
+            last_counter: self.get_last_counter(context),
+            certified_counter: self.get_certified_counter(context),
+            live_count: summary.live_count,
+            byte_count: summary.byte_count,
+            is_catching_up: role != ShardRole::Standby && (self.is_recovering() || self.catch_up.is_importing() || !self.has_base(context)),
+            is_forked: self.find_stopping_fork(context).is_some(),
+            is_divergent: self.is_divergent,
+            learners: self.list_learners(),
+        }
+    }
+
+    pub fn descriptor(&self) -> &Descriptor {
+        &self.shard.descriptor
+    }
+
+    pub fn get_replica_index(&self, context: &Context) -> Option<u8> {
+        self.descriptor().find_replica_index(&context.me)
+    }
+
+    pub fn get_last_counter(&self, context: &Context) -> Option<Counter> {
+        self.get_state(context).last_head().map(|head| head.counter)
+    }
+
+    /// Returns the replicas other than this node.
+    pub fn list_peers(&self, context: &Context) -> Vec<NodeId> {
+        self.descriptor().replicas.iter().map(|replica| replica.node).filter(|node| *node != context.me.node).collect()
+    }
+
+    fn refuse_waiting_requests(&mut self, context: &mut Context, refusal: &Refusal) {
+        self.queue.refuse_all(context, refusal);
+        self.waiting_reads.drain(..).for_each(|read| context.refuse(read.token, refusal.clone()));
+    }
+
+    fn get_state<'a>(&self, context: &'a Context) -> &'a ShardState {
+        context.ledger.get_shard(&self.shard.id).expect("the ledger holds every open shard")
+    }
+
+    /// Returns the head that this member stands for in votes: its last one, or the base while it lacks that.
+    fn get_voting_head<'a>(&'a self, context: &'a Context) -> Option<&'a Signed<Head>> {
+        if self.has_base(context) { self.get_state(context).last_head() } else { self.shard.base() }
+    }
+
+    fn has_base(&self, context: &Context) -> bool {
+        self.shard.base().is_none_or(|base| self.get_state(context).next_sequence() > base.counter.sequence)
+    }
+
+    fn has_head(&self, context: &Context, head: &Head) -> bool {
+        self.get_state(context).get_head_hash(head.counter.sequence) == Some(head.compute_hash())
+    }
+
+    fn is_owner(&self, context: &Context) -> bool {
+        self.descriptor().owner == context.me.node.lab
+    }
+
+    fn is_member_node(&self, node: &NodeId) -> bool {
+        node.lab == self.descriptor().owner || self.descriptor().has_replica_node(node)
+    }
+
+    fn can_vote(&self, context: &Context) -> bool {
+        !self.is_recovering() && (self.is_owner(context) || self.get_replica_index(context).is_some())
+    }
+
+    fn send(&self, context: &mut Context, to: NodeId, message: ShardMessage) {
+        context.send_shard_message(to, self.shard.id, message);
+    }
+
+    fn send_to_peers(&self, context: &mut Context, message: &ShardMessage) {
+        for replica in &self.descriptor().replicas {
+            self.send(context, replica.node, message.clone());
+        }
+    }
+}

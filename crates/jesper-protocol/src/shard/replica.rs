@@ -1,0 +1,273 @@
+//! The replica's write path: replay commits, receipt them once they are durable, and track which
+//! head is certified.
+
+use std::sync::Arc;
+
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    *,
+};
+
+use super::{
+    LocalShard,
+    validation::{Rejection, opens_term},
+};
+use crate::{
+    SECOND,
+    context::{Context, Statement},
+    gossip::Gossip,
+    message::{CertificateNotice, ShardMessage, count_value_bytes},
+};
+
+/// Verifying a certificate costs more than replaying a small commit, so the tail settles in batches.
+const SETTLE_INTERVAL: u64 = 2 * SECOND;
+const SETTLE_COMMIT_COUNT: u64 = 64;
+const SETTLE_BYTES: usize = 1 << 20;
+/// Bounds the memory that an owner who never sends certificates can occupy.
+const MAX_TAIL_LENGTH: u64 = 1024;
+const MAX_TAIL_BYTES: usize = 128 << 20;
+const SIZE_REPORT_INTERVAL: u64 = SECOND;
+
+#[derive(Default)]
+pub(super) struct Tail {
+    /// The writer's latest certificate for a head in the tail. It is verified only when the tail
+    /// settles; until then it only goes to clients, which verify it themselves.
+    certified: Option<Arc<CertifiedHead>>,
+    /// This node's latest receipt, with the counter of its head.
+    pub last_receipt: Option<(Counter, Receipt)>,
+    /// The highest sequence for which a certificate was requested from the writer.
+    pub requested_sequence: u64,
+    unsettled_bytes: usize,
+    settled_at: Timestamp,
+    reported_size: Option<u64>,
+    size_reported_at: Timestamp,
+}
+
+impl LocalShard {
+    /// Handles a commit that arrived alone. One that is ahead of the log is kept until the gap is filled.
+    pub fn handle_commit(&mut self, context: &mut Context, gossip: &mut Gossip, commit: Arc<Commit>) -> Result<(), Rejection> {
+        self.verify_head_signer(context, gossip, &commit.head)?;
+        self.compare_head(context, gossip, &commit.head);
+        if self.has_head(context, &commit.head) {
+            self.receipt_last_head(context);
+            return Err(Rejection::Replayed);
+        }
+        if self.is_owner(context) || (commit.head.counter.term < self.vote.term() && is_enforced(Rule::HonorPromise)) {
+            return Err(Rejection::StaleTerm);
+        }
+        let state = self.get_state(context);
+        let continues_log = commit.head.counter.sequence <= state.next_sequence()
+            && self.has_base(context)
+            && match &commit.body {
+                CommitBody::TermStart(start) => start.adopted.as_ref().is_none_or(|adopted| self.has_head(context, &adopted.head)),
+                _ => opens_term(&commit) || state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
+            };
+        if !continues_log {
+            self.buffer_commit(context, gossip, commit);
+            return Ok(());
+        }
+        self.replay_commit(context, gossip, &commit, None)?;
+        self.replay_buffered_commits(context, gossip);
+        Ok(())
+    }
+
+    /// Returns whether `commit` is in the log.
+    pub fn has_commit(&self, context: &Context, commit: &Commit) -> bool {
+        self.has_head(context, &commit.head)
+    }
+
+    /// Returns the member index under which this node may now receipt the head, whose commit is durable.
+    pub fn authorize_receipt(&self, context: &Context, counter: Counter, head_hash: &Hash) -> Option<u8> {
+        let is_allowed = self.can_vote(context)
+            && (counter.term >= self.vote.term() || !is_enforced(Rule::HonorPromise))
+            && self.get_state(context).get_head_hash(counter.sequence) == Some(*head_hash);
+        let writer_index = self.writer.as_ref().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
+        writer_index.or(self.get_replica_index(context)).filter(|_| is_allowed)
+    }
+
+    pub fn handle_own_receipt(&mut self, context: &mut Context, counter: Counter, receipt: Receipt) {
+        if let Some(writer) = &mut self.writer {
+            return writer.add_receipt(counter, receipt);
+        }
+        self.tail.last_receipt = Some((counter, receipt.clone()));
+        if let Some(signer) = self.get_state(context).last_head().map(|head| head.signer.node) {
+            self.send(context, signer, ShardMessage::Receipt { counter, receipt });
+        }
+    }
+
+    /// Appends `commit`, whose signature is verified. `anchor_term` is the term of a validated term
+    /// opening that extends the commit; it permits replacing a tail of a lower term.
+    pub(super) fn replay_commit(&mut self, context: &mut Context, gossip: &Gossip, commit: &Arc<Commit>, anchor_term: Option<Term>) -> Result<(), Rejection> {
+        let counter = commit.head.counter;
+        let term = anchor_term.unwrap_or(counter.term);
+        // A candidate adopts heads below its own promise. It never receipts them.
+        if term < self.vote.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
+            return Err(Rejection::StaleTerm);
+        }
+        if self.find_fork(term).is_some() && !self.is_owner(context) {
+            return Err(Rejection::Forked);
+        }
+        let byte_count = count_value_bytes(commit);
+        if byte_count > 0 && !context.ledger.has_space(byte_count as u64) {
+            return Err(Rejection::DiskFull);
+        }
+        // An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
+        let tolerance = self.get_quota(context) / 10 + context.membership.limits().split_byte_count;
+        if !self.catch_up.is_fetching() && commit.body.mutations().iter().any(|mutation| self.exceeds_quota(context, gossip, mutation, tolerance)) {
+            return Err(Rejection::OverQuota);
+        }
+        let tail_length = self.get_state(context).next_sequence() - self.get_settled_length(context);
+        if (tail_length >= MAX_TAIL_LENGTH || self.tail.unsettled_bytes >= MAX_TAIL_BYTES) && !opens_term(commit) {
+            return Err(VerifyError::InvalidRecord("too many commits lack a certificate").into());
+        }
+        if counter.sequence < self.get_state(context).next_sequence() {
+            let is_later_term = self.get_last_counter(context).is_some_and(|last| term > last.term);
+            if !is_later_term || counter.sequence < self.get_settled_length(context) {
+                return Err(Rejection::Conflict);
+            }
+            if anchor_term.is_none() {
+                self.validate_term_opening(context, commit)?;
+            }
+            self.truncate_tail(context, counter.sequence);
+        }
+        self.validate_commit(context, commit)?;
+        self.cancel_import(context);
+        context.ledger.append_commit(commit)?;
+        context.counters.replayed_commits += 1;
+        self.tail.unsettled_bytes += byte_count;
+        self.receipt_last_head(context);
+        Ok(())
+    }
+
+    pub(super) fn receipt_last_head(&mut self, context: &mut Context) {
+        let Some(head) = self.get_state(context).last_head().filter(|head| head.shard == self.shard.id) else { return };
+        let (signer, counter, head_hash) = (head.signer, head.counter, head.compute_hash());
+        self.raise_promise(context, signer, counter.term);
+        context.sign_when_durable(Statement::Receipt { shard: self.shard.id, counter, head_hash }, Rule::FsyncBeforeReceipt);
+    }
+
+    pub(super) fn truncate_tail(&mut self, context: &mut Context, next_sequence: u64) {
+        self.cancel_import(context);
+        self.stop_writer(context, "a later term replaced the commit");
+        context.ledger.truncate_tail(&self.shard.id, next_sequence);
+        self.tail.certified.take_if(|certified| certified.head.counter.sequence >= next_sequence);
+        self.tail.requested_sequence = 0;
+    }
+
+    pub(super) fn verify_head_signer(&self, context: &mut Context, gossip: &mut Gossip, head: &Signed<Head>) -> Result<(), VerifyError> {
+        if head.shard != self.shard.id {
+            return Err(VerifyError::WrongShard);
+        }
+        let result = head.verify_signer(self.descriptor(), &context.membership, &context.verifier);
+        if let Err(VerifyError::UnknownSigner(_)) = result {
+            self.list_peers(context).into_iter().for_each(|peer| gossip.request_membership(context, peer));
+        }
+        result
+    }
+
+    pub(super) fn handle_certificate_notice(&mut self, context: &mut Context, from: NodeId, notice: &CertificateNotice) {
+        let Some(head) = self.get_state(context).get_tail_head(notice.counter.sequence) else { return };
+        if head.counter != notice.counter || head.signer.node != from || Some(head.counter) <= self.get_certified_counter(context) {
+            return;
+        }
+        let certified = Arc::new(CertifiedHead { head: head.clone(), receipts: notice.receipts.to_vec() });
+        if head.is_sealed() {
+            return self.accept_certificate(context, &certified);
+        }
+        self.tail.certified = Some(certified);
+        if self.tail.unsettled_bytes >= SETTLE_BYTES || notice.counter.sequence >= self.get_settled_length(context) + SETTLE_COMMIT_COUNT {
+            self.settle_tail(context);
+        }
+    }
+
+    /// Verifies a certificate for a head in the tail and makes the log permanent up to it.
+    pub(super) fn accept_certificate(&mut self, context: &mut Context, certified: &Arc<CertifiedHead>) {
+        let is_in_tail = self.get_state(context).get_tail_head(certified.head.counter.sequence).is_some_and(|head| head.payload == certified.head.payload);
+        if is_in_tail && certified.verify_quorum(self.descriptor(), &context.membership, &context.verifier).is_ok() {
+            self.apply_certificate(context, certified.clone());
+        }
+    }
+
+    /// Applies a verified certificate for a head in the tail. One at or after a seal ends the shard.
+    pub(super) fn apply_certificate(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
+        let sequence = certified.head.counter.sequence;
+        if !certified.head.is_sealed() {
+            self.cancel_import(context);
+            self.tail.certified.take_if(|known| known.head.counter.sequence <= sequence);
+            (self.tail.unsettled_bytes, self.tail.settled_at) = (0, context.now);
+            return context.ledger.settle(&self.shard.id, certified);
+        }
+        for commit in self.list_tail_commits(context).iter().rev().filter(|commit| commit.head.counter.sequence <= sequence) {
+            if let CommitBody::Seal(seal) = &commit.body {
+                let certificate = self.build_certificate(context, &certified, &commit.head);
+                if let Err(error) = context.add_succession(&Arc::new(Succession { seal: seal.clone(), certificate })) {
+                    tracing::warn!(shard = ?self.shard.id, %error, "a certified seal is invalid");
+                }
+                return;
+            }
+        }
+    }
+
+    /// Returns the certificate of `head`, which is `certified.head` or one of its ancestors.
+    pub(super) fn build_certificate(&self, context: &Context, certified: &CertifiedHead, head: &Signed<Head>) -> Certificate {
+        let (sequence, log_size) = (head.counter.sequence, certified.head.counter.sequence);
+        let prove_ancestor = || Box::new(Ancestor { head: head.clone(), path: self.get_state(context).prove_head(sequence, log_size) });
+        Certificate { certified: certified.clone(), ancestor: (sequence < log_size).then(prove_ancestor) }
+    }
+
+    /// Brings the log as close to the certified seal as possible before the successors are derived.
+    pub fn settle_seal(&mut self, context: &mut Context, succession: &Succession) {
+        let head = succession.certificate.head();
+        self.cancel_fetch(context);
+        if !self.has_head(context, head) {
+            // The tail is about to be discarded, and it may be one side of a fork. The peers can tell.
+            self.probe_members(context);
+            self.settle_tail(context);
+            if (self.get_settled_length(context)..=self.get_state(context).next_sequence()).contains(&head.counter.sequence) {
+                context.ledger.truncate_tail(&self.shard.id, head.counter.sequence);
+                // If the seal does not extend this log, the successors fetch their base instead.
+                let _ = context.ledger.append_commit(&Arc::new(Commit { head: head.clone(), body: CommitBody::Seal(succession.seal.clone()) }));
+            }
+        }
+        if self.has_head(context, head) && head.counter.sequence >= self.get_settled_length(context) {
+            context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head: head.clone(), receipts: Vec::new() }));
+        }
+    }
+
+    pub(super) fn settle_tail(&mut self, context: &mut Context) {
+        if let Some(certified) = self.tail.certified.take() {
+            self.accept_certificate(context, &certified);
+        }
+    }
+
+    pub(super) fn tick_tail(&mut self, context: &mut Context, gossip: &mut Gossip) {
+        if context.has_elapsed(self.tail.settled_at, SETTLE_INTERVAL) && !self.catch_up.is_importing() {
+            self.settle_tail(context);
+        }
+        let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
+        if is_member && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL) && self.has_base(context) {
+            let byte_count = context.ledger.get_summary(&self.shard.id).byte_count;
+            if self.tail.reported_size.replace(byte_count) != Some(byte_count) {
+                gossip.report_shard_size(context, &self.shard, byte_count);
+            }
+        }
+    }
+
+    /// Returns the head from which this node serves reads.
+    pub(super) fn get_certified<'a>(&'a self, context: &'a Context) -> Option<&'a Arc<CertifiedHead>> {
+        self.tail.certified.as_ref().or(self.get_state(context).settled()).filter(|_| self.has_base(context))
+    }
+
+    pub(super) fn get_certified_counter(&self, context: &Context) -> Option<Counter> {
+        self.get_certified(context).map(|certified| certified.head.counter)
+    }
+
+    pub(super) fn get_settled_length(&self, context: &Context) -> u64 {
+        self.get_state(context).settled().map_or(0, |settled| settled.head.counter.sequence + 1)
+    }
+
+    pub(super) fn list_tail_commits(&self, context: &Context) -> Vec<Arc<Commit>> {
+        let sequences = self.get_settled_length(context)..self.get_state(context).next_sequence();
+        sequences.map_while(|sequence| context.ledger.read_commit(&self.shard.id, sequence)).collect()
+    }
+}

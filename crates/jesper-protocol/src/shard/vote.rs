@@ -1,0 +1,71 @@
+//! Promises. A vote is stored in the ledger's metadata and is durable before its promise is signed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::{sabotage::Rule, *};
+
+use super::LocalShard;
+use crate::context::{Context, Statement};
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Vote {
+    /// The highest promised term with its writer.
+    current: Option<(Member, Term)>,
+    /// Per writer, the highest term promised before `current`.
+    earlier: Vec<(Member, Term)>,
+}
+
+impl Vote {
+    pub fn load(context: &Context, shard: &Shard) -> Self {
+        match context.ledger.get_metadata(&get_metadata_key(&shard.id)) {
+            Some(bytes) => decode(bytes).expect("the ledger returns the metadata that was stored"),
+            None => Self { current: shard.base().map(|base| (base.signer, base.counter.term)), earlier: Vec::new() },
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.current.map(|(_, term)| term).unwrap_or_default()
+    }
+}
+
+impl LocalShard {
+    /// Promises `term` to `writer` if it is higher than every earlier promise.
+    pub(super) fn raise_promise(&mut self, context: &mut Context, writer: Member, term: Term) {
+        if term <= self.vote.term() {
+            return;
+        }
+        if let Some(previous) = self.vote.current.replace((writer, term)) {
+            self.vote.earlier.retain(|(member, _)| *member != previous.0);
+            self.vote.earlier.push(previous);
+        }
+        // Every adopted head extends the settled one, so terms up to that head's never matter again.
+        let settled_term = self.get_state(context).settled().map(|settled| settled.head.counter.term);
+        self.vote.earlier.retain(|(_, term)| Some(*term) > settled_term);
+        context.ledger.put_metadata(&get_metadata_key(&self.shard.id), encode(&self.vote));
+        self.stop_writer(context, "a later term has started");
+        if self.candidate.as_ref().is_some_and(|candidate| candidate.term != Some(term)) {
+            self.abandon_campaign(context);
+        }
+    }
+
+    pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
+        if self.can_vote(context) {
+            self.raise_promise(context, candidate, term);
+        }
+        if !self.can_vote(context) || self.vote.current != Some((candidate, term)) {
+            return self.send_report(context, candidate.node);
+        }
+        let promise = Promise {
+            shard: self.shard.id,
+            term,
+            candidate,
+            member: context.me,
+            last_head: self.get_voting_head(context).cloned(),
+            earlier_terms: self.vote.earlier.clone(),
+        };
+        context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
+    }
+}
+
+pub(super) fn get_metadata_key(id: &ShardId) -> Vec<u8> {
+    [b"vote/".as_slice(), &id.0].concat()
+}

@@ -1,0 +1,201 @@
+//! Admits writes on a node of the owner, and selects the next commit's mutations: it applies each
+//! request id once and checks conditions against the last head.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashSet, HashSetExt};
+use jesper_store::{ReadError, StoredRecord};
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    wire::*,
+    *,
+};
+
+use super::LocalShard;
+use crate::{SECOND, context::Context, gossip::Gossip};
+
+const MAX_QUEUE_LENGTH: usize = 8192;
+/// The limit for a node's queued and uncertified values.
+const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
+const MAX_COMMIT_MUTATIONS: usize = 1024;
+const MAX_COMMIT_BYTES: usize = 2 << 20;
+const QUEUE_TIMEOUT: u64 = 3 * SECOND;
+const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
+const RECENT_REQUEST_INTERVAL: u64 = 5 * SECOND;
+
+#[derive(Default)]
+pub(super) struct WriteQueue(VecDeque<QueuedWrite>);
+
+struct QueuedWrite {
+    token: u64,
+    mutation: Mutation,
+    condition: Condition,
+    received_at: Timestamp,
+}
+
+/// The ids that a writer applied recently. They save a walk of the version chain for new requests.
+pub(super) struct RecentRequests {
+    /// The current and the previous interval's ids.
+    generations: [HashSet<RequestId>; 2],
+    /// Every applied request that is not in `generations` was created at or before this time.
+    horizon: Timestamp,
+    rotated_at: Timestamp,
+}
+
+impl WriteQueue {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_full_commit(&self) -> bool {
+        self.0.len() >= MAX_COMMIT_MUTATIONS || self.0.front().is_some_and(|write| write.mutation.value().len() * self.0.len() >= MAX_COMMIT_BYTES / 2)
+    }
+
+    pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
+        while let Some(write) = self.pop_write(context) {
+            context.refuse(write.token, refusal.clone());
+        }
+    }
+
+    fn pop_write(&mut self, context: &mut Context) -> Option<QueuedWrite> {
+        self.0.pop_front().inspect(|write| context.pending_write_bytes -= write.mutation.value().len())
+    }
+}
+
+impl RecentRequests {
+    pub fn new(horizon: Timestamp) -> Self {
+        Self { generations: Default::default(), horizon, rotated_at: 0 }
+    }
+
+    pub fn handle_tick(&mut self, context: &Context) {
+        if context.poll_interval(&mut self.rotated_at, RECENT_REQUEST_INTERVAL) {
+            let expired = std::mem::take(&mut self.generations[1]);
+            self.horizon = expired.iter().map(|id| id.created_at).fold(self.horizon, u64::max);
+            self.generations.swap(0, 1);
+        }
+    }
+
+    fn may_contain(&self, id: &RequestId) -> bool {
+        id.created_at <= self.horizon || self.generations.iter().any(|generation| generation.contains(id))
+    }
+}
+
+impl LocalShard {
+    pub fn handle_write(&mut self, context: &mut Context, gossip: &Gossip, token: u64, author: PublicKey, request: WriteRequest) -> Result<(), Refusal> {
+        let WriteRequest { key, operation, request_id, condition, .. } = request;
+        let mutation = Mutation { key, operation, author, request_id };
+        let byte_count = mutation.value().len();
+        if !self.descriptor().range.contains(mutation.key.as_bytes()) {
+            return Err(Refusal::Invalid("the key lies outside the shard".into()));
+        }
+        if request_id.created_at > context.now + MAX_CLOCK_SKEW {
+            return Err(Refusal::Invalid(format!("the client's clock is more than {} s ahead of the node's", MAX_CLOCK_SKEW / SECOND)));
+        }
+        if let Some(refusal) = self.get_stop_refusal(context) {
+            return Err(refusal);
+        }
+        if self.queue.0.len() >= MAX_QUEUE_LENGTH || context.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES {
+            return Err(Refusal::Overloaded { retry_after_ms: 100 });
+        }
+        if byte_count > 0 && !context.ledger.has_space((context.pending_write_bytes + byte_count) as u64) {
+            return Err(Refusal::DiskFull);
+        }
+        if self.exceeds_quota(context, gossip, &mutation, 0) {
+            let owner = self.descriptor().owner;
+            let (usage, quota, tier) = (gossip.get_usage(&owner), self.get_quota(context), context.get_tier(&owner));
+            return Err(Refusal::QuotaExceeded(format!(
+                "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge data or earn the next tier"
+            )));
+        }
+        context.pending_write_bytes += byte_count;
+        self.queue.0.push_back(QueuedWrite { token, mutation, condition, received_at: context.now });
+        Ok(())
+    }
+
+    /// Removes the next commit's mutations from the queue, and answers the writes that need no commit.
+    pub(super) fn select_mutations(&mut self, context: &mut Context) -> (Vec<u64>, Vec<Mutation>) {
+        let (mut tokens, mut mutations) = (Vec::new(), Vec::<Mutation>::new());
+        let mut deferred = Vec::new();
+        let mut byte_count = 0;
+        let mut key_hashes = HashSet::with_capacity(self.queue.0.len().min(MAX_COMMIT_MUTATIONS));
+        let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
+        while mutations.len() < MAX_COMMIT_MUTATIONS && byte_count < MAX_COMMIT_BYTES && let Some(write) = self.queue.pop_write(context) {
+            let mutation = &write.mutation;
+            let key_hash = std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), &mutation.key);
+            let may_be_retry = self.writer.as_ref().is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
+            let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
+            let response = if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
+                Some(Response::Refused(Refusal::OutcomeUnknown("the request id is older than the retained ids; check the client's clock".into())))
+            } else if !may_be_retry && !is_write_once && write.condition == Condition::Always {
+                None
+            } else if key_hashes.contains(&key_hash) {
+                // The check needs the result of an earlier mutation in this commit.
+                deferred.push(write);
+                continue;
+            } else {
+                self.check_write(context, &write, may_be_retry, is_write_once)
+                    .unwrap_or_else(|error| Some(Response::Refused(Refusal::Unavailable(format!("the writer cannot read its index: {error}")))))
+            };
+            if let Some(response) = response {
+                context.reply(write.token, response);
+                continue;
+            }
+            if let Some(writer) = &mut self.writer {
+                writer.recent_requests.generations[0].insert(mutation.request_id);
+            }
+            key_hashes.insert(key_hash);
+            byte_count += mutation.value().len();
+            tokens.push(write.token);
+            mutations.push(write.mutation);
+        }
+        for write in deferred.into_iter().rev() {
+            context.pending_write_bytes += write.mutation.value().len();
+            self.queue.0.push_front(write);
+        }
+        (tokens, mutations)
+    }
+
+    pub(super) fn tick_queue(&mut self, context: &mut Context) {
+        while self.queue.0.front().is_some_and(|write| context.has_elapsed(write.received_at, QUEUE_TIMEOUT))
+            && let Some(write) = self.queue.pop_write(context)
+        {
+            context.refuse(write.token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+    }
+
+    pub(super) fn describe_missing_quorum(&self, context: &Context) -> String {
+        let states = self.descriptor().replicas.map(|replica| {
+            let state = if context.is_down(&replica.node) { "unreachable" } else { "reachable" };
+            format!("{} is {state}", context.membership.get_node_name(&replica.node))
+        });
+        format!("the shard has no quorum: {}", states.join(", "))
+    }
+
+    /// Returns the response if `write` must not be applied.
+    fn check_write(&self, context: &Context, write: &QueuedWrite, may_be_retry: bool, is_write_once: bool) -> Result<Option<Response>, ReadError> {
+        let mutation = &write.mutation;
+        let current = context.ledger.find_record(&self.shard.id, &mutation.key)?;
+        let header = current.as_ref().map(|stored| &stored.header);
+        let is_occupied = is_write_once && header.is_some() && matches!(mutation.operation, Operation::Put { .. });
+        let conflict = (is_occupied || !write.condition.is_met(header)).then(|| header.map_or(0, |header| header.version));
+        if may_be_retry && is_enforced(Rule::DeduplicateRequests) && let Some(version) = find_request(context, current, mutation.request_id)? {
+            return Ok(Some(Response::AlreadyApplied { version }));
+        }
+        if let Some(version) = conflict {
+            return Ok(Some(Response::Conflict { version }));
+        }
+        Ok(self.validate_work_receipt(context, mutation).err().map(|error| Response::Refused(Refusal::Invalid(error.to_string()))))
+    }
+}
+
+/// Returns the version that request `id` wrote. A link's timestamp is at least the creation time of
+/// every request up to it, which bounds the walk whatever the clocks say.
+fn find_request(context: &Context, mut link: Option<StoredRecord>, id: RequestId) -> Result<Option<u64>, ReadError> {
+    while let Some(stored) = link.filter(|stored| stored.header.timestamp >= id.created_at) {
+        if stored.header.request_id == id {
+            return Ok(Some(stored.header.version));
+        }
+        link = stored.previous.map(|location| context.ledger.read_record(location)).transpose()?;
+    }
+    Ok(None)
+}

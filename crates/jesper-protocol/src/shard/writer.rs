@@ -1,0 +1,312 @@
+//! The writer: pipelines commits, collects receipts and answers clients with certificates. Its state
+//! lives in memory only, so a term never outlives the process that started it.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use jesper_store::{AppliedBatch, CommitError, StagedCommit};
+use jesper_types::{wire::*, *};
+
+use super::{LocalShard, reconfiguration::Reconfiguration, write_queue::RecentRequests};
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    gossip::Gossip,
+    message::{CertificateNotice, ShardMessage, count_value_bytes},
+};
+
+const MAX_PIPELINE_LENGTH: usize = 16;
+const MAX_PIPELINE_BYTES: usize = 16 << 20;
+/// While commits are in flight, at most this many start per certification latency. Commits therefore
+/// grow with the load instead of multiplying.
+const COMMITS_PER_ROUND_TRIP: u64 = 3;
+const MAX_COMMIT_INTERVAL: u64 = 40 * MILLISECOND;
+const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
+const CERTIFICATE_DELAY: u64 = SECOND;
+const COMMIT_TIMEOUT: u64 = 5 * SECOND;
+
+pub(super) struct Writer {
+    pub term: Term,
+    pub started_at: Timestamp,
+    pub recent_requests: RecentRequests,
+    pub reconfiguration: Reconfiguration,
+    /// Updates since this writer started.
+    pub update_count: u64,
+    pipeline: VecDeque<PendingCommit>,
+    /// A certificate that no message has carried yet, with the time at which it formed.
+    unsent_certificate: Option<(CertificateNotice, Timestamp)>,
+    /// Per replica, the sequence up to which its waiting reads need certificates at once.
+    awaited_sequences: [Option<u64>; REPLICA_COUNT],
+    latency: u64,
+    retransmitted_at: Timestamp,
+}
+
+/// A commit whose head awaits the node's batch signature.
+pub(crate) struct UnsignedCommit {
+    pub staged: StagedCommit,
+    body: CommitBody,
+    tokens: Vec<u64>,
+}
+
+struct PendingCommit {
+    commit: Arc<Commit>,
+    head_hash: Hash,
+    batch: AppliedBatch,
+    tokens: Vec<u64>,
+    /// Unverified until there are enough of them.
+    receipts: Vec<Receipt>,
+    required_count: usize,
+    byte_count: usize,
+    signed_at: Timestamp,
+}
+
+impl Writer {
+    pub fn add_receipt(&mut self, counter: Counter, receipt: Receipt) {
+        if let Some(pending) = self.pipeline.iter_mut().find(|pending| pending.commit.head.counter == counter)
+            && pending.receipts.iter().all(|known| known.member_index != receipt.member_index)
+        {
+            // The writer's own receipt goes first, because it needs no verification.
+            let index = if receipt.member_index == WRITER_INDEX { 0 } else { pending.receipts.len() };
+            pending.receipts.insert(index, receipt);
+        }
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        self.pipeline.front().is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
+    }
+
+    /// Returns the index of the last commit that has enough receipts.
+    fn find_certifiable(&self) -> Option<usize> {
+        self.pipeline.iter().rposition(|pending| pending.receipts.len() >= pending.required_count)
+    }
+}
+
+impl PendingCommit {
+    /// Returns the replicas' signatures among the first `required_count` receipts.
+    fn list_signatures<'a>(&'a self, descriptor: &'a Descriptor) -> impl Iterator<Item = (ReceiptPayload, &'a Receipt)> {
+        self.receipts[..self.required_count].iter().filter_map(|receipt| {
+            let member = *descriptor.replicas.get(usize::from(receipt.member_index))?;
+            Some((ReceiptPayload { head_hash: self.head_hash, member }, receipt))
+        })
+    }
+}
+
+impl LocalShard {
+    pub fn start_writer(&mut self, context: &mut Context, term: Term) {
+        self.cancel_fetch(context);
+        self.candidate = None;
+        self.writer = Some(Box::new(Writer {
+            term,
+            started_at: context.now,
+            recent_requests: RecentRequests::new(self.get_state(context).last_head().map_or(0, |head| head.timestamp)),
+            reconfiguration: Reconfiguration::new(context.now),
+            update_count: 0,
+            pipeline: VecDeque::new(),
+            unsent_certificate: None,
+            awaited_sequences: [None; REPLICA_COUNT],
+            latency: 0,
+            retransmitted_at: context.now,
+        }));
+    }
+
+    pub fn get_writer_term(&self) -> Option<Term> {
+        self.writer.as_ref().map(|writer| writer.term)
+    }
+
+    pub fn has_pending_writes(&self) -> bool {
+        !self.queue.is_empty() || self.writer.as_ref().is_some_and(|writer| writer.pipeline.iter().any(|pending| !pending.tokens.is_empty()))
+    }
+
+    /// Returns when the queued writes may be committed, unless they wait for a certificate.
+    pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
+        let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
+        let interval = (writer.latency / COMMITS_PER_ROUND_TRIP).min(MAX_COMMIT_INTERVAL);
+        let previous = writer.pipeline.back().filter(|pending| !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval));
+        Some(previous.map_or(context.now, |pending| pending.signed_at + interval))
+    }
+
+    /// Returns the next commit of this node as candidate or writer, if one is due.
+    pub fn stage_commit(&mut self, context: &mut Context, gossip: &Gossip) -> Option<UnsignedCommit> {
+        if let Some(body) = self.advance_candidate(context, gossip) {
+            return self.stage_body(context, body, Vec::new());
+        }
+        if !self.can_commit(context) {
+            return None;
+        }
+        if let Some(seal) = self.advance_reconfiguration(context, gossip) {
+            return self.stage_body(context, CommitBody::Seal(seal), Vec::new());
+        }
+        self.get_commit_deadline(context).filter(|deadline| *deadline <= context.now)?;
+        let (tokens, mutations) = self.select_mutations(context);
+        self.stage_body(context, CommitBody::Write(mutations), tokens)
+    }
+
+    /// Appends the signed commit and sends it to the replicas and learners.
+    pub fn publish_commit(&mut self, context: &mut Context, unsigned: UnsignedCommit, signature: Signature) {
+        let UnsignedCommit { staged, body, tokens } = unsigned;
+        let commit = Arc::new(Commit { head: Signed { payload: staged.head.clone(), signature }, body });
+        let batch = context.ledger.append_staged(staged, &commit);
+        self.receipt_last_head(context);
+        let required_count = match &commit.body {
+            CommitBody::Seal(Seal { forced: Some(forced), .. }) => forced.list_remaining(self.descriptor(), &context.membership, &context.verifier).len(),
+            _ => get_required_receipt_count(),
+        };
+        let learners = self.list_learners();
+        let writer = self.writer.as_mut().expect("a staged commit is published before any other input");
+        let certificate = writer.unsent_certificate.take().map(|(notice, _)| notice);
+        let (byte_count, head_hash) = (count_value_bytes(&commit), commit.head.compute_hash());
+        let message = ShardMessage::Append { commit: commit.clone(), certificate };
+        writer.pipeline.push_back(PendingCommit { commit, head_hash, batch, tokens, receipts: Vec::new(), required_count, byte_count, signed_at: context.now });
+        context.pending_write_bytes += byte_count;
+        context.counters.signed_commits += 1;
+        self.send_to_peers(context, &message);
+        for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
+            self.send(context, learner, message.clone());
+        }
+    }
+
+    /// Adds the signatures that [`Self::certify_commits`] will verify.
+    pub fn collect_receipt_claims(&self, context: &Context, claims: &mut Vec<Claim>) {
+        if let Some(writer) = &self.writer && let Some(index) = writer.find_certifiable() {
+            let signatures = writer.pipeline[index].list_signatures(self.descriptor());
+            claims.extend(signatures.map(|(payload, receipt)| context.verifier.create_claim(&payload.member.node.key, &payload, &receipt.signature)));
+        }
+    }
+
+    pub fn certify_commits(&mut self, context: &mut Context) {
+        while let Some(writer) = &mut self.writer && let Some(index) = writer.find_certifiable() {
+            let pending = &mut writer.pipeline[index];
+            let invalid = pending.list_signatures(&self.shard.descriptor).find(|(payload, receipt)| {
+                context.verifier.verify_detached(&payload.member.node.key, payload, &receipt.signature).is_err()
+            });
+            if let Some(member_index) = invalid.map(|(_, receipt)| receipt.member_index) {
+                pending.receipts.retain(|receipt| receipt.member_index != member_index);
+                continue;
+            }
+            let mut receipts = std::mem::take(&mut pending.receipts);
+            receipts.truncate(pending.required_count);
+            receipts.sort_unstable_by_key(|receipt| receipt.member_index);
+            let certified = Arc::new(CertifiedHead { head: pending.commit.head.clone(), receipts });
+            self.complete_commits(context, certified);
+        }
+    }
+
+    /// Uses a certificate that the replicas formed without the writer.
+    pub(super) fn adopt_certificate(&mut self, context: &mut Context, certified: &Arc<CertifiedHead>) {
+        if Some(certified.head.counter.term) == self.get_writer_term()
+            && certified.head.counter.sequence >= self.get_settled_length(context)
+            && certified.verify_quorum(self.descriptor(), &context.membership, &context.verifier).is_ok()
+        {
+            self.complete_commits(context, certified.clone());
+        }
+    }
+
+    pub(super) fn handle_receipt(&mut self, from: NodeId, counter: Counter, receipt: Receipt) {
+        let is_from_signer = self.descriptor().replicas.get(usize::from(receipt.member_index)).is_some_and(|replica| replica.node == from);
+        if is_from_signer && let Some(writer) = &mut self.writer {
+            writer.add_receipt(counter, receipt);
+        }
+    }
+
+    pub(super) fn handle_certificate_request(&mut self, context: &mut Context, from: NodeId, sequence: u64) {
+        let Some(index) = self.descriptor().replicas.iter().position(|replica| replica.node == from) else { return };
+        if let Some(certified) = self.get_certified(context).filter(|certified| certified.head.counter.sequence >= sequence) {
+            self.send(context, from, ShardMessage::Certificate(CertificateNotice::from(&**certified)));
+        } else if let Some(writer) = &mut self.writer {
+            writer.awaited_sequences[index] = writer.awaited_sequences[index].max(Some(sequence));
+        }
+    }
+
+    pub(super) fn stop_writer(&mut self, context: &mut Context, reason: &str) {
+        let Some(writer) = self.writer.take() else { return };
+        for pending in writer.pipeline {
+            context.pending_write_bytes -= pending.byte_count;
+            pending.tokens.into_iter().for_each(|token| context.refuse(token, Refusal::OutcomeUnknown(reason.into())));
+        }
+        self.delay_campaign(context);
+    }
+
+    pub(super) fn tick_writer(&mut self, context: &mut Context) {
+        let Some(writer) = &mut self.writer else { return };
+        writer.recent_requests.handle_tick(context);
+        let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping);
+        if writer.is_stalled(context) && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL) {
+            let expired = writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, COMMIT_TIMEOUT));
+            for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
+                context.refuse(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
+            }
+            // A probe makes a replica fetch what it lacks and repeat its last receipt.
+            self.probe_members(context);
+            self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
+        }
+        if let Some((notice, _)) = unsent {
+            self.send_to_peers(context, &ShardMessage::Certificate(notice));
+        }
+        self.check_writer_term(context);
+    }
+
+    fn can_commit(&self, context: &Context) -> bool {
+        self.writer.as_ref().is_some_and(|writer| {
+            writer.pipeline.len() < MAX_PIPELINE_LENGTH
+                && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>() < MAX_PIPELINE_BYTES
+                && !self.get_state(context).last_head().is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
+        })
+    }
+
+    /// Stages `body`, without the mutations that the ledger rejects.
+    fn stage_body(&mut self, context: &mut Context, mut body: CommitBody, mut tokens: Vec<u64>) -> Option<UnsignedCommit> {
+        let term = self.get_writer_term()?;
+        // Only clients' clocks advance the timestamp, so a writer's wrong clock cannot expire their request ids.
+        let previous = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
+        let timestamp = body.mutations().iter().map(|mutation| mutation.request_id.created_at).fold(previous, u64::max);
+        while body.kind() != HeadKind::Write || !tokens.is_empty() {
+            match (context.ledger.stage_commit(&self.shard.id, term, context.me, timestamp, &body), &mut body) {
+                (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens }),
+                (Err(CommitError::Mutation { index, reason }), CommitBody::Write(mutations)) => {
+                    mutations.remove(index);
+                    context.refuse(tokens.remove(index), Refusal::Invalid(reason));
+                }
+                (Err(error), _) => {
+                    tracing::warn!(shard = ?self.shard.id, %error, "the writer cannot build a commit");
+                    tokens.into_iter().for_each(|token| context.refuse(token, Refusal::Unavailable(error.to_string())));
+                    self.stop_writer(context, "the writer cannot build a commit");
+                    break;
+                }
+            }
+        }
+        None
+    }
+
+    fn complete_commits(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
+        let Some(writer) = &mut self.writer else { return };
+        let counter = certified.head.counter;
+        let notice = CertificateNotice::from(&*certified);
+        let is_term_start = certified.head.kind == HeadKind::TermStart;
+        for (awaited, replica) in writer.awaited_sequences.iter_mut().zip(&self.shard.descriptor.replicas) {
+            if awaited.is_some() || is_term_start {
+                awaited.take_if(|sequence| *sequence <= counter.sequence);
+                context.send_shard_message(replica.node, self.shard.id, ShardMessage::Certificate(notice.clone()));
+            }
+        }
+        writer.unsent_certificate = Some((notice, context.now));
+        let count = writer.pipeline.partition_point(|pending| pending.commit.head.counter <= counter);
+        let completed: Vec<_> = writer.pipeline.drain(..count).collect();
+        let update_count: u64 = completed.iter().map(|pending| pending.batch.headers.len() as u64).sum();
+        writer.update_count += update_count;
+        context.counters.saved_updates += update_count;
+        if let Some(last) = completed.last() {
+            writer.latency = (3 * writer.latency + context.now.saturating_sub(last.signed_at).min(SECOND)) / 4;
+        }
+        for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
+            context.pending_write_bytes -= byte_count;
+            let certificate = Arc::new(self.build_certificate(context, &certified, &commit.head));
+            let batch_size = batch.headers.len() as u32;
+            for (token, header) in tokens.into_iter().zip(batch.headers) {
+                let path = batch.log.prove_inclusion(header.counter.index.into(), batch_size.into());
+                let saved = SavedRecord { record: BatchedRecord { header, batch_size, path }, certificate: certificate.clone() };
+                context.reply(token, Response::Saved(Box::new(saved)));
+            }
+        }
+        self.apply_certificate(context, certified);
+        self.leadership.complete_resume(context);
+    }
+}
