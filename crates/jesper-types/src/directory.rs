@@ -131,6 +131,9 @@ impl Shard {
     pub fn verify_succession(&self, succession: &Succession, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
         let Succession { seal, certificate } = succession;
         let head = certificate.head();
+        if head.shard != self.id {
+            return Err(VerifyError::WrongShard);
+        }
         if head.kind != HeadKind::Seal || head.batch_root != seal.compute_hash() {
             return Err(VerifyError::RootMismatch("seal"));
         }

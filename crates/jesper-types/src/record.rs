@@ -168,6 +168,9 @@ impl RecordHeader {
         }
         self.removed.extend(versions);
         self.removed.sort_unstable();
+        if !self.removed.is_sorted_by(|first, second| first.last < second.first) {
+            return None;
+        }
         self.removed.dedup_by(|next, merged| {
             let is_adjacent = next.first <= merged.last + 1;
             if is_adjacent {

@@ -16,6 +16,8 @@ pub struct NodeStatus {
     pub evidence: Vec<(Hash, Timestamp)>,
     /// Peers that failed this node's probes or audits, most recent last.
     pub suspicions: Vec<Suspicion>,
+    /// The labs that a recent fork limits to the base tier.
+    pub penalized_labs: Vec<LabId>,
     pub counters: Counters,
 }
 
