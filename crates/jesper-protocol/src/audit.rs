@@ -8,7 +8,10 @@ use jesper_types::{
     status::{Suspicion, SuspicionReason},
     *,
 };
-use rand::{Rng, seq::{IndexedRandom, IteratorRandom}};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use crate::{
     MILLISECOND, SECOND,
@@ -59,17 +62,27 @@ impl Auditor {
                 self.schedule_repair(shard, get_address(&header));
             }
             self.retry_challenges(context, shards);
-            self.repairs.retain(|(shard, address)| shards.contains_key(shard) && matches!(read_value(context, shard, address), Some((_, None))));
+            self.repairs.retain(|(shard, address)| {
+                shards.contains_key(shard) && matches!(read_value(context, shard, address), Some((_, None)))
+            });
             for (shard, address) in &self.repairs {
                 if let Some(&peer) = shards[shard].list_peers(context).choose(&mut context.rng) {
-                    context.send(peer, PeerMessage::Audit(*shard, AuditMessage::RequestValue(address.clone())));
+                    context
+                        .send(peer, PeerMessage::Audit(*shard, AuditMessage::RequestValue(address.clone())));
                 }
             }
         }
-        if context.poll_interval(&mut self.audited_at, context.membership.limits().audit_interval_ms * MILLISECOND) {
+        if context
+            .poll_interval(&mut self.audited_at, context.membership.limits().audit_interval_ms * MILLISECOND)
+        {
             let me = context.me;
-            let local = shards.values().filter(|local| local.descriptor().replicas.contains(&me)).choose(&mut context.rng);
-            if let Some(local) = local && let Some(&peer) = local.list_peers(context).choose(&mut context.rng) {
+            let local = shards
+                .values()
+                .filter(|local| local.descriptor().replicas.contains(&me))
+                .choose(&mut context.rng);
+            if let Some(local) = local
+                && let Some(&peer) = local.list_peers(context).choose(&mut context.rng)
+            {
                 let headers = sample_records(context, &local.shard.id);
                 self.start_challenge(context, local, peer, headers);
             }
@@ -77,37 +90,59 @@ impl Auditor {
     }
 
     /// Handles a message from `from`, a replica of `local`.
-    pub fn handle_message(&mut self, context: &mut Context, gossip: &mut Gossip, local: &LocalShard, from: NodeId, message: AuditMessage) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        local: &LocalShard,
+        from: NodeId,
+        message: AuditMessage,
+    ) {
         let shard = local.shard.id;
         match message {
-            AuditMessage::Challenge { records, .. } | AuditMessage::Withhold { records, .. } if records.len() > MAX_SAMPLE_COUNT => {}
+            AuditMessage::Challenge { records, .. } | AuditMessage::Withhold { records, .. }
+                if records.len() > MAX_SAMPLE_COUNT => {}
             AuditMessage::Challenge { nonce, records } => {
                 let answers = self.answer_challenge(context, &shard, nonce, records);
                 context.send(from, PeerMessage::Audit(shard, AuditMessage::Answer { nonce, answers }));
             }
-            AuditMessage::Answer { nonce, answers } => self.check_answers(context, gossip, local, from, nonce, answers),
-            AuditMessage::Withhold { lab, records } => self.withhold_records(context, (shard, lab, from), records),
+            AuditMessage::Answer { nonce, answers } => {
+                self.check_answers(context, gossip, local, from, nonce, answers)
+            }
+            AuditMessage::Withhold { lab, records } => {
+                self.withhold_records(context, (shard, lab, from), records)
+            }
             AuditMessage::Recheck { node, record } => {
-                if local.descriptor().has_replica_node(&node) && let Some((stored, _)) = read_value(context, &shard, &record) {
+                if local.descriptor().has_replica_node(&node)
+                    && let Some((stored, _)) = read_value(context, &shard, &record)
+                {
                     self.challenges.remove(&(shard, node));
                     self.start_challenge(context, local, node, vec![stored.header]);
                 }
             }
             AuditMessage::RequestValue(address) => {
-                let is_withheld = self.withheld.iter().any(|(key, (records, _))| (key.0, key.1) == (shard, from.lab) && records.contains(&address));
+                let is_withheld = self.withheld.iter().any(|(key, (records, _))| {
+                    (key.0, key.1) == (shard, from.lab) && records.contains(&address)
+                });
                 if !is_withheld && let Some((_, Some(value))) = read_value(context, &shard, &address) {
                     context.send(from, PeerMessage::Audit(shard, AuditMessage::Value(address, value)));
                 }
             }
             AuditMessage::Value(address, value) => {
                 if let Some((stored, None)) = read_value(context, &shard, &address) {
-                    context.counters.repaired_values += u64::from(context.ledger.repair_value(&shard, &stored.header, &value));
+                    context.counters.repaired_values +=
+                        u64::from(context.ledger.repair_value(&shard, &stored.header, &value));
                 }
             }
         }
     }
 
-    fn withhold_records(&mut self, context: &mut Context, key: (ShardId, LabId, NodeId), records: Vec<RecordAddress>) {
+    fn withhold_records(
+        &mut self,
+        context: &mut Context,
+        key: (ShardId, LabId, NodeId),
+        records: Vec<RecordAddress>,
+    ) {
         // Only the first audit in a deadline pauses transfers, so that audits cannot starve a lagging replica.
         if !self.withheld.keys().any(|other| (other.0, other.1) == (key.0, key.1)) {
             context.withheld_transfers.insert((key.0, key.1), context.now);
@@ -115,20 +150,31 @@ impl Auditor {
         self.withheld.insert(key, (records, context.now));
     }
 
-    fn start_challenge(&mut self, context: &mut Context, local: &LocalShard, peer: NodeId, headers: Vec<RecordHeader>) {
+    fn start_challenge(
+        &mut self,
+        context: &mut Context,
+        local: &LocalShard,
+        peer: NodeId,
+        headers: Vec<RecordHeader>,
+    ) {
         let shard = local.shard.id;
-        let is_busy = self.challenges.contains_key(&(shard, peer)) || self.challenges.len() >= MAX_PENDING_CHALLENGES;
+        let is_busy =
+            self.challenges.contains_key(&(shard, peer)) || self.challenges.len() >= MAX_PENDING_CHALLENGES;
         if headers.is_empty() || is_busy || peer == context.me.node || context.is_down(&peer) {
             return;
         }
         let records: Vec<_> = headers.iter().map(get_address).collect();
         for other in local.list_peers(context).into_iter().filter(|other| *other != peer) {
-            context.send(other, PeerMessage::Audit(shard, AuditMessage::Withhold { lab: peer.lab, records: records.clone() }));
+            context.send(
+                other,
+                PeerMessage::Audit(shard, AuditMessage::Withhold { lab: peer.lab, records: records.clone() }),
+            );
         }
         self.withhold_records(context, (shard, peer.lab, context.me.node), records.clone());
         let nonce = context.rng.random();
         context.send(peer, PeerMessage::Audit(shard, AuditMessage::Challenge { nonce, records }));
-        self.challenges.insert((shard, peer), Challenge { nonce, headers, attempt_count: 1, started_at: context.now });
+        self.challenges
+            .insert((shard, peer), Challenge { nonce, headers, attempt_count: 1, started_at: context.now });
     }
 
     fn retry_challenges(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
@@ -140,47 +186,79 @@ impl Auditor {
             }
             challenge.headers.retain(|header| read_value(context, &shard, &get_address(header)).is_some());
             let Some(first) = challenge.headers.first() else { return false };
-            if challenge.attempt_count >= MAX_ATTEMPT_COUNT && context.has_elapsed(challenge.started_at, grace_period) {
+            if challenge.attempt_count >= MAX_ATTEMPT_COUNT
+                && context.has_elapsed(challenge.started_at, grace_period)
+            {
                 record_failure(context, local, peer, first);
                 return false;
             }
             context.probe(peer);
             if !context.is_down(&peer) {
-                (challenge.attempt_count, challenge.nonce) = (challenge.attempt_count + 1, context.rng.random());
+                (challenge.attempt_count, challenge.nonce) =
+                    (challenge.attempt_count + 1, context.rng.random());
                 let records = challenge.headers.iter().map(get_address).collect();
-                context.send(peer, PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }));
+                context.send(
+                    peer,
+                    PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }),
+                );
             }
             true
         });
     }
 
-    fn answer_challenge(&mut self, context: &Context, shard: &ShardId, nonce: u64, records: Vec<RecordAddress>) -> Vec<AuditAnswer> {
+    fn answer_challenge(
+        &mut self,
+        context: &Context,
+        shard: &ShardId,
+        nonce: u64,
+        records: Vec<RecordAddress>,
+    ) -> Vec<AuditAnswer> {
         let mut digests = Vec::new();
         let mut byte_count = 0;
         let mut results = Vec::new();
         for address in records {
-            results.push(match read_value(context, shard, &address).filter(|_| byte_count <= MAX_SAMPLE_BYTES) {
-                Some((stored, Some(value))) => {
-                    byte_count += value.len() as u64;
-                    let statement = build_statement(context.me.node, nonce, &stored.header, stored.header.value_hash);
-                    digests.push(statement.compute_digest(context.verifier.pool()));
-                    Ok(value)
-                }
-                Some((_, None)) => {
-                    self.schedule_repair(*shard, address);
-                    Err(AuditAnswer::Lost)
-                }
-                None => Err(AuditAnswer::NotHeld),
-            });
+            results.push(
+                match read_value(context, shard, &address).filter(|_| byte_count <= MAX_SAMPLE_BYTES) {
+                    Some((stored, Some(value))) => {
+                        byte_count += value.len() as u64;
+                        let statement =
+                            build_statement(context.me.node, nonce, &stored.header, stored.header.value_hash);
+                        digests.push(statement.compute_digest(context.verifier.pool()));
+                        Ok(value)
+                    }
+                    Some((_, None)) => {
+                        self.schedule_repair(*shard, address);
+                        Err(AuditAnswer::Lost)
+                    }
+                    None => Err(AuditAnswer::NotHeld),
+                },
+            );
         }
         let mut signatures = context.key.sign_digests(&digests).into_iter();
-        let mut sign_value = |value| AuditAnswer::Value { value, signature: signatures.next().expect("each value has a digest") };
+        let mut sign_value = |value| AuditAnswer::Value {
+            value,
+            signature: signatures.next().expect("each value has a digest"),
+        };
         results.into_iter().map(|result| result.map_or_else(|answer| answer, &mut sign_value)).collect()
     }
 
-    fn check_answers(&mut self, context: &mut Context, gossip: &mut Gossip, local: &LocalShard, from: NodeId, nonce: u64, answers: Vec<AuditAnswer>) {
+    fn check_answers(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        local: &LocalShard,
+        from: NodeId,
+        nonce: u64,
+        answers: Vec<AuditAnswer>,
+    ) {
         let key = (local.shard.id, from);
-        let Some(challenge) = self.challenges.get_mut(&key).filter(|challenge| challenge.nonce == nonce && challenge.headers.len() == answers.len()) else { return };
+        let Some(challenge) = self
+            .challenges
+            .get_mut(&key)
+            .filter(|challenge| challenge.nonce == nonce && challenge.headers.len() == answers.len())
+        else {
+            return;
+        };
         let mut failed = None;
         for (header, answer) in std::mem::take(&mut challenge.headers).into_iter().zip(answers) {
             match answer {
@@ -188,9 +266,15 @@ impl Auditor {
                 AuditAnswer::Lost => failed = Some(header),
                 AuditAnswer::Value { value, .. } if header.matches_value(&value) => {}
                 AuditAnswer::Value { value, signature } => {
-                    let statement = Signed { payload: build_statement(from, nonce, &header, hash_value(&value)), signature };
+                    let statement = Signed {
+                        payload: build_statement(from, nonce, &header, hash_value(&value)),
+                        signature,
+                    };
                     // With an invalid signature the answer is no evidence, but it still fails the audit.
-                    let _ = gossip.publish_evidence(context, Evidence::FalseAudit(Box::new(FalseAudit { statement, header: header.clone() })));
+                    let _ = gossip.publish_evidence(
+                        context,
+                        Evidence::FalseAudit(Box::new(FalseAudit { statement, header: header.clone() })),
+                    );
                     failed = Some(header);
                 }
             }
@@ -217,10 +301,17 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
     let suspicion = Suspicion { node, shard, reason: SuspicionReason::FailedAudit, since: context.now };
     // Asking again for each failed recheck would never end.
     if context.failed_audits.get(&node).is_none_or(|known| context.has_elapsed(known.since, AUDIT_DEADLINE)) {
-        tracing::warn!(node = context.membership.get_node_name(&node), ?shard, "a replica failed a storage audit");
+        tracing::warn!(
+            node = context.membership.get_node_name(&node),
+            ?shard,
+            "a replica failed a storage audit"
+        );
         context.failed_audits.insert(node, suspicion);
         for peer in local.list_peers(context).into_iter().filter(|peer| *peer != node) {
-            context.send(peer, PeerMessage::Audit(shard, AuditMessage::Recheck { node, record: get_address(header) }));
+            context.send(
+                peer,
+                PeerMessage::Audit(shard, AuditMessage::Recheck { node, record: get_address(header) }),
+            );
         }
     }
 }
@@ -231,10 +322,13 @@ fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeader> {
     let mut byte_count = 0;
     for index in 0..MAX_SAMPLE_COUNT {
         let location = context.ledger.select_record(shard, context.rng.random(), index % 2 == 1);
-        let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else { continue };
+        let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else {
+            continue;
+        };
         let depth = context.rng.random_range(0..latest.header.version.clamp(1, MAX_SAMPLE_DEPTH));
         let removed = latest.header.clone();
-        let mut chain = std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
+        let mut chain =
+            std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
         let Some(header) = chain.nth(depth as usize).map(|stored| stored.header) else { continue };
         if header.value_size > 0 && !removed.is_removed(header.version) && !headers.contains(&header) {
             byte_count += u64::from(header.value_size);
@@ -248,12 +342,20 @@ fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeader> {
 }
 
 /// Returns a retained record with its verified value, or without one if the value is lost.
-fn read_value(context: &Context, shard: &ShardId, address: &RecordAddress) -> Option<(StoredRecord, Option<bytes::Bytes>)> {
+fn read_value(
+    context: &Context,
+    shard: &ShardId,
+    address: &RecordAddress,
+) -> Option<(StoredRecord, Option<bytes::Bytes>)> {
     let latest = context.ledger.find_record(shard, &address.key).ok()??;
     let latest_header = latest.header.clone();
-    let chain = std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
+    let chain =
+        std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
     let stored = chain.take(MAX_LOOKUP_DEPTH).find(|stored| stored.header.counter <= address.counter)?;
-    if stored.header.counter != address.counter || !stored.header.is_live || latest_header.is_removed(stored.header.version) {
+    if stored.header.counter != address.counter
+        || !stored.header.is_live
+        || latest_header.is_removed(stored.header.version)
+    {
         return None;
     }
     let value = context.ledger.read_value(&stored).ok().filter(|value| stored.header.matches_value(value));

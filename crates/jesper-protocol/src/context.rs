@@ -54,7 +54,9 @@ pub(crate) struct Context {
     pub failed_audits: BTreeMap<NodeId, Suspicion>,
     /// Labs under audit, which get no state transfer of a shard until the given time.
     pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
-    pub tiers: BTreeMap<LabId, usize>,
+    tiers: BTreeMap<LabId, usize>,
+    /// The labs that a recent fork limits to the base tier.
+    pub penalized_labs: std::collections::BTreeSet<LabId>,
     /// The bytes that state transfers may still send in this tick.
     pub transfer_budget: i64,
     /// The value bytes of all writes that are queued or not yet certified.
@@ -63,7 +65,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(node: NodeId, key: SecretKey, membership: Arc<Membership>, ledger: Ledger, seed: [u8; 32], now: Timestamp) -> Self {
+    pub fn new(
+        node: NodeId,
+        key: SecretKey,
+        membership: Arc<Membership>,
+        ledger: Ledger,
+        seed: [u8; 32],
+        now: Timestamp,
+    ) -> Self {
         Self {
             now,
             me: Member { node, incarnation: ledger.incarnation() },
@@ -81,6 +90,7 @@ impl Context {
             new_successions: Vec::new(),
             failed_audits: BTreeMap::new(),
             withheld_transfers: BTreeMap::new(),
+            penalized_labs: Default::default(),
             transfer_budget: 0,
             pending_write_bytes: 0,
             is_stopping: false,
@@ -142,7 +152,8 @@ impl Context {
             return Some(SuspicionReason::FailedAudit);
         }
         let grace_period = self.membership.limits().repair_grace_ms * crate::MILLISECOND;
-        self.has_elapsed(self.liveness.get_down_since(node)?, grace_period).then_some(SuspicionReason::Unreachable)
+        self.has_elapsed(self.liveness.get_down_since(node)?, grace_period)
+            .then_some(SuspicionReason::Unreachable)
     }
 
     /// Stores `tiers`, so that a restarted node does not apply the base tier's quota to every lab.
@@ -154,7 +165,7 @@ impl Context {
     }
 
     pub fn get_tier(&self, lab: &LabId) -> usize {
-        self.tiers.get(lab).copied().unwrap_or(0)
+        self.tiers.get(lab).filter(|_| !self.penalized_labs.contains(lab)).copied().unwrap_or(0)
     }
 
     /// Verifies and stores `succession`. Returns whether it is new.
@@ -163,7 +174,10 @@ impl Context {
         if is_new {
             // Sequences rise along a lineage, so key order lists parents first.
             let sequence = succession.certificate.head().counter.sequence.to_be_bytes();
-            self.ledger.put_metadata(&[SUCCESSION_PREFIX, &sequence, &succession.parent().0].concat(), encode(succession));
+            self.ledger.put_metadata(
+                &[SUCCESSION_PREFIX, &sequence, &succession.parent().0].concat(),
+                encode(succession),
+            );
             self.new_successions.push(succession.clone());
         }
         Ok(is_new)

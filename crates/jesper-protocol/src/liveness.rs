@@ -85,7 +85,9 @@ impl Liveness {
                 probe.down_since = Some(now);
                 self.generation += 1;
             }
-            if probe.tick_count > 1 && (probe.tick_count.is_power_of_two() || probe.tick_count % MAX_PING_INTERVAL_TICKS == 0) {
+            if probe.tick_count > 1
+                && (probe.tick_count.is_power_of_two() || probe.tick_count % MAX_PING_INTERVAL_TICKS == 0)
+            {
                 targets.push(*node);
             }
         }

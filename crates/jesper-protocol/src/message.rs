@@ -31,24 +31,44 @@ pub enum PeerMessage {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ShardMessage {
-    Append { commit: Arc<Commit>, certificate: Option<CertificateNotice> },
-    Receipt { counter: Counter, receipt: Receipt },
-    RequestCertificate { sequence: u64 },
+    Append {
+        commit: Arc<Commit>,
+        certificate: Option<CertificateNotice>,
+    },
+    Receipt {
+        counter: Counter,
+        receipt: Receipt,
+    },
+    RequestCertificate {
+        sequence: u64,
+    },
     Certificate(CertificateNotice),
     /// A report that asks for one in return.
     Probe(Arc<Report>),
     Report(Arc<Report>),
-    Prepare { term: Term, incarnation: u64 },
+    Prepare {
+        term: Term,
+        incarnation: u64,
+    },
     Promise(Box<Signed<Promise>>),
     Fetch(FetchRequest),
-    FetchMore { id: u64, page_index: u64 },
-    Fetched { id: u64, reply: FetchReply },
+    FetchMore {
+        id: u64,
+        page_index: u64,
+    },
+    Fetched {
+        id: u64,
+        reply: FetchReply,
+    },
     /// Asks the receiver to copy and follow the shard without a vote.
     Learn,
     Propose(Box<SealPlan>),
     Approve(Receipt),
     /// The sender's own probes or audits of `node` failed.
-    Complaint { node: NodeId, reason: SuspicionReason },
+    Complaint {
+        node: NodeId,
+        reason: SuspicionReason,
+    },
 }
 
 /// The receipts that certify a head which the receiver already holds.
@@ -82,7 +102,11 @@ pub struct FetchRequest {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum FetchReply {
     Refused,
-    Page { index: u64, target: Arc<CertifiedHead>, page: Box<TransferPage> },
+    Page {
+        index: u64,
+        target: Arc<CertifiedHead>,
+        page: Box<TransferPage>,
+    },
     Tail {
         /// Each commit, with its path to `anchor` if it precedes the anchor.
         commits: Vec<(Arc<Commit>, Vec<Hash>)>,
@@ -109,12 +133,24 @@ pub struct RecordAddress {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AuditMessage {
-    Challenge { nonce: u64, records: Vec<RecordAddress> },
-    Answer { nonce: u64, answers: Vec<AuditAnswer> },
+    Challenge {
+        nonce: u64,
+        records: Vec<RecordAddress>,
+    },
+    Answer {
+        nonce: u64,
+        answers: Vec<AuditAnswer>,
+    },
     /// Asks a co-replica to supply no values of these records to `lab` until the audit's deadline.
-    Withhold { lab: LabId, records: Vec<RecordAddress> },
+    Withhold {
+        lab: LabId,
+        records: Vec<RecordAddress>,
+    },
     /// Asks a co-replica to challenge `node` for a record that it failed to return to the sender.
-    Recheck { node: NodeId, record: RecordAddress },
+    Recheck {
+        node: NodeId,
+        record: RecordAddress,
+    },
     RequestValue(RecordAddress),
     Value(RecordAddress, Bytes),
 }
@@ -122,7 +158,10 @@ pub enum AuditMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AuditAnswer {
     /// `signature` covers the [`AuditStatement`] for `value`.
-    Value { value: Bytes, signature: Signature },
+    Value {
+        value: Bytes,
+        signature: Signature,
+    },
     Lost,
     /// The node is behind, or the owner has removed the value. The challenge stays pending.
     NotHeld,
@@ -136,7 +175,9 @@ impl PeerMessage {
     /// Returns whether the message may be large, so that it must not delay small ones.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Shard(_, ShardMessage::Append { commit, .. }) => count_value_bytes(commit) > BULK_COMMIT_BYTES,
+            Self::Shard(_, ShardMessage::Append { commit, .. }) => {
+                count_value_bytes(commit) > BULK_COMMIT_BYTES
+            }
             Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { .. }, .. }) => true,
             Self::Audit(_, AuditMessage::Answer { .. } | AuditMessage::Value(..)) => true,
             _ => false,

@@ -30,7 +30,14 @@ impl RollbackDetector {
     pub fn new(context: &mut Context) -> Self {
         let process_nonce = context.rng.random();
         let own = sign_position(context, process_nonce);
-        Self { start_position: own.position, own, signed_at: context.now, announced_at: Default::default(), unsaved: BTreeMap::new(), saved_at: context.now }
+        Self {
+            start_position: own.position,
+            own,
+            signed_at: context.now,
+            announced_at: Default::default(),
+            unsaved: BTreeMap::new(),
+            saved_at: context.now,
+        }
     }
 
     /// Returns this node's position if `peer` has not received it recently.
@@ -45,7 +52,12 @@ impl RollbackDetector {
     }
 
     /// Returns whether `position` proves that this node started from an old disk.
-    pub fn handle_position(&mut self, context: &mut Context, from: NodeId, position: Arc<Signed<LogPosition>>) -> bool {
+    pub fn handle_position(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        position: Arc<Signed<LogPosition>>,
+    ) -> bool {
         if position.member.node != from {
             return position.member == context.me
                 && position.process_nonce != self.own.process_nonce
@@ -56,7 +68,9 @@ impl RollbackDetector {
             let load_saved = || decode(context.ledger.get_metadata(&get_metadata_key(&from))?).ok();
             let get_rank = |entry: &LogPosition| (entry.member.incarnation, entry.position);
             match self.unsaved.get(&from).cloned().or_else(load_saved) {
-                Some(known) if get_rank(&known) > get_rank(&position) => context.send(from, PeerMessage::Position(known)),
+                Some(known) if get_rank(&known) > get_rank(&position) => {
+                    context.send(from, PeerMessage::Position(known))
+                }
                 Some(known) if known == position => {}
                 _ => drop(self.unsaved.insert(from, position)),
             }
@@ -74,7 +88,8 @@ impl RollbackDetector {
 }
 
 fn sign_position(context: &Context, process_nonce: u64) -> Arc<Signed<LogPosition>> {
-    let position = LogPosition { member: context.me, process_nonce, position: context.ledger.durable_position() };
+    let position =
+        LogPosition { member: context.me, process_nonce, position: context.ledger.durable_position() };
     Arc::new(context.key.sign(context.verifier.pool(), position))
 }
 

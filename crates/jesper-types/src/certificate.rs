@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Claim, Descriptor, Hash, Head, Member, Membership, QUORUM_SIZE, Signable, Signature, Signed, Verifier,
-    VerifyError, WRITER_INDEX,
+    BatchedRecord, Claim, Descriptor, Hash, Head, Member, Membership, QUORUM_SIZE, Signable, Signature,
+    Signed, Verifier, VerifyError, WRITER_INDEX,
     sabotage::{Rule, is_enforced},
 };
 
@@ -66,7 +66,12 @@ impl Receipt {
 
 impl Signed<Head> {
     /// Verifies that a node of the descriptor's owner signed this head. The caller matches `shard`.
-    pub fn verify_signer(&self, descriptor: &Descriptor, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub fn verify_signer(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         let signer = self.signer.node;
         if signer.lab != descriptor.owner {
             return Err(VerifyError::WrongSigner(signer));
@@ -84,13 +89,24 @@ impl CertifiedHead {
         let head_hash = self.head.compute_hash();
         let receipts = self.receipts.iter().take(usize::from(WRITER_INDEX) + 1).filter_map(|receipt| {
             let member = receipt.find_member(descriptor, &self.head)?;
-            Some(verifier.create_claim(&member.node.key, &ReceiptPayload { head_hash, member }, &receipt.signature))
+            Some(verifier.create_claim(
+                &member.node.key,
+                &ReceiptPayload { head_hash, member },
+                &receipt.signature,
+            ))
         });
-        receipts.chain([verifier.create_claim(&self.head.signer.node.key, &*self.head, &self.head.signature)]).collect()
+        receipts
+            .chain([verifier.create_claim(&self.head.signer.node.key, &*self.head, &self.head.signature)])
+            .collect()
     }
 
     /// Verifies the owner's signature and a quorum of receipts. The caller matches `head.shard`.
-    pub fn verify_quorum(&self, descriptor: &Descriptor, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub fn verify_quorum(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         let required = get_required_receipt_count();
         if self.receipts.len() < required {
             return Err(VerifyError::MissingReceipts { actual: self.receipts.len(), required });
@@ -98,7 +114,12 @@ impl CertifiedHead {
         self.verify_signatures(descriptor, membership, verifier)
     }
 
-    pub(crate) fn verify_signatures(&self, descriptor: &Descriptor, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub(crate) fn verify_signatures(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         if !self.receipts.is_sorted_by(|first, second| first.member_index < second.member_index) {
             return Err(VerifyError::InvalidReceiptIndex);
         }
@@ -106,8 +127,13 @@ impl CertifiedHead {
         self.head.verify_signer(descriptor, membership, verifier)?;
         let head_hash = self.head.compute_hash();
         self.receipts.iter().try_for_each(|receipt| {
-            let member = receipt.find_member(descriptor, &self.head).ok_or(VerifyError::InvalidReceiptIndex)?;
-            verifier.verify_detached(&member.node.key, &ReceiptPayload { head_hash, member }, &receipt.signature)
+            let member =
+                receipt.find_member(descriptor, &self.head).ok_or(VerifyError::InvalidReceiptIndex)?;
+            verifier.verify_detached(
+                &member.node.key,
+                &ReceiptPayload { head_hash, member },
+                &receipt.signature,
+            )
         })
     }
 }
@@ -118,7 +144,12 @@ impl Certificate {
         self.ancestor.as_ref().map_or(&self.certified.head, |ancestor| &ancestor.head)
     }
 
-    pub(crate) fn verify_ancestry(&self, descriptor: &Descriptor, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub(crate) fn verify_ancestry(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         let Some(ancestor) = &self.ancestor else { return Ok(()) };
         if ancestor.head.shard != self.certified.head.shard {
             return Err(VerifyError::WrongShard);

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Descriptor, Hash, Head, HeadKind, Member, Mutation, ShardId, Signable, Signed, Term, hash_object, NodeId, Receipt, REPLICA_COUNT, status::SuspicionReason};
+use crate::{
+    Descriptor, Hash, Head, HeadKind, Member, Mutation, NodeId, REPLICA_COUNT, Receipt, ShardId, Signable,
+    Signed, Term, hash_object, status::SuspicionReason,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, CertifiedHead, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId, Member, Membership,
-    QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
+    Certificate, CertifiedHead, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId, Member,
+    Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
 };
 
 /// A certified seal: the link from a shard to its successors.
@@ -54,14 +54,18 @@ impl Seal {
                     && left.range.end.as_ref() == Some(&right.range.start)
                     && right.range.end == parent.range.end
                     && [left.slot, right.slot] == parent.slot.split()
-                    && [left, right].iter().all(|half| !half.range.is_empty() && half.replicas == parent.replicas)
+                    && [left, right]
+                        .iter()
+                        .all(|half| !half.range.is_empty() && half.replicas == parent.replicas)
             }
             _ => false,
         };
         let is_valid = |successor: &Descriptor| {
             successor.owner == parent.owner
                 && successor.has_distinct_labs()
-                && successor.origin.is_some_and(|origin| (origin.parent, origin.counter) == (head.shard, head.counter))
+                && successor
+                    .origin
+                    .is_some_and(|origin| (origin.parent, origin.counter) == (head.shard, head.counter))
         };
         if !tiles_parent {
             return Err(VerifyError::InvalidSeal("the successors do not tile the parent"));
@@ -85,8 +89,14 @@ impl ForcedStart {
     }
 
     /// Returns the member indexes that must all receipt a forced seal.
-    pub fn list_remaining(&self, descriptor: &Descriptor, membership: &Membership, verifier: &Verifier) -> Vec<u8> {
-        let is_remaining = |index: &u8| !self.is_gone(&descriptor.replicas[usize::from(*index)], membership, verifier);
+    pub fn list_remaining(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Vec<u8> {
+        let is_remaining =
+            |index: &u8| !self.is_gone(&descriptor.replicas[usize::from(*index)], membership, verifier);
         (0..WRITER_INDEX).filter(is_remaining).chain([WRITER_INDEX]).collect()
     }
 }
@@ -99,12 +109,20 @@ impl Shard {
 
     /// Returns the root of this shard's tree at `head`, which is its base or one of its own heads.
     pub fn get_tree_root(&self, head: &Head) -> Hash {
-        self.descriptor.origin.filter(|_| head.shard != self.id).map_or(head.tree_root, |origin| origin.tree_root)
+        self.descriptor
+            .origin
+            .filter(|_| head.shard != self.id)
+            .map_or(head.tree_root, |origin| origin.tree_root)
     }
 
     /// Verifies that `certified` is this shard's base or one of its certified heads, and returns
     /// the tree root against which proofs verify.
-    pub fn verify_head(&self, certified: &CertifiedHead, membership: &Membership, verifier: &Verifier) -> Result<Hash, VerifyError> {
+    pub fn verify_head(
+        &self,
+        certified: &CertifiedHead,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<Hash, VerifyError> {
         if certified.head.shard == self.id {
             if certified.head.is_sealed() {
                 return Err(VerifyError::InvalidSeal("a head at or after a seal serves no reads"));
@@ -117,9 +135,16 @@ impl Shard {
     }
 
     /// Verifies that `saved.record` was saved in this shard.
-    pub fn verify_saved(&self, saved: &SavedRecord, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub fn verify_saved(
+        &self,
+        saved: &SavedRecord,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         let certificate = &saved.certificate;
-        if certificate.certified.head.shard != self.id || !self.descriptor.range.contains(saved.record.header.key.as_bytes()) {
+        if certificate.certified.head.shard != self.id
+            || !self.descriptor.range.contains(saved.record.header.key.as_bytes())
+        {
             return Err(VerifyError::WrongShard);
         }
         certificate.certified.verify_quorum(&self.descriptor, membership, verifier)?;
@@ -128,7 +153,12 @@ impl Shard {
     }
 
     /// Verifies that `succession`, whose parent is this shard, is a valid and certified seal.
-    pub fn verify_succession(&self, succession: &Succession, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+    pub fn verify_succession(
+        &self,
+        succession: &Succession,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<(), VerifyError> {
         let Succession { seal, certificate } = succession;
         let head = certificate.head();
         if head.shard != self.id {
@@ -140,11 +170,16 @@ impl Shard {
         seal.verify_successors(&self.descriptor, head)?;
         certificate.verify_ancestry(&self.descriptor, membership, verifier)?;
         let certified = &certificate.certified;
-        let Some(forced) = &seal.forced else { return certified.verify_quorum(&self.descriptor, membership, verifier) };
+        let Some(forced) = &seal.forced else {
+            return certified.verify_quorum(&self.descriptor, membership, verifier);
+        };
         let remaining = forced.list_remaining(&self.descriptor, membership, verifier);
-        let has_receipt = |index: &u8| certified.receipts.iter().any(|receipt| receipt.member_index == *index);
+        let has_receipt =
+            |index: &u8| certified.receipts.iter().any(|receipt| receipt.member_index == *index);
         if remaining.len() > QUORUM_SIZE || !remaining.iter().all(has_receipt) {
-            return Err(VerifyError::InvalidSeal("a forced seal needs two gone replicas and all remaining members"));
+            return Err(VerifyError::InvalidSeal(
+                "a forced seal needs two gone replicas and all remaining members",
+            ));
         }
         certified.verify_signatures(&self.descriptor, membership, verifier)
     }
@@ -167,13 +202,20 @@ impl Directory {
     }
 
     /// Verifies and adds `succession`. Returns whether it is new.
-    pub fn add_succession(&mut self, succession: &Arc<Succession>, membership: &Membership, verifier: &Verifier) -> Result<bool, VerifyError> {
+    pub fn add_succession(
+        &mut self,
+        succession: &Arc<Succession>,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Result<bool, VerifyError> {
         let parent = succession.parent();
         if let Some(known) = self.successions.get(&parent) {
             let conflict = VerifyError::InvalidSeal("the parent already has other successors");
             return if known.seal == succession.seal { Ok(false) } else { Err(conflict) };
         }
-        self.get_shard(&parent).ok_or(VerifyError::UnknownShard(parent))?.verify_succession(succession, membership, verifier)?;
+        self.get_shard(&parent)
+            .ok_or(VerifyError::UnknownShard(parent))?
+            .verify_succession(succession, membership, verifier)?;
         self.add_trusted_succession(succession);
         Ok(true)
     }
@@ -214,7 +256,11 @@ impl Directory {
     /// Returns the newest known shard of `owner` that holds `key`.
     pub fn find_shard(&self, owner: &LabId, key: &[u8]) -> Option<&Arc<Shard>> {
         use std::ops::Bound::{Included, Unbounded};
-        self.routes.get(owner)?.range::<[u8], _>((Unbounded, Included(key))).next_back().map(|(_, shard)| shard)
+        self.routes
+            .get(owner)?
+            .range::<[u8], _>((Unbounded, Included(key)))
+            .next_back()
+            .map(|(_, shard)| shard)
     }
 
     /// Returns the newest known shards of `owner` that overlap `range`, in key order.
@@ -227,7 +273,8 @@ impl Directory {
     /// Returns the successions from the owner's first shard to shard `id`, oldest first.
     pub fn get_lineage(&self, id: &ShardId) -> Vec<Arc<Succession>> {
         let get_creation = |id: &ShardId| self.shards.get(id)?.creation.clone();
-        let mut lineage: Vec<_> = std::iter::successors(get_creation(id), |link| get_creation(&link.parent())).collect();
+        let mut lineage: Vec<_> =
+            std::iter::successors(get_creation(id), |link| get_creation(&link.parent())).collect();
         lineage.reverse();
         lineage
     }
@@ -239,7 +286,9 @@ impl Directory {
         while let Some(id) = pending.pop().filter(|_| successions.len() < limit) {
             let Some(succession) = self.successions.get(&id) else { continue };
             let successors = succession.seal.successors.iter().rev();
-            pending.extend(successors.filter(|successor| successor.range.overlaps(range)).map(Descriptor::compute_id));
+            pending.extend(
+                successors.filter(|successor| successor.range.overlaps(range)).map(Descriptor::compute_id),
+            );
             successions.push(succession.clone());
         }
         successions
@@ -248,7 +297,10 @@ impl Directory {
     /// A left or only successor has its parent's range start, so it replaces the parent's route.
     fn insert_shard(&mut self, descriptor: Descriptor, creation: Option<Arc<Succession>>) {
         let shard = Arc::new(Shard { id: descriptor.compute_id(), descriptor, creation });
-        self.routes.entry(shard.descriptor.owner).or_default().insert(shard.descriptor.range.start.clone(), shard.clone());
+        self.routes
+            .entry(shard.descriptor.owner)
+            .or_default()
+            .insert(shard.descriptor.range.start.clone(), shard.clone());
         self.shards.insert(shard.id, shard);
     }
 }

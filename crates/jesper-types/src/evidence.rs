@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Descriptor, Hash, Head, LabId, Membership, NodeId, RecordHeader, Signable, Signed, Term, Verifier,
-    VerifyError, hash_object,
+    BatchedRecord, Descriptor, Hash, Head, LabId, Membership, NodeId, RecordHeader, Signable, Signed, Term,
+    Verifier, VerifyError, hash_object,
 };
 
 /// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
@@ -98,7 +98,9 @@ impl Fork {
 
     /// Returns whether this fork stops a shard whose latest head has `term`. A later term resumes it.
     pub fn stops_shard(&self, descriptor: &Descriptor, term: Term) -> bool {
-        let overlaps = |branch: &Branch| branch.descriptor.owner == descriptor.owner && branch.descriptor.range.overlaps(&descriptor.range);
+        let overlaps = |branch: &Branch| {
+            branch.descriptor.owner == descriptor.owner && branch.descriptor.range.overlaps(&descriptor.range)
+        };
         term == self.term() && self.branches.iter().all(overlaps)
     }
 
@@ -124,13 +126,20 @@ impl Fork {
         require(first.head.counter.term == second.head.counter.term, "the heads have different terms")?;
         require(first_hash != second_hash, "the heads agree")?;
         match &self.conflict {
-            Conflict::SameCounter => require(first.head.counter == second.head.counter, "the counters differ"),
-            Conflict::Log { head_hash, path } => second.head.verify_log_entry(head_hash, first.head.counter.sequence, path),
+            Conflict::SameCounter => {
+                require(first.head.counter == second.head.counter, "the counters differ")
+            }
+            Conflict::Log { head_hash, path } => {
+                second.head.verify_log_entry(head_hash, first.head.counter.sequence, path)
+            }
             Conflict::Records(records) => {
                 first.head.verify_record(&records[0])?;
                 second.head.verify_record(&records[1])?;
                 let [left, right] = [&records[0].header, &records[1].header];
-                require(left != right && (&left.key, left.counter) == (&right.key, right.counter), "the records do not conflict")
+                require(
+                    left != right && (&left.key, left.counter) == (&right.key, right.counter),
+                    "the records do not conflict",
+                )
             }
         }
     }
@@ -143,7 +152,10 @@ impl FalseAudit {
             return Err(VerifyError::UnknownSigner(statement.node));
         }
         verifier.verify(&statement.node.key, statement)?;
-        require(statement.record_hash == self.header.compute_hash(), "the statement is about another record")?;
+        require(
+            statement.record_hash == self.header.compute_hash(),
+            "the statement is about another record",
+        )?;
         require(statement.value_hash != self.header.value_hash, "the statement is true")
     }
 }

@@ -6,13 +6,37 @@ use jesper_tree::log::verify_inclusion;
 use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, hash_object};
 
 /// The period in which one writer process signs a shard's heads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    std::hash::Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct Term {
     pub number: u64,
     pub nonce: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    std::hash::Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct Counter {
     pub term: Term,
     /// The head's index in the shard's log. It continues across terms and seals.
@@ -65,7 +89,12 @@ impl Head {
     }
 
     /// Verifies that this head's log holds `head_hash` at `sequence`.
-    pub fn verify_log_entry(&self, head_hash: &Hash, sequence: u64, path: &[Hash]) -> Result<(), VerifyError> {
+    pub fn verify_log_entry(
+        &self,
+        head_hash: &Hash,
+        sequence: u64,
+        path: &[Hash],
+    ) -> Result<(), VerifyError> {
         verify_inclusion(head_hash, sequence, self.counter.sequence, path, &self.log_root)
             .map_err(|_| VerifyError::RootMismatch("log path"))
     }
@@ -85,7 +114,13 @@ impl Head {
             return Err(VerifyError::InvalidRecord("its counter differs from the head's"));
         }
         let hash = record.header.compute_hash();
-        verify_inclusion(&hash, counter.index.into(), record.batch_size.into(), &record.path, &self.batch_root)
-            .map_err(|_| VerifyError::RootMismatch("batch path"))
+        verify_inclusion(
+            &hash,
+            counter.index.into(),
+            record.batch_size.into(),
+            &record.path,
+            &self.batch_root,
+        )
+        .map_err(|_| VerifyError::RootMismatch("batch path"))
     }
 }

@@ -80,7 +80,19 @@ impl LabId {
 }
 
 /// A node. Its key never changes, so its signatures verify without a lookup.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct NodeId {
     pub lab: LabId,
     pub key: PublicKey,
@@ -93,7 +105,20 @@ impl fmt::Debug for NodeId {
 }
 
 /// A node with one generation of its disk. Only members vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct Member {
     pub node: NodeId,
     pub incarnation: u64,

@@ -78,7 +78,8 @@ impl Key {
 
 impl BorshDeserialize for Key {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::from_bytes(Vec::deserialize_reader(reader)?).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        Self::from_bytes(Vec::deserialize_reader(reader)?)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }
 

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, hash_object, hash_value};
+use crate::{
+    Counter, Hash, Key, PublicKey, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Timestamp, hash_object,
+    hash_value,
+};
 
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_METADATA_BYTES: usize = 4096;
@@ -12,7 +15,9 @@ pub const MAX_REMOVED_RANGES: usize = 1024;
 pub const REQUEST_ID_RETENTION_US: u64 = 600_000_000;
 
 /// Identifies one write across its retries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct RequestId {
     pub created_at: Timestamp,
     pub nonce: u64,
@@ -28,12 +33,18 @@ pub struct VersionRange {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Operation {
     /// `metadata` is opaque to nodes and appears in listings.
-    Put { value: Bytes, metadata: Vec<u8> },
+    Put {
+        value: Bytes,
+        metadata: Vec<u8>,
+    },
     Delete,
     /// Writes a tombstone and removes the values of all earlier versions.
     Purge,
     /// Removes the values of old versions; `byte_count` is the sum of their `value_size`.
-    Expire { versions: Vec<VersionRange>, byte_count: u64 },
+    Expire {
+        versions: Vec<VersionRange>,
+        byte_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +56,9 @@ pub struct Mutation {
 }
 
 /// A record's position in its shard's history.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct RecordCounter {
     pub commit: Counter,
     pub index: u32,
@@ -83,7 +96,9 @@ pub enum MutationError {
     MetadataTooLarge(usize),
     #[error("the record is write-once")]
     WriteOnce,
-    #[error("expired versions must precede the current one, form at most {MAX_REMOVED_RANGES} ranges and match byte_count")]
+    #[error(
+        "expired versions must precede the current one, form at most {MAX_REMOVED_RANGES} ranges and match byte_count"
+    )]
     InvalidExpiry,
 }
 
@@ -98,7 +113,12 @@ impl Mutation {
 
     /// Returns the header that results from applying this mutation to `current`, the key's latest
     /// header with its hash.
-    pub fn derive_header(&self, current: Option<(&RecordHeader, Hash)>, counter: RecordCounter, timestamp: Timestamp) -> Result<RecordHeader, MutationError> {
+    pub fn derive_header(
+        &self,
+        current: Option<(&RecordHeader, Hash)>,
+        counter: RecordCounter,
+        timestamp: Timestamp,
+    ) -> Result<RecordHeader, MutationError> {
         let previous = current.map(|(_, hash)| hash);
         let current = current.map(|(header, _)| header);
         let is_put = matches!(self.operation, Operation::Put { .. });
@@ -134,13 +154,21 @@ impl Mutation {
             Operation::Put { metadata, .. } => header.metadata.clone_from(metadata),
             Operation::Delete => {}
             Operation::Purge => {
-                header.removed = Vec::from_iter(current.map(|old| VersionRange { first: 1, last: old.version }));
+                header.removed =
+                    Vec::from_iter(current.map(|old| VersionRange { first: 1, last: old.version }));
                 header.retained_bytes = 0;
             }
             Operation::Expire { versions, byte_count } => {
                 let current = current.ok_or(MutationError::InvalidExpiry)?;
                 let request_id = self.request_id;
-                header = RecordHeader { counter, previous, is_amendment: true, request_id, timestamp, ..current.clone() };
+                header = RecordHeader {
+                    counter,
+                    previous,
+                    is_amendment: true,
+                    request_id,
+                    timestamp,
+                    ..current.clone()
+                };
                 header.expire_versions(versions, *byte_count).ok_or(MutationError::InvalidExpiry)?;
             }
         }
@@ -179,7 +207,8 @@ impl RecordHeader {
             is_adjacent
         });
         self.retained_bytes = self.retained_bytes.checked_sub(byte_count)?;
-        (self.removed.len() <= MAX_REMOVED_RANGES && self.retained_bytes >= self.value_size.into()).then_some(())
+        (self.removed.len() <= MAX_REMOVED_RANGES && self.retained_bytes >= self.value_size.into())
+            .then_some(())
     }
 }
 

@@ -45,6 +45,8 @@ mod switches {
     }
 
     pub(crate) fn simulate_signature(key: &PublicKey, root: &Hash) -> Option<[u8; 64]> {
-        SIMULATES_SIGNATURES.get().then(|| std::array::from_fn(|index| [&key.0, root][index / 32][index % 32]))
+        SIMULATES_SIGNATURES
+            .get()
+            .then(|| std::array::from_fn(|index| [&key.0, root][index / 32][index % 32]))
     }
 }

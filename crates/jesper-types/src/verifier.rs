@@ -58,7 +58,12 @@ impl Verifier {
         self.verify_detached(key, &signed.payload, &signed.signature)
     }
 
-    pub fn verify_detached<T: Signable>(&self, key: &PublicKey, payload: &T, signature: &Signature) -> Result<(), VerifyError> {
+    pub fn verify_detached<T: Signable>(
+        &self,
+        key: &PublicKey,
+        payload: &T,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
         let is_valid = signature.path.len() <= MAX_SIGNATURE_PATH_LENGTH
             && self.verify_batch(vec![self.create_claim(key, payload, signature)]);
         if is_valid { Ok(()) } else { Err(VerifyError::InvalidSignature(T::DOMAIN)) }
@@ -66,7 +71,8 @@ impl Verifier {
 
     pub fn create_claim<T: Signable>(&self, key: &PublicKey, payload: &T, signature: &Signature) -> Claim {
         let root = signature.compute_root(payload.compute_digest(&self.pool));
-        let fingerprint = blake3::Hasher::new().update(&key.0).update(&root).update(&signature.bytes).finalize().into();
+        let fingerprint =
+            blake3::Hasher::new().update(&key.0).update(&root).update(&signature.bytes).finalize().into();
         Claim { key: *key, root, bytes: signature.bytes, fingerprint }
     }
 
@@ -74,7 +80,9 @@ impl Verifier {
     /// individual `verify` calls cheap; those calls then identify an invalid signature.
     pub fn verify_batch(&self, mut claims: Vec<Claim>) -> bool {
         #[cfg(feature = "simulation")]
-        claims.retain(|claim| crate::sabotage::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes));
+        claims.retain(|claim| {
+            crate::sabotage::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes)
+        });
         claims.retain(|claim| *self.get_cache_entry(claim).lock() != claim.fingerprint);
         if claims.is_empty() {
             return true;
@@ -111,7 +119,9 @@ impl Verifier {
         if let [claim] = claims {
             let (commitment, challenge, response) = claim.parse_signature()?;
             let key = self.get_point(&claim.key)?;
-            return Some(commitment + EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response));
+            return Some(
+                commitment + EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response),
+            );
         }
         let mut scalars = vec![Scalar::ZERO];
         let mut points = vec![ED25519_BASEPOINT_POINT];
@@ -163,11 +173,13 @@ mod tests {
             if bit < 512 {
                 signed.signature.bytes[bit / 8] ^= 1 << (bit % 8);
             }
-            let expected = reference_key.verify(&signed.signature.bytes.into(), &7u32.compute_digest(&pool)).is_ok();
+            let expected =
+                reference_key.verify(&signed.signature.bytes.into(), &7u32.compute_digest(&pool)).is_ok();
             assert_eq!(expected, bit == 512);
             assert_eq!(Verifier::new(pool).verify(&key, &signed).is_ok(), expected);
             let verifier = Verifier::new(pool);
-            let claims = [&signed, &other].map(|item| verifier.create_claim(&key, &item.payload, &item.signature));
+            let claims =
+                [&signed, &other].map(|item| verifier.create_claim(&key, &item.payload, &item.signature));
             assert_eq!(verifier.verify_batch(claims.to_vec()), expected);
         }
     }

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate, NodeId,
-    Operation, Proof, Query, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term, status::NodeStatus,
+    CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate,
+    NodeId, Operation, Proof, Query, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    status::NodeStatus,
 };
 
 /// The most entries in one page of a range or history.
@@ -24,9 +25,15 @@ pub enum Request {
     /// To a replica. Answered by `Page`.
     Read(ReadRequest),
     /// To any member. Answered by `Freshness`.
-    Freshness { shard: ShardId, range: KeyRange },
+    Freshness {
+        shard: ShardId,
+        range: KeyRange,
+    },
     /// Asks for the successions below `shard` that overlap `range`. Answered by `Routes`.
-    Routes { shard: ShardId, range: KeyRange },
+    Routes {
+        shard: ShardId,
+        range: KeyRange,
+    },
     /// Asks for the updates that the caller lacks. Answered by `Membership`.
     Membership(MembershipDigest),
     PublishMembership(Vec<MembershipUpdate>),
@@ -37,12 +44,20 @@ pub enum Request {
     /// Delivers an owner-signed commit to a replica, which validates it like one from the writer.
     Deliver(Arc<Commit>),
     /// To the writer: splits the shard before `key`, or at its median.
-    Split { shard: ShardId, key: Option<Vec<u8>> },
+    Split {
+        shard: ShardId,
+        key: Option<Vec<u8>>,
+    },
     /// To a node of the owner: starts a term that cites the fork evidence.
-    Resume { shard: ShardId },
+    Resume {
+        shard: ShardId,
+    },
     Status,
     /// A call to a service of the node process, such as the job scheduler.
-    Service { name: String, payload: Bytes },
+    Service {
+        name: String,
+        payload: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -87,7 +102,11 @@ pub enum Content {
     /// For a point query: up to [`MAX_PAGE_ENTRIES`] links of the chain, newest first, from the link
     /// with hash `start` (default: the latest) down to `min_version`'s original link. Only that
     /// last link carries a value, and only if `with_value` is set and the value is retained.
-    History { start: Option<Hash>, min_version: u64, with_value: bool },
+    History {
+        start: Option<Hash>,
+        min_version: u64,
+        with_value: bool,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -95,9 +114,13 @@ pub enum Response {
     Done,
     Saved(Box<SavedRecord>),
     /// An earlier attempt wrote `version`. The client confirms that with a proved read.
-    AlreadyApplied { version: u64 },
+    AlreadyApplied {
+        version: u64,
+    },
     /// The condition failed, or the record is write-once. The client confirms that with a proved read.
-    Conflict { version: u64 },
+    Conflict {
+        version: u64,
+    },
     Page(Box<Page>),
     Freshness(Freshness),
     Routes(Vec<Arc<Succession>>),

@@ -36,7 +36,9 @@ impl Core {
 
     pub(super) fn open_shard(&mut self, shard: &Arc<Shard>) -> &mut LocalShard {
         self.dirty.insert(shard.id);
-        self.shards.entry(shard.id).or_insert_with(|| LocalShard::open(&mut self.context, &self.gossip, shard.clone()))
+        self.shards
+            .entry(shard.id)
+            .or_insert_with(|| LocalShard::open(&mut self.context, &self.gossip, shard.clone()))
     }
 
     pub(super) fn request_lineage(&mut self, from: NodeId, id: ShardId) {
@@ -50,7 +52,8 @@ impl Core {
     /// Applies the successions that the directory has gained. They are ordered parents first.
     pub(super) fn activate_successions(&mut self) {
         for succession in std::mem::take(&mut self.context.new_successions) {
-            let get_shard = |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id()).cloned();
+            let get_shard =
+                |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id()).cloned();
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();
             if let Some(parent) = self.shards.remove(&succession.parent()) {
                 self.replace_parent(parent, &succession, &successors);
@@ -61,22 +64,40 @@ impl Core {
 
     pub(super) fn review_shards(&mut self) {
         let context = &mut self.context;
-        self.lifecycle.lineage_requests.retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
-        for (_, token, _) in self.lifecycle.split_requests.extract_if(.., |request| context.has_elapsed(request.2, SPLIT_TIMEOUT)).collect::<Vec<_>>() {
+        self.lifecycle
+            .lineage_requests
+            .retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
+        for (_, token, _) in self
+            .lifecycle
+            .split_requests
+            .extract_if(.., |request| context.has_elapsed(request.2, SPLIT_TIMEOUT))
+            .collect::<Vec<_>>()
+        {
             context.refuse(token, Refusal::OutcomeUnknown("the split has not been certified yet".into()));
         }
-        for (id, local) in self.shards.extract_if(.., |_, local| local.is_surplus(context)).collect::<Vec<_>>() {
+        for (id, local) in
+            self.shards.extract_if(.., |_, local| local.is_surplus(context)).collect::<Vec<_>>()
+        {
             local.close(context, &Refusal::UnknownShard);
             context.ledger.drop_shard(&id);
             LocalShard::delete_vote(context, &id);
         }
-        let previous = self.lifecycle.reviewed.replace((context.membership.clone(), context.liveness.generation));
-        let has_new_membership = previous.as_ref().is_none_or(|(membership, _)| !Arc::ptr_eq(membership, &context.membership));
+        let previous =
+            self.lifecycle.reviewed.replace((context.membership.clone(), context.liveness.generation));
+        let has_new_membership =
+            previous.as_ref().is_none_or(|(membership, _)| !Arc::ptr_eq(membership, &context.membership));
         let mut shards = Vec::new();
         if has_new_membership {
-            shards.extend(context.membership.list_first_descriptors().filter_map(|first| context.directory.get_shard(&first.compute_id()).cloned()));
+            shards.extend(
+                context
+                    .membership
+                    .list_first_descriptors()
+                    .filter_map(|first| context.directory.get_shard(&first.compute_id()).cloned()),
+            );
         }
-        if has_new_membership || previous.is_some_and(|(_, generation)| generation != context.liveness.generation) {
+        if has_new_membership
+            || previous.is_some_and(|(_, generation)| generation != context.liveness.generation)
+        {
             shards.extend(context.directory.list_shards(&context.me.node.lab, &KeyRange::full()));
         }
         shards.iter().for_each(|shard| self.assign_roles(shard));
@@ -97,21 +118,35 @@ impl Core {
         if self.context.directory.get_succession(&shard.id).is_some() {
             return;
         }
-        let is_preferred = shard.descriptor.owner == me.lab && LocalShard::find_preferred_writer(&self.context, &shard.descriptor) == Some(me);
+        let is_preferred = shard.descriptor.owner == me.lab
+            && LocalShard::find_preferred_writer(&self.context, &shard.descriptor) == Some(me);
         if is_preferred || shard.descriptor.has_replica_node(&me) || self.shards.contains_key(&shard.id) {
             self.open_shard(shard).set_preferred(is_preferred);
         }
     }
 
-    fn replace_parent(&mut self, mut parent: LocalShard, succession: &Arc<Succession>, successors: &[Arc<Shard>]) {
+    fn replace_parent(
+        &mut self,
+        mut parent: LocalShard,
+        succession: &Arc<Succession>,
+        successors: &[Arc<Shard>],
+    ) {
         let context = &mut self.context;
         let id = succession.parent();
         let (writer_term, is_recovering) = (parent.get_writer_term(), parent.is_recovering());
         if writer_term.is_some() {
             context.counters.certified_seals += 1;
             let mut nodes = parent.list_peers(context);
-            nodes.extend(succession.seal.successors[0].replicas.iter().map(|replica| replica.node).filter(|node| !parent.descriptor().has_replica_node(node)));
-            nodes.into_iter().for_each(|node| context.send(node, PeerMessage::Lineage(vec![succession.clone()])));
+            nodes.extend(
+                succession.seal.successors[0]
+                    .replicas
+                    .iter()
+                    .map(|replica| replica.node)
+                    .filter(|node| !parent.descriptor().has_replica_node(node)),
+            );
+            nodes
+                .into_iter()
+                .for_each(|node| context.send(node, PeerMessage::Lineage(vec![succession.clone()])));
             self.gossip.publish_succession(context, succession.clone());
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
@@ -121,7 +156,10 @@ impl Core {
         context.ledger.derive_successors(&id, &succession.seal.successors);
         LocalShard::delete_vote(context, &id);
         for (_, token, _) in self.lifecycle.split_requests.extract_if(.., |request| request.0 == id) {
-            context.reply(token, if successors.len() == 2 { Response::Done } else { Response::Refused(moved.clone()) });
+            context.reply(
+                token,
+                if successors.len() == 2 { Response::Done } else { Response::Refused(moved.clone()) },
+            );
         }
         for shard in successors {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
@@ -129,7 +167,8 @@ impl Core {
                 local.skip_recovery();
             }
             // Only the process that signed the seal continues its term.
-            if let Some(term) = writer_term.filter(|term| *term == succession.certificate.head().counter.term) {
+            if let Some(term) = writer_term.filter(|term| *term == succession.certificate.head().counter.term)
+            {
                 local.start_writer(context, term);
             }
             self.dirty.insert(shard.id);
@@ -141,7 +180,11 @@ impl Core {
     fn probe_random_peers(&mut self) {
         let lab_nodes = self.list_lab_nodes();
         let context = &mut self.context;
-        let replicas = self.shards.values().choose(&mut context.rng).map_or_else(Vec::new, |local| local.list_peers(context));
+        let replicas = self
+            .shards
+            .values()
+            .choose(&mut context.rng)
+            .map_or_else(Vec::new, |local| local.list_peers(context));
         for nodes in [lab_nodes, replicas] {
             if let Some(&node) = nodes.choose(&mut context.rng) {
                 context.probe(node);

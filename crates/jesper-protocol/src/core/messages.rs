@@ -13,9 +13,11 @@ impl Core {
         let mut inbox = std::mem::take(&mut self.inbox);
         let verifier = &self.context.verifier;
         let claims = inbox.iter().filter_map(|(_, message)| match message {
-            PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
-                Some(verifier.create_claim(&commit.head.signer.node.key, &*commit.head, &commit.head.signature))
-            }
+            PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => Some(verifier.create_claim(
+                &commit.head.signer.node.key,
+                &*commit.head,
+                &commit.head.signature,
+            )),
             _ => None,
         });
         verifier.verify_batch(claims.collect());
@@ -30,7 +32,10 @@ impl Core {
     pub(super) fn compare_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
         let shard = self.context.directory.get_shard(&head.shard)?.clone();
         let Descriptor { owner, range, .. } = &shard.descriptor;
-        let mut related = self.shards.values_mut().filter(|local| local.descriptor().owner == *owner && local.descriptor().range.overlaps(range));
+        let mut related = self
+            .shards
+            .values_mut()
+            .filter(|local| local.descriptor().owner == *owner && local.descriptor().range.overlaps(range));
         related.find_map(|local| local.compare_head(&mut self.context, &mut self.gossip, head))
     }
 
@@ -39,11 +44,18 @@ impl Core {
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
-            PeerMessage::Ping => context.send(from, if context.is_stopping { PeerMessage::Leaving } else { PeerMessage::Pong }),
+            PeerMessage::Ping => {
+                context.send(from, if context.is_stopping { PeerMessage::Leaving } else { PeerMessage::Pong })
+            }
             PeerMessage::Pong => {}
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
-            PeerMessage::RequestLineage(id) => context.send(from, PeerMessage::Lineage(context.directory.get_lineage(&id))),
-            PeerMessage::Lineage(successions) => match successions.iter().try_for_each(|succession| context.add_succession(succession).map(drop)) {
+            PeerMessage::RequestLineage(id) => {
+                context.send(from, PeerMessage::Lineage(context.directory.get_lineage(&id)))
+            }
+            PeerMessage::Lineage(successions) => match successions
+                .iter()
+                .try_for_each(|succession| context.add_succession(succession).map(drop))
+            {
                 Err(VerifyError::UnknownShard(_)) => {
                     let last = successions.last().and_then(|succession| succession.seal.successors.first());
                     last.inspect(|descriptor| self.request_lineage(from, descriptor.compute_id()));
@@ -58,7 +70,10 @@ impl Core {
                 }
             }
             PeerMessage::Audit(id, message) => {
-                if let Some(local) = self.shards.get(&id).filter(|local| local.descriptor().has_replica_node(&from) && local.descriptor().owner != context.me.node.lab) {
+                if let Some(local) = self.shards.get(&id).filter(|local| {
+                    local.descriptor().has_replica_node(&from)
+                        && local.descriptor().owner != context.me.node.lab
+                }) {
                     self.auditor.handle_message(context, &mut self.gossip, local, from, message);
                 }
             }
@@ -67,7 +82,9 @@ impl Core {
 
     fn process_shard_message(&mut self, from: NodeId, id: ShardId, message: ShardMessage) {
         if !self.shards.contains_key(&id) {
-            let Some(shard) = self.context.directory.get_shard(&id).cloned() else { return self.request_lineage(from, id) };
+            let Some(shard) = self.context.directory.get_shard(&id).cloned() else {
+                return self.request_lineage(from, id);
+            };
             if self.context.directory.get_succession(&id).is_some() {
                 return self.answer_for_sealed_shard(from, &shard, &message);
             }
@@ -99,7 +116,11 @@ impl Core {
             _ => return,
         };
         head.and_then(|head| self.compare_head(head));
-        let successions = self.context.directory.list_descendants(&shard.id, &shard.descriptor.range, MAX_ROUTE_SUCCESSIONS);
+        let successions = self.context.directory.list_descendants(
+            &shard.id,
+            &shard.descriptor.range,
+            MAX_ROUTE_SUCCESSIONS,
+        );
         self.context.send(from, PeerMessage::Lineage(successions));
     }
 
@@ -107,7 +128,10 @@ impl Core {
     fn take_new_incarnation(&mut self) {
         let context = &mut self.context;
         context.me.incarnation = context.now.max(context.me.incarnation + 1);
-        tracing::warn!(incarnation = context.me.incarnation, "the data directory is older than this node's own statements; rejoining as a learner");
+        tracing::warn!(
+            incarnation = context.me.incarnation,
+            "the data directory is older than this node's own statements; rejoining as a learner"
+        );
         context.ledger.set_incarnation(context.me.incarnation);
         self.shards.values_mut().for_each(|local| local.resign(context));
         self.gossip = Gossip::new(context);

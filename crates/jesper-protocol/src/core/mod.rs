@@ -47,7 +47,14 @@ pub struct Core {
 
 impl Core {
     /// `seed` must be fresh for each process: it makes the process's terms unique.
-    pub fn new(node: NodeId, key: SecretKey, membership: Arc<Membership>, ledger: Ledger, seed: [u8; 32], now: Timestamp) -> Self {
+    pub fn new(
+        node: NodeId,
+        key: SecretKey,
+        membership: Arc<Membership>,
+        ledger: Ledger,
+        seed: [u8; 32],
+        now: Timestamp,
+    ) -> Self {
         let mut context = Context::new(node, key, membership, ledger, seed, now);
         let gossip = Gossip::new(&mut context);
         context.load_successions();
@@ -90,7 +97,7 @@ impl Core {
             self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
         }
         self.certify_commits();
-        self.for_each_dirty(|local, context, gossip| local.advance(context, gossip));
+        self.for_each_dirty(|local, context| local.advance(context));
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
@@ -107,7 +114,8 @@ impl Core {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         // A log position precedes each report, so a recovering node learns of an old disk before it counts the reply.
-        if let Output::Send(to, PeerMessage::Shard(_, ShardMessage::Probe(_) | ShardMessage::Report(_))) = self.context.outputs.front()?
+        if let Output::Send(to, PeerMessage::Shard(_, ShardMessage::Probe(_) | ShardMessage::Report(_))) =
+            self.context.outputs.front()?
             && let Some(announcement) = self.rollback.poll_announcement(&self.context, *to)
         {
             return Some(Output::Send(*to, announcement));
@@ -167,7 +175,12 @@ impl Core {
         for (&shard, local) in &self.shards {
             for node in local.list_peers(context) {
                 if let Some(since) = context.liveness.get_down_since(&node) {
-                    suspicions.entry(node).or_insert(Suspicion { node, shard, reason: SuspicionReason::Unreachable, since });
+                    suspicions.entry(node).or_insert(Suspicion {
+                        node,
+                        shard,
+                        reason: SuspicionReason::Unreachable,
+                        since,
+                    });
                 }
             }
         }
@@ -181,6 +194,7 @@ impl Core {
             usage: self.gossip.list_usage(),
             evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
             suspicions,
+            penalized_labs: context.penalized_labs.iter().copied().collect(),
             counters: context.counters,
         }
     }
@@ -194,31 +208,39 @@ impl Core {
         }
         let budget = (context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL)) as i64;
         context.transfer_budget = context.transfer_budget.saturating_add(budget).min(budget);
+        let penalty = context.membership.limits().fork_penalty_ms * MILLISECOND;
+        let forks = self
+            .gossip
+            .list_evidence()
+            .filter(|(evidence, time)| evidence.as_fork().is_some() && !context.has_elapsed(*time, penalty));
+        context.penalized_labs = forks.map(|(evidence, _)| evidence.offender()).collect();
         self.gossip.handle_tick(context);
         self.rollback.handle_tick(context);
         self.auditor.handle_tick(context, &self.shards);
         // The shards with the fewest reachable copies use the transfer budget first.
         let mut shards: Vec<_> = self.shards.values_mut().collect();
-        shards.sort_by_cached_key(|local| local.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node)).count());
+        shards.sort_by_cached_key(|local| {
+            local.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node)).count()
+        });
         shards.into_iter().for_each(|local| local.handle_tick(context, &mut self.gossip));
         self.review_shards();
         self.dirty = self.shards.keys().copied().collect();
     }
 
-    fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context, &Gossip)) {
+    fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context)) {
         for id in &self.dirty {
             if let Some(local) = self.shards.get_mut(id) {
-                action(local, &mut self.context, &self.gossip);
+                action(local, &mut self.context);
             }
         }
     }
 
     fn certify_commits(&mut self) {
         let mut claims = Vec::new();
-        self.for_each_dirty(|local, context, _| local.collect_receipt_claims(context, &mut claims));
+        self.for_each_dirty(|local, context| local.collect_receipt_claims(context, &mut claims));
         if !claims.is_empty() {
             self.context.verifier.verify_batch(claims);
-            self.for_each_dirty(|local, context, _| local.certify_commits(context));
+            self.for_each_dirty(|local, context| local.certify_commits(context));
         }
         self.activate_successions();
     }
@@ -228,19 +250,27 @@ impl Core {
         let pool = *self.context.verifier.pool();
         let durable_position = self.context.ledger.durable_position();
         let (mut receipts, mut digests) = (Vec::new(), Vec::new());
-        while let Some((_, statement)) = self.context.statements.pop_front_if(|(position, _)| *position <= durable_position) {
+        while let Some((_, statement)) =
+            self.context.statements.pop_front_if(|(position, _)| *position <= durable_position)
+        {
             match statement {
                 Statement::Receipt { shard, counter, head_hash } => {
-                    if let Some(index) = self.shards.get(&shard).and_then(|local| local.authorize_receipt(&self.context, counter, &head_hash)) {
+                    if let Some(index) = self
+                        .shards
+                        .get(&shard)
+                        .and_then(|local| local.authorize_receipt(&self.context, counter, &head_hash))
+                    {
                         receipts.push((shard, counter, index));
-                        digests.push(ReceiptPayload { head_hash, member: self.context.me }.compute_digest(&pool));
+                        digests.push(
+                            ReceiptPayload { head_hash, member: self.context.me }.compute_digest(&pool),
+                        );
                     }
                 }
                 Statement::Promise(promise) => self.send_promise(*promise),
             }
         }
         let mut commits = Vec::new();
-        self.for_each_dirty(|local, context, gossip| commits.extend(local.stage_commit(context, gossip)));
+        self.for_each_dirty(|local, context| commits.extend(local.stage_commit(context)));
         digests.extend(commits.iter().map(|commit| commit.staged.head.compute_digest(&pool)));
         let mut signatures = self.context.key.sign_digests(&digests).into_iter();
         for ((shard, counter, member_index), signature) in receipts.into_iter().zip(&mut signatures) {
@@ -251,14 +281,19 @@ impl Core {
             }
         }
         for (commit, signature) in commits.into_iter().zip(signatures) {
-            let local = self.shards.get_mut(&commit.staged.head.shard).expect("no shard closes while statements are signed");
+            let local = self
+                .shards
+                .get_mut(&commit.staged.head.shard)
+                .expect("no shard closes while statements are signed");
             local.publish_commit(&mut self.context, commit, signature);
         }
     }
 
     fn send_promise(&mut self, promise: Promise) {
         let (shard, candidate) = (promise.shard, promise.candidate.node);
-        let Some(local) = self.shards.get_mut(&shard).filter(|_| promise.member == self.context.me) else { return };
+        let Some(local) = self.shards.get_mut(&shard).filter(|_| promise.member == self.context.me) else {
+            return;
+        };
         let signed = self.context.key.sign(self.context.verifier.pool(), promise);
         if candidate == self.context.me.node {
             local.handle_promise(&mut self.context, &mut self.gossip, signed);

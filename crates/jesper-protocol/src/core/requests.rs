@@ -19,18 +19,28 @@ impl Core {
     }
 
     /// Returns `None` if the shard sends the reply.
-    fn process_request(&mut self, token: u64, principal: &Principal, request: Request) -> Result<Option<Response>, Refusal> {
+    fn process_request(
+        &mut self,
+        token: u64,
+        principal: &Principal,
+        request: Request,
+    ) -> Result<Option<Response>, Refusal> {
         let membership = &self.context.membership;
         Ok(match request {
             Request::Write(write) => {
-                membership.authorize_write(principal, &write.key, &write.operation).map_err(deny_permission)?;
+                membership
+                    .authorize_write(principal, &write.key, &write.operation)
+                    .map_err(deny_permission)?;
                 let (local, context, gossip) = self.find_owned_shard(principal, &write.shard)?;
                 local.handle_write(context, gossip, token, principal.key(), write)?;
                 None
             }
             Request::Read(read) => {
                 let (local, context, _) = self.find_shard(&read.shard, &read.query.range)?;
-                context.membership.authorize_read(principal, &local.descriptor().owner, &read.query.range).map_err(deny_permission)?;
+                context
+                    .membership
+                    .authorize_read(principal, &local.descriptor().owner, &read.query.range)
+                    .map_err(deny_permission)?;
                 local.handle_read(context, token, read)?;
                 None
             }
@@ -38,18 +48,26 @@ impl Core {
                 let (local, context, _) = self.find_shard(&shard, &range)?;
                 Some(Response::Freshness(local.get_freshness(context, &range)?))
             }
-            Request::Routes { shard, range } => Some(Response::Routes(self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS))),
-            Request::Membership(digest) => Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest))),
+            Request::Routes { shard, range } => Some(Response::Routes(
+                self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
+            )),
+            Request::Membership(digest) => {
+                Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest)))
+            }
             Request::PublishMembership(updates) => {
                 self.gossip.publish_membership(&mut self.context, updates).map_err(refuse_as_invalid)?;
                 Some(Response::Done)
             }
-            Request::ReportHead(head) => Some(Response::Evidence(self.report_head(&head).into_iter().collect())),
+            Request::ReportHead(head) => {
+                Some(Response::Evidence(self.report_head(&head).into_iter().collect()))
+            }
             Request::ReportEvidence(evidence) => {
                 self.gossip.publish_evidence(&mut self.context, evidence).map_err(refuse_as_invalid)?;
                 Some(Response::Done)
             }
-            Request::ListEvidence => Some(Response::Evidence(self.list_evidence().map(|(evidence, _)| evidence.clone()).collect())),
+            Request::ListEvidence => {
+                Some(Response::Evidence(self.list_evidence().map(|(evidence, _)| evidence.clone()).collect()))
+            }
             Request::Deliver(commit) => Some(self.deliver_commit(commit)?),
             Request::Split { shard, key } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
@@ -65,11 +83,17 @@ impl Core {
                 None
             }
             Request::Status => Some(Response::Status(Box::new(self.get_status()))),
-            Request::Service { name, .. } => return Err(Refusal::Invalid(format!("the node runs no service named {name:?}"))),
+            Request::Service { name, .. } => {
+                return Err(Refusal::Invalid(format!("the node runs no service named {name:?}")));
+            }
         })
     }
 
-    fn find_shard(&mut self, id: &ShardId, range: &KeyRange) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
+    fn find_shard(
+        &mut self,
+        id: &ShardId,
+        range: &KeyRange,
+    ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
         if let Some(local) = self.shards.get_mut(id) {
             return Ok((local, &mut self.context, &mut self.gossip));
         }
@@ -78,7 +102,11 @@ impl Core {
     }
 
     /// Returns a shard of the caller's lab, which must be this node's lab, and opens it if necessary.
-    fn find_owned_shard(&mut self, principal: &Principal, id: &ShardId) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
+    fn find_owned_shard(
+        &mut self,
+        principal: &Principal,
+        id: &ShardId,
+    ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
         let shard = self.context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.clone();
         if shard.descriptor.owner != principal.lab() {
             return Err(deny_permission("only the owner's lab can change a shard"));
@@ -99,7 +127,9 @@ impl Core {
             let context = &mut self.context;
             let descriptor = &context.directory.get_shard(&head.shard)?.descriptor;
             head.verify_signer(descriptor, &context.membership, &context.verifier).ok()?;
-            for replica in context.directory.find_shard(&descriptor.owner, &descriptor.range.start)?.descriptor.replicas {
+            for replica in
+                context.directory.find_shard(&descriptor.owner, &descriptor.range.start)?.descriptor.replicas
+            {
                 context.send(replica.node, PeerMessage::CompareHead(Box::new(head.clone())));
             }
         }
@@ -112,7 +142,10 @@ impl Core {
         }
         self.dirty.insert(commit.head.shard);
         let (local, context, gossip) = self.find_shard(&commit.head.shard, &KeyRange::full())?;
-        local.handle_commit(context, gossip, commit.clone()).inspect_err(|_| context.counters.rejected_commits += 1).map_err(refuse_as_invalid)?;
+        local
+            .handle_commit(context, gossip, commit.clone())
+            .inspect_err(|_| context.counters.rejected_commits += 1)
+            .map_err(refuse_as_invalid)?;
         if local.has_commit(context, &commit) { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
     }
 }

@@ -78,11 +78,15 @@ impl LocalShard {
     pub(super) fn replay_buffered_commits(&mut self, context: &mut Context, gossip: &mut Gossip) {
         while let Some((counter, _)) = self.catch_up.buffer.first_key_value()
             && self.has_base(context)
-            && self.get_last_counter(context).is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
+            && self
+                .get_last_counter(context)
+                .is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
             && let Some(commit) = self.catch_up.pop_commit()
         {
             self.compare_head(context, gossip, &commit.head);
-            if !self.has_head(context, &commit.head) && self.replay_commit(context, gossip, &commit, None).is_err() {
+            if !self.has_head(context, &commit.head)
+                && self.replay_commit(context, gossip, &commit, None).is_err()
+            {
                 context.counters.rejected_commits += 1;
             }
         }
@@ -97,7 +101,8 @@ impl LocalShard {
             return;
         }
         let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
-        let is_due = (is_urgent || context.has_elapsed(noticed_at, GAP_DELAY)) && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
+        let is_due = (is_urgent || context.has_elapsed(noticed_at, GAP_DELAY))
+            && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
         if !is_due || self.catch_up.is_fetching() {
             return;
         }
@@ -119,24 +124,41 @@ impl LocalShard {
         let request = FetchRequest {
             id: context.rng.random(),
             settled_length: self.get_settled_length(context),
-            last_entry: self.get_state(context).last_head().map(|head| (head.counter.sequence, head.compute_hash())),
+            last_entry: self
+                .get_state(context)
+                .last_head()
+                .map(|head| (head.counter.sequence, head.compute_hash())),
             with_values: !self.is_owner(context),
         };
-        self.catch_up.fetch = Some(Fetch { id: request.id, source, sent_at: context.now, next_page_index: 0 });
+        self.catch_up.fetch =
+            Some(Fetch { id: request.id, source, sent_at: context.now, next_page_index: 0 });
         context.probe(source);
         self.send(context, source, ShardMessage::Fetch(request));
     }
 
-    pub(super) fn handle_fetched(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, id: u64, reply: FetchReply) {
-        let Some(fetch) = self.catch_up.fetch.as_ref().filter(|fetch| (fetch.id, fetch.source) == (id, from)) else { return };
+    pub(super) fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        from: NodeId,
+        id: u64,
+        reply: FetchReply,
+    ) {
+        let Some(fetch) = self.catch_up.fetch.as_ref().filter(|fetch| (fetch.id, fetch.source) == (id, from))
+        else {
+            return;
+        };
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
         let result = match reply {
             FetchReply::Refused => Err("the source refused".to_owned()),
             FetchReply::Page { index, .. } if index != fetch.next_page_index => return,
-            FetchReply::Page { index, target, page } => match self.import_page(context, gossip, index, target, *page) {
+            FetchReply::Page { index, target, page } => match self
+                .import_page(context, gossip, index, target, *page)
+            {
                 Ok(false) => {
-                    self.catch_up.fetch = Some(Fetch { id, source: from, sent_at: context.now, next_page_index: index + 1 });
+                    self.catch_up.fetch =
+                        Some(Fetch { id, source: from, sent_at: context.now, next_page_index: index + 1 });
                     return self.send(context, from, ShardMessage::FetchMore { id, page_index: index + 1 });
                 }
                 result => result.map(drop),
@@ -159,7 +181,9 @@ impl LocalShard {
 
     pub(super) fn tick_catch_up(&mut self, context: &mut Context) {
         let timeout = if self.catch_up.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT };
-        if self.catch_up.fetch.as_ref().is_some_and(|fetch| context.has_elapsed(fetch.sent_at, timeout) || context.is_down(&fetch.source)) {
+        if self.catch_up.fetch.as_ref().is_some_and(|fetch| {
+            context.has_elapsed(fetch.sent_at, timeout) || context.is_down(&fetch.source)
+        }) {
             self.cancel_fetch(context);
         }
     }
@@ -178,12 +202,22 @@ impl LocalShard {
     }
 
     /// Returns whether the transfer is complete.
-    fn import_page(&mut self, context: &mut Context, gossip: &mut Gossip, index: u64, target: Arc<CertifiedHead>, page: jesper_store::TransferPage) -> Result<bool, String> {
+    fn import_page(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        index: u64,
+        target: Arc<CertifiedHead>,
+        page: jesper_store::TransferPage,
+    ) -> Result<bool, String> {
         if !context.ledger.has_space(page.byte_count() as u64) {
             return Err(Rejection::DiskFull.to_string());
         }
         if index == 0 {
-            let tree_root = self.shard.verify_head(&target, &context.membership, &context.verifier).map_err(|error| error.to_string())?;
+            let tree_root = self
+                .shard
+                .verify_head(&target, &context.membership, &context.verifier)
+                .map_err(|error| error.to_string())?;
             if self.has_head(context, &target.head) {
                 self.accept_certificate(context, &target);
                 return Ok(true);
@@ -199,7 +233,8 @@ impl LocalShard {
             context.ledger.begin_import(&self.shard.id, target, tree_root);
         }
         context.counters.transferred_bytes += page.byte_count() as u64;
-        let is_complete = context.ledger.import_page(&self.shard.id, page).map_err(|error| error.to_string())?;
+        let is_complete =
+            context.ledger.import_page(&self.shard.id, page).map_err(|error| error.to_string())?;
         if is_complete {
             self.tail = Default::default();
             self.receipt_last_head(context);
@@ -207,7 +242,13 @@ impl LocalShard {
         Ok(is_complete)
     }
 
-    fn replay_tail(&mut self, context: &mut Context, gossip: &mut Gossip, commits: &[(Arc<Commit>, Vec<Hash>)], anchor: Option<&Commit>) -> Result<(), Rejection> {
+    fn replay_tail(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        commits: &[(Arc<Commit>, Vec<Hash>)],
+        anchor: Option<&Commit>,
+    ) -> Result<(), Rejection> {
         if !self.has_base(context) {
             return Err(Rejection::Conflict);
         }

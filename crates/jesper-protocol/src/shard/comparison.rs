@@ -1,7 +1,10 @@
 //! Members exchange reports until they agree. That exposes forks and gaps, ends recovery after a
 //! restart, and certifies the last head when the writer is gone. A converged shard sends nothing.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use jesper_types::*;
 
@@ -34,7 +37,15 @@ pub(super) struct Comparison {
 
 impl Comparison {
     pub fn new(now: Timestamp) -> Self {
-        Self { reports: BTreeMap::new(), recovery: Some(BTreeMap::new()), has_lost_receipted_head: false, sent_at: 0, sent_counter: None, rotation_index: 0, learn_requested_at: now }
+        Self {
+            reports: BTreeMap::new(),
+            recovery: Some(BTreeMap::new()),
+            has_lost_receipted_head: false,
+            sent_at: 0,
+            sent_counter: None,
+            rotation_index: 0,
+            learn_requested_at: now,
+        }
     }
 }
 
@@ -69,7 +80,8 @@ impl LocalShard {
         !self.is_member_node(&context.me.node)
             && context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE)
             && self.descriptor().replicas.iter().all(|replica| {
-                self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter) && !context.is_down(&replica.node)
+                self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter)
+                    && !context.is_down(&replica.node)
             })
     }
 
@@ -95,24 +107,38 @@ impl LocalShard {
         self.probe_members(context);
     }
 
-    pub(super) fn handle_report(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, report: Arc<Report>) {
+    pub(super) fn handle_report(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        from: NodeId,
+        report: Arc<Report>,
+    ) {
         for head in report.last_head.iter().chain(report.certified.iter().map(|certified| &certified.head)) {
             self.compare_head(context, gossip, head);
         }
         let is_predecessor = || {
-            let parent = self.descriptor().origin.and_then(|origin| context.directory.get_shard(&origin.parent));
+            let parent =
+                self.descriptor().origin.and_then(|origin| context.directory.get_shard(&origin.parent));
             parent.is_some_and(|parent| parent.descriptor.has_replica_node(&from))
         };
         if !self.is_member_node(&from) && !self.list_learners().contains(&from) && !is_predecessor() {
             return;
         }
         self.comparison.reports.insert(from, (report.clone(), context.now));
-        let certified_counter = report.certified.as_ref().and_then(|certified| self.handle_reported_certificate(context, certified));
-        if self.is_member_node(&from) && let Some(recovery) = &mut self.comparison.recovery {
+        let certified_counter = report
+            .certified
+            .as_ref()
+            .and_then(|certified| self.handle_reported_certificate(context, certified));
+        if self.is_member_node(&from)
+            && let Some(recovery) = &mut self.comparison.recovery
+        {
             recovery.entry(from).or_insert(certified_counter);
         }
         if self.is_following(context) {
-            let acceptable = report.get_last_counter().filter(|counter| counter.term >= self.vote.term() && self.find_fork(counter.term).is_none());
+            let acceptable = report
+                .get_last_counter()
+                .filter(|counter| counter.term >= self.vote.term() && self.find_fork(counter.term).is_none());
             acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
         }
         if let Some((counter, receipt)) = report.get_last_counter().zip(report.last_receipt.clone()) {
@@ -121,15 +147,27 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn finish_recovery(&mut self, context: &mut Context, gossip: &Gossip) {
+    pub(super) fn finish_recovery(&mut self, context: &mut Context) {
         let Some(recovery) = &self.comparison.recovery else { return };
         let last_counter = self.get_last_counter(context);
         // A node of the owner votes with what it has; a forked log cannot catch up before the next term.
         let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
         let is_caught_up = is_exempt || recovery.values().all(|counter| *counter <= last_counter);
-        let lab_count = recovery.keys().map(|node| node.lab).filter(|lab| *lab != context.me.node.lab).collect::<BTreeSet<_>>().len();
-        let remaining = self.descriptor().replicas.iter().filter(|replica| replica.node != context.me.node && !is_gone(context, gossip, replica));
-        if is_caught_up && lab_count >= remaining.count().min(RECOVERY_REPORT_COUNT) && !self.comparison.has_lost_receipted_head {
+        let lab_count = recovery
+            .keys()
+            .map(|node| node.lab)
+            .filter(|lab| *lab != context.me.node.lab)
+            .collect::<BTreeSet<_>>()
+            .len();
+        let remaining = self
+            .descriptor()
+            .replicas
+            .iter()
+            .filter(|replica| replica.node != context.me.node && !is_gone(context, replica));
+        if is_caught_up
+            && lab_count >= remaining.count().min(RECOVERY_REPORT_COUNT)
+            && !self.comparison.has_lost_receipted_head
+        {
             self.comparison.recovery = None;
             self.receipt_last_head(context);
         } else if context.has_elapsed(self.comparison.sent_at, RECOVERY_PROBE_INTERVAL) {
@@ -137,22 +175,28 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn tick_comparison(&mut self, context: &mut Context, gossip: &Gossip) {
+    pub(super) fn tick_comparison(&mut self, context: &mut Context) {
         if self.is_recovering() || !context.poll_interval(&mut self.comparison.sent_at, ROTATION_INTERVAL) {
             return;
         }
-        let (last_counter, certified_counter) = (self.get_last_counter(context), self.get_certified_counter(context));
+        let (last_counter, certified_counter) =
+            (self.get_last_counter(context), self.get_certified_counter(context));
         let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
         if self.is_owner(context) && (self.writer.is_none() || is_changing) {
             return;
         }
-        self.monitor_replicas(context, gossip);
+        self.monitor_replicas(context);
         let last_head = self.get_state(context).last_head();
         let agrees = |node: &NodeId| {
-            self.comparison.reports.get(node).is_some_and(|(report, _)| report.last_head.as_ref() == last_head && report.get_certified_counter() == last_counter)
+            self.comparison.reports.get(node).is_some_and(|(report, _)| {
+                report.last_head.as_ref() == last_head && report.get_certified_counter() == last_counter
+            })
         };
         let mut peers = self.list_peers(context);
-        peers.retain(|node| !context.is_down(node) && !(agrees(node) && certified_counter == last_counter && self.has_base(context)));
+        peers.retain(|node| {
+            !context.is_down(node)
+                && !(agrees(node) && certified_counter == last_counter && self.has_base(context))
+        });
         if is_changing && !peers.is_empty() {
             self.comparison.rotation_index += 1;
             let offset = self.get_replica_index(context).map_or(0, usize::from);
@@ -167,11 +211,20 @@ impl LocalShard {
 
     /// Returns the latest report of `member` under its own incarnation.
     pub(super) fn get_report(&self, member: &Member) -> Option<&Report> {
-        self.comparison.reports.get(&member.node).map(|(report, _)| &**report).filter(|report| report.incarnation == member.incarnation)
+        self.comparison
+            .reports
+            .get(&member.node)
+            .map(|(report, _)| &**report)
+            .filter(|report| report.incarnation == member.incarnation)
     }
 
     pub(super) fn list_nodes_ahead_of(&self, counter: Option<Counter>) -> Vec<NodeId> {
-        self.comparison.reports.iter().filter(|(_, (report, _))| report.get_last_counter() > counter).map(|(node, _)| *node).collect()
+        self.comparison
+            .reports
+            .iter()
+            .filter(|(_, (report, _))| report.get_last_counter() > counter)
+            .map(|(node, _)| *node)
+            .collect()
     }
 
     /// Returns whether this node keeps its copy up to date.
@@ -183,7 +236,11 @@ impl LocalShard {
 
     fn build_report(&self, context: &Context) -> Arc<Report> {
         let last_head = self.get_state(context).last_head().filter(|_| self.has_base(context));
-        let last_receipt = self.tail.last_receipt.as_ref().filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
+        let last_receipt = self
+            .tail
+            .last_receipt
+            .as_ref()
+            .filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
         Arc::new(Report {
             incarnation: context.me.incarnation,
             promised_term: self.vote.term(),
@@ -194,7 +251,11 @@ impl LocalShard {
     }
 
     /// Returns the head's counter if it is certified and this log lacks it.
-    fn handle_reported_certificate(&mut self, context: &mut Context, certified: &Arc<CertifiedHead>) -> Option<Counter> {
+    fn handle_reported_certificate(
+        &mut self,
+        context: &mut Context,
+        certified: &Arc<CertifiedHead>,
+    ) -> Option<Counter> {
         let counter = certified.head.counter;
         if self.has_head(context, &certified.head) {
             if self.writer.is_some() {
@@ -208,7 +269,8 @@ impl LocalShard {
         if counter.sequence < self.get_settled_length(context) && self.find_fork(counter.term).is_none() {
             self.is_divergent = true;
         }
-        let is_own = |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head) == Some(context.me);
+        let is_own =
+            |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head) == Some(context.me);
         if Some(counter) > self.get_last_counter(context) && certified.receipts.iter().any(is_own) {
             self.comparison.has_lost_receipted_head = true;
         }
@@ -216,7 +278,9 @@ impl LocalShard {
     }
 
     fn certify_without_writer(&mut self, context: &mut Context) {
-        let Some(head) = self.get_state(context).last_head().filter(|_| self.writer.is_none()) else { return };
+        let Some(head) = self.get_state(context).last_head().filter(|_| self.writer.is_none()) else {
+            return;
+        };
         if Some(head.counter) <= self.get_certified_counter(context) {
             return;
         }
@@ -230,7 +294,14 @@ impl LocalShard {
         if receipts.len() >= QUORUM_SIZE {
             let head_hash = head.compute_hash();
             receipts.retain(|&(member, receipt)| {
-                context.verifier.verify_detached(&member.node.key, &ReceiptPayload { head_hash, member }, &receipt.signature).is_ok()
+                context
+                    .verifier
+                    .verify_detached(
+                        &member.node.key,
+                        &ReceiptPayload { head_hash, member },
+                        &receipt.signature,
+                    )
+                    .is_ok()
             });
             let receipts = receipts.into_iter().map(|(_, receipt)| receipt.clone()).collect();
             self.accept_certificate(context, &Arc::new(CertifiedHead { head: head.clone(), receipts }));

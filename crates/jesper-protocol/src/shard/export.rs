@@ -34,7 +34,9 @@ struct Transfer {
 
 impl Exports {
     pub fn cancel_all(&mut self, context: &mut Context) {
-        std::mem::take(&mut self.0).into_values().for_each(|transfer| context.ledger.end_export(transfer.export));
+        std::mem::take(&mut self.0)
+            .into_values()
+            .for_each(|transfer| context.ledger.end_export(transfer.export));
     }
 
     fn cancel(&mut self, context: &mut Context, node: &NodeId) {
@@ -49,17 +51,33 @@ impl LocalShard {
         self.exports.cancel(context, &from);
         let state = self.get_state(context);
         let start = match request.last_entry {
-            Some((sequence, hash)) if state.get_head_hash(sequence) == Some(hash) => sequence + 1,
+            Some((sequence, hash))
+                if context.ledger.get_head_hash(&self.shard.id, sequence) == Some(hash) =>
+            {
+                sequence + 1
+            }
             _ => request.settled_length,
         };
-        let is_withheld = request.with_values && context.withheld_transfers.contains_key(&(self.shard.id, from.lab));
-        let can_export = (state.keeps_values() || !request.with_values) && self.exports.0.len() < MAX_EXPORT_COUNT && !is_withheld;
+        let is_withheld =
+            request.with_values && context.withheld_transfers.contains_key(&(self.shard.id, from.lab));
+        let can_export = (state.keeps_values() || !request.with_values)
+            && self.exports.0.len() < MAX_EXPORT_COUNT
+            && !is_withheld;
         let reply = match state.settled().filter(|settled| start <= settled.head.counter.sequence).cloned() {
             _ if !self.has_base(context) => FetchReply::Refused,
             None => self.build_tail_reply(context, start),
             Some(target) if can_export && request.settled_length <= target.head.counter.sequence => {
-                let export = context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
-                let transfer = Transfer { id: request.id, export, target, next_index: 0, acknowledged_count: 0, active_at: context.now, is_throttled: request.with_values };
+                let export =
+                    context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
+                let transfer = Transfer {
+                    id: request.id,
+                    export,
+                    target,
+                    next_index: 0,
+                    acknowledged_count: 0,
+                    active_at: context.now,
+                    is_throttled: request.with_values,
+                };
                 self.exports.0.insert(from, transfer);
                 return self.send_pages(context, from);
             }
@@ -68,7 +86,13 @@ impl LocalShard {
         self.send(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 
-    pub(super) fn handle_fetch_more(&mut self, context: &mut Context, from: NodeId, id: u64, page_index: u64) {
+    pub(super) fn handle_fetch_more(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        id: u64,
+        page_index: u64,
+    ) {
         if let Some(transfer) = self.exports.0.get_mut(&from).filter(|transfer| transfer.id == id) {
             transfer.acknowledged_count = page_index.clamp(transfer.acknowledged_count, transfer.next_index);
             self.send_pages(context, from);
@@ -76,7 +100,9 @@ impl LocalShard {
     }
 
     pub(super) fn tick_exports(&mut self, context: &mut Context) {
-        for (node, active_at) in self.exports.0.iter().map(|(node, transfer)| (*node, transfer.active_at)).collect::<Vec<_>>() {
+        for (node, active_at) in
+            self.exports.0.iter().map(|(node, transfer)| (*node, transfer.active_at)).collect::<Vec<_>>()
+        {
             if context.has_elapsed(active_at, EXPORT_TIMEOUT) {
                 self.exports.cancel(context, &node);
             }
@@ -93,9 +119,13 @@ impl LocalShard {
             (transfer.next_index, transfer.active_at) = (index + 1, context.now);
             let (reply, is_last) = match context.ledger.export_page(&mut transfer.export) {
                 Ok(page) => {
-                    context.transfer_budget -= if transfer.is_throttled { page.byte_count() as i64 } else { 0 };
+                    context.transfer_budget -=
+                        if transfer.is_throttled { page.byte_count() as i64 } else { 0 };
                     let is_last = page.is_last;
-                    (FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) }, is_last)
+                    (
+                        FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) },
+                        is_last,
+                    )
                 }
                 Err(_) => (FetchReply::Refused, true),
             };
@@ -114,7 +144,11 @@ impl LocalShard {
         let mut byte_count = 0;
         for commit in tail.into_iter().filter(|commit| commit.head.counter.sequence >= start) {
             let sequence = commit.head.counter.sequence;
-            let path = if sequence < log_size { self.get_state(context).prove_head(sequence, log_size) } else { Vec::new() };
+            let path = if sequence < log_size {
+                context.ledger.prove_head(&self.shard.id, sequence, log_size)
+            } else {
+                Vec::new()
+            };
             byte_count += count_value_bytes(&commit);
             commits.push((commit, path));
             if byte_count > MAX_TAIL_REPLY_BYTES {

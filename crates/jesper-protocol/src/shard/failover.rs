@@ -35,14 +35,22 @@ pub(super) struct Candidate {
 
 impl Candidate {
     pub fn new(now: Timestamp) -> Self {
-        Self { term: None, promises: BTreeMap::new(), prepared_nodes: BTreeSet::new(), started_at: now, sent_at: now, fetched_at: 0 }
+        Self {
+            term: None,
+            promises: BTreeMap::new(),
+            prepared_nodes: BTreeSet::new(),
+            started_at: now,
+            sent_at: now,
+            fetched_at: 0,
+        }
     }
 }
 
 impl LocalShard {
     pub fn handle_promise(&mut self, context: &mut Context, gossip: &mut Gossip, promise: Signed<Promise>) {
-        let is_expected = self.candidate.as_ref().is_some_and(|candidate| candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member))
-            && (promise.shard, promise.candidate) == (self.shard.id, context.me)
+        let is_expected = self.candidate.as_ref().is_some_and(|candidate| {
+            candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member)
+        }) && (promise.shard, promise.candidate) == (self.shard.id, context.me)
             && self.is_member_node(&promise.member.node)
             && context.membership.is_known_node(&promise.member.node)
             && context.verifier.verify(&promise.member.node.key, &promise).is_ok();
@@ -50,14 +58,21 @@ impl LocalShard {
             return;
         }
         if let Some(head) = &promise.last_head {
-            if head.counter.term >= promise.term || (Some(head) != self.shard.base() && self.verify_head_signer(context, gossip, head).is_err()) {
+            if head.counter.term >= promise.term
+                || (Some(head) != self.shard.base()
+                    && self.verify_head_signer(context, gossip, head).is_err())
+            {
                 return;
             }
             self.compare_head(context, gossip, head);
         }
         // The owner's vote needs the promises of every node that this promise names.
         let last_term = promise.last_head.as_ref().map(|head| head.counter.term);
-        let named = promise.earlier_terms.iter().filter(|(_, term)| Some(*term) > last_term).map(|(member, _)| member.node);
+        let named = promise
+            .earlier_terms
+            .iter()
+            .filter(|(_, term)| Some(*term) > last_term)
+            .map(|(member, _)| member.node);
         let named: Vec<_> = named.chain(promise.last_head.as_ref().map(|head| head.signer.node)).collect();
         self.send_prepares(context, named);
         if let Some(candidate) = &mut self.candidate {
@@ -66,18 +81,19 @@ impl LocalShard {
     }
 
     /// Returns the commit that opens this node's term once it has won, and makes it the writer.
-    pub(super) fn advance_candidate(&mut self, context: &mut Context, gossip: &Gossip) -> Option<CommitBody> {
+    pub(super) fn advance_candidate(&mut self, context: &mut Context) -> Option<CommitBody> {
         let candidate = self.candidate.as_ref()?;
         if self.catch_up.is_fetching() || !self.has_base(context) || self.is_recovering() {
             return None;
         }
         let Some(term) = candidate.term else {
-            self.finish_pre_vote(context, gossip, candidate.started_at);
+            self.finish_pre_vote(context, candidate.started_at);
             return None;
         };
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
-        let body = self.build_term_start(context, candidate).or_else(|| self.build_forced_seal(context, gossip, candidate));
+        let body =
+            self.build_term_start(context, candidate).or_else(|| self.build_forced_seal(context, candidate));
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
@@ -95,9 +111,18 @@ impl LocalShard {
         }
         let (term, started_at) = (candidate.term, candidate.started_at);
         let promises = &candidate.promises;
-        let silent = candidate.prepared_nodes.extract_if(.., |node| promises.keys().all(|member| member.node != *node)).collect();
-        let is_superseded = self.comparison.reports.values().any(|(report, _)| term.is_some_and(|term| report.promised_term > term));
-        if !self.catch_up.is_fetching() && (is_superseded || context.has_elapsed(started_at, CAMPAIGN_TIMEOUT)) {
+        let silent = candidate
+            .prepared_nodes
+            .extract_if(.., |node| promises.keys().all(|member| member.node != *node))
+            .collect();
+        let is_superseded = self
+            .comparison
+            .reports
+            .values()
+            .any(|(report, _)| term.is_some_and(|term| report.promised_term > term));
+        if !self.catch_up.is_fetching()
+            && (is_superseded || context.has_elapsed(started_at, CAMPAIGN_TIMEOUT))
+        {
             return self.abandon_campaign(context);
         }
         self.send_prepares(context, silent);
@@ -107,23 +132,30 @@ impl LocalShard {
         self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
     }
 
-    fn finish_pre_vote(&mut self, context: &mut Context, gossip: &Gossip, started_at: Timestamp) {
+    fn finish_pre_vote(&mut self, context: &mut Context, started_at: Timestamp) {
         let has_answered = |member: &Member| {
-            *member == context.me || (self.get_report(member).is_some() && self.comparison.reports[&member.node].1 >= started_at)
+            *member == context.me
+                || (self.get_report(member).is_some()
+                    && self.comparison.reports[&member.node].1 >= started_at)
         };
         let replicas = &self.descriptor().replicas;
         let signer = self.get_voting_head(context).map(|head| head.signer);
         let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
-        let have_all_answered = replicas.iter().chain(&signer).all(|member| has_answered(member) || is_gone(context, gossip, member));
+        let have_all_answered =
+            replicas.iter().chain(&signer).all(|member| has_answered(member) || is_gone(context, member));
         if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
             return;
         }
-        let mut numbers: Vec<_> = self.comparison.reports.values().map(|(report, _)| report.promised_term.number).collect();
+        let mut numbers: Vec<_> =
+            self.comparison.reports.values().map(|(report, _)| report.promised_term.number).collect();
         numbers.sort_unstable();
         let highest = numbers.pop().unwrap_or(0);
         let credible = numbers.pop().unwrap_or(0).max(self.vote.term().number);
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
-        let term = Term { number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(1), nonce };
+        let term = Term {
+            number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(1),
+            nonce,
+        };
         self.candidate = Some(Candidate { term: Some(term), ..Candidate::new(context.now) });
         self.handle_prepare(context, context.me, term);
         let nodes = self.list_peers(context).into_iter().chain(signer.map(|member| member.node)).collect();
@@ -134,17 +166,27 @@ impl LocalShard {
         nodes.retain(|node| self.is_member_node(node) && context.membership.is_known_node(node));
         let Some(Candidate { term: Some(term), prepared_nodes, .. }) = &mut self.candidate else { return };
         for node in nodes.into_iter().filter(|node| prepared_nodes.insert(*node)) {
-            context.send_shard_message(node, self.shard.id, ShardMessage::Prepare { term: *term, incarnation: context.me.incarnation });
+            context.send_shard_message(
+                node,
+                self.shard.id,
+                ShardMessage::Prepare { term: *term, incarnation: context.me.incarnation },
+            );
         }
     }
 
     /// Returns the promises whose heads are not above this node's last head.
-    fn list_covered_promises<'a>(&self, context: &Context, candidate: &'a Candidate) -> Vec<&'a Signed<Promise>> {
+    fn list_covered_promises<'a>(
+        &self,
+        context: &Context,
+        candidate: &'a Candidate,
+    ) -> Vec<&'a Signed<Promise>> {
         let adopted = self.get_last_counter(context);
         let is_covered = |promise: &&Signed<Promise>| {
             let counter = promise.last_head.as_ref().map(|head| head.counter);
             // Branches of a fork are not ordered; `is_valid_base` selects among them.
-            let is_forked = counter.is_some_and(|counter| Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some());
+            let is_forked = counter.is_some_and(|counter| {
+                Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some()
+            });
             counter <= adopted || is_forked || !is_enforced(Rule::AdoptHighestHead)
         };
         candidate.promises.values().filter(is_covered).collect()
@@ -152,12 +194,19 @@ impl LocalShard {
 
     /// Removes the promises that name a node with a term above the adopted head's, unless that
     /// node's own promise remains or `is_excused` holds for it. Such a node may hold a saved write.
-    fn remove_contested_promises(&self, context: &Context, promises: &mut Vec<&Signed<Promise>>, is_excused: impl Fn(&Member) -> bool) {
+    fn remove_contested_promises(
+        &self,
+        context: &Context,
+        promises: &mut Vec<&Signed<Promise>>,
+        is_excused: impl Fn(&Member) -> bool,
+    ) {
         let adopted_term = self.get_last_counter(context).map(|counter| counter.term);
         while is_enforced(Rule::OwnerVote) {
             let members: Vec<_> = promises.iter().map(|promise| promise.member).collect();
             promises.retain(|promise| {
-                promise.earlier_terms.iter().all(|(member, term)| Some(*term) <= adopted_term || members.contains(member) || is_excused(member))
+                promise.earlier_terms.iter().all(|(member, term)| {
+                    Some(*term) <= adopted_term || members.contains(member) || is_excused(member)
+                })
             });
             if promises.len() == members.len() {
                 return;
@@ -168,7 +217,8 @@ impl LocalShard {
     fn build_term_start(&self, context: &Context, candidate: &Candidate) -> Option<CommitBody> {
         let state = self.get_state(context);
         let adopted = state.last_head();
-        let is_replica = |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
+        let is_replica =
+            |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
         let mut promises = self.list_covered_promises(context, candidate);
         let required_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
         if promises.iter().copied().filter(is_replica).count() < required_count {
@@ -177,13 +227,24 @@ impl LocalShard {
             promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerVote))?;
         }
         promises.retain(is_replica);
-        let reports = promises.iter().map(|promise| promise.last_head.as_deref().filter(|head| !self.has_head(context, head) && is_enforced(Rule::AdoptHighestHead)));
+        let reports = promises.iter().map(|promise| {
+            promise
+                .last_head
+                .as_deref()
+                .filter(|head| !self.has_head(context, head) && is_enforced(Rule::AdoptHighestHead))
+        });
         if !is_valid_base(adopted.map(|head| &head.payload), reports.collect()) {
             return None;
         }
-        let prove_head = |head: &Signed<Head>| state.prove_head(head.counter.sequence, state.next_sequence());
+        let prove_head = |head: &Signed<Head>| {
+            context.ledger.prove_head(&self.shard.id, head.counter.sequence, state.next_sequence())
+        };
         let cite_promise = |promise: &Signed<Promise>| CitedPromise {
-            path: promise.last_head.as_ref().filter(|head| self.has_head(context, head)).map_or_else(Vec::new, prove_head),
+            path: promise
+                .last_head
+                .as_ref()
+                .filter(|head| self.has_head(context, head))
+                .map_or_else(Vec::new, prove_head),
             promise: promise.clone(),
         };
         Some(CommitBody::TermStart(TermStart {
@@ -195,13 +256,16 @@ impl LocalShard {
     }
 
     /// Returns a forced seal if fewer than four members remain and all of them have promised.
-    fn build_forced_seal(&self, context: &mut Context, gossip: &Gossip, candidate: &Candidate) -> Option<CommitBody> {
+    fn build_forced_seal(&self, context: &mut Context, candidate: &Candidate) -> Option<CommitBody> {
         let replicas = self.descriptor().replicas;
         let signer = self.get_voting_head(context).map(|head| head.signer);
-        let remaining: Vec<_> = replicas.into_iter().chain(signer).filter(|member| !is_gone(context, gossip, member)).collect();
+        let remaining: Vec<_> =
+            replicas.into_iter().chain(signer).filter(|member| !is_gone(context, member)).collect();
         let mut promises = self.list_covered_promises(context, candidate);
-        self.remove_contested_promises(context, &mut promises, |member| is_gone(context, gossip, member));
-        if remaining.len() >= QUORUM_SIZE || !remaining.iter().all(|member| promises.iter().any(|promise| promise.member == *member)) {
+        self.remove_contested_promises(context, &mut promises, |member| is_gone(context, member));
+        if remaining.len() >= QUORUM_SIZE
+            || !remaining.iter().all(|member| promises.iter().any(|promise| promise.member == *member))
+        {
             return None;
         }
         promises.retain(|promise| replicas.contains(&promise.member) && remaining.contains(&promise.member));
@@ -209,18 +273,37 @@ impl LocalShard {
         promises.first()?;
         let forced = ForcedStart {
             promises: promises.into_iter().cloned().collect(),
-            incarnations: replicas.iter().filter_map(|replica| gossip.get_incarnation(&replica.node).cloned()).collect(),
+            incarnations: replicas
+                .iter()
+                .filter_map(|replica| context.membership.get_incarnation(&replica.node).cloned())
+                .collect(),
         };
-        let plan = self.plan_forced_replacement(context, gossip)?;
+        let plan = self.plan_forced_replacement(context)?;
         let successors = self.build_successors(context, candidate.term?, &plan, None);
-        Some(CommitBody::Seal(Seal { successors, excluded: plan.excluded, approvals: Vec::new(), forced: Some(forced) }))
+        Some(CommitBody::Seal(Seal {
+            successors,
+            excluded: plan.excluded,
+            approvals: Vec::new(),
+            forced: Some(forced),
+        }))
     }
 
     fn fetch_promised_head(&mut self, context: &mut Context) {
-        let Some(candidate) = self.candidate.as_ref().filter(|candidate| context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL)) else { return };
+        let Some(candidate) = self
+            .candidate
+            .as_ref()
+            .filter(|candidate| context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL))
+        else {
+            return;
+        };
         let is_resuming = self.leadership.is_resuming();
-        let is_needed = |head: &Signed<Head>| Some(head.counter) > self.get_last_counter(context) || (is_resuming && !self.has_head(context, head));
-        let sources = candidate.promises.values().filter(|promise| promise.member != context.me && promise.last_head.as_ref().is_some_and(is_needed));
+        let is_needed = |head: &Signed<Head>| {
+            Some(head.counter) > self.get_last_counter(context)
+                || (is_resuming && !self.has_head(context, head))
+        };
+        let sources = candidate.promises.values().filter(|promise| {
+            promise.member != context.me && promise.last_head.as_ref().is_some_and(is_needed)
+        });
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
         let Some(source) = sources.into_iter().choose(&mut context.rng) else { return };
         if let Some(candidate) = &mut self.candidate {

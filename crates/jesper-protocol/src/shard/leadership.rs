@@ -35,7 +35,9 @@ impl Leadership {
 impl LocalShard {
     /// Returns the node that should be the writer of `descriptor`, as far as this node knows.
     pub fn find_preferred_writer(context: &Context, descriptor: &Descriptor) -> Option<NodeId> {
-        let is_available = |node: &NodeId| if *node == context.me.node { !context.is_stopping } else { !context.is_down(node) };
+        let is_available = |node: &NodeId| {
+            if *node == context.me.node { !context.is_stopping } else { !context.is_down(node) }
+        };
         context.membership.list_writers(descriptor).into_iter().find(is_available)
     }
 
@@ -60,7 +62,12 @@ impl LocalShard {
 
     /// On a node of the owner that is not the writer: campaigns, or redirects the queued writes.
     pub(super) fn route_writes(&mut self, context: &mut Context) {
-        for (token, _) in self.leadership.resume_requests.extract_if(.., |(_, time)| context.has_elapsed(*time, RESUME_TIMEOUT)).collect::<Vec<_>>() {
+        for (token, _) in self
+            .leadership
+            .resume_requests
+            .extract_if(.., |(_, time)| context.has_elapsed(*time, RESUME_TIMEOUT))
+            .collect::<Vec<_>>()
+        {
             context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
         }
         if self.writer.is_some() && !context.is_stopping {
@@ -70,17 +77,24 @@ impl LocalShard {
             let preferred = Self::find_preferred_writer(context, self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
             // The previous writer keeps serving while a returning node copies a large index.
-            let previous = self.find_reported_writer().filter(|node| self.catch_up.is_importing() && context.liveness.has_recent_contact(node, context.now));
+            let previous = self.find_reported_writer().filter(|node| {
+                self.catch_up.is_importing() && context.liveness.has_recent_contact(node, context.now)
+            });
             let hint = if self.leadership.is_preferred { previous } else { preferred };
             hint.inspect(|node| context.probe(*node));
-            if context.is_stopping || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now)) {
+            if context.is_stopping
+                || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
+            {
                 self.queue.refuse_all(context, &Refusal::NotWriter { hint });
             }
         }
-        let is_eligible = self.leadership.is_resuming() || (self.leadership.is_preferred && self.get_stop_refusal(context).is_none());
+        let is_eligible = self.leadership.is_resuming()
+            || (self.leadership.is_preferred && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.candidate = None;
-        } else if self.candidate.is_none() && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1) {
+        } else if self.candidate.is_none()
+            && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1)
+        {
             self.candidate = Some(Candidate::new(context.now));
             self.probe_members(context);
         }
@@ -98,9 +112,14 @@ impl LocalShard {
     /// Stops the writer if a replica has promised a higher term and therefore no longer receipts.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = &self.writer else { return };
-        let is_superseded = |replica: &&Member| self.get_report(replica).is_some_and(|report| report.promised_term > writer.term);
+        let is_superseded = |replica: &&Member| {
+            self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
+        };
         let count = self.descriptor().replicas.iter().filter(is_superseded).count();
-        if count > 1 || (count == 1 && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION))) {
+        if count > 1
+            || (count == 1
+                && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION)))
+        {
             self.stop_writer(context, "a replica has promised a later term");
         }
     }
@@ -108,6 +127,9 @@ impl LocalShard {
     /// Returns the signer of the highest head that a member has reported.
     pub(super) fn find_reported_writer(&self) -> Option<NodeId> {
         let heads = self.comparison.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
-        heads.max_by_key(|head| head.counter).map(|head| head.signer.node).filter(|node| node.lab == self.descriptor().owner)
+        heads
+            .max_by_key(|head| head.counter)
+            .map(|head| head.signer.node)
+            .filter(|node| node.lab == self.descriptor().owner)
     }
 }

@@ -73,7 +73,13 @@ impl LocalShard {
         local
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, gossip: &mut Gossip, from: NodeId, message: ShardMessage) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        from: NodeId,
+        message: ShardMessage,
+    ) {
         let is_from_owner = from.lab == self.descriptor().owner;
         match message {
             ShardMessage::Append { commit, certificate } if is_from_owner => {
@@ -88,7 +94,9 @@ impl LocalShard {
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, &notice),
             ShardMessage::Receipt { counter, receipt } => self.handle_receipt(from, counter, receipt),
-            ShardMessage::RequestCertificate { sequence } => self.handle_certificate_request(context, from, sequence),
+            ShardMessage::RequestCertificate { sequence } => {
+                self.handle_certificate_request(context, from, sequence)
+            }
             ShardMessage::Probe(report) => {
                 self.handle_report(context, gossip, from, report);
                 self.send_report(context, from);
@@ -99,10 +107,12 @@ impl LocalShard {
             }
             ShardMessage::Promise(promise) => self.handle_promise(context, gossip, *promise),
             ShardMessage::Fetch(request) => self.handle_fetch(context, from, request),
-            ShardMessage::FetchMore { id, page_index } => self.handle_fetch_more(context, from, id, page_index),
+            ShardMessage::FetchMore { id, page_index } => {
+                self.handle_fetch_more(context, from, id, page_index)
+            }
             ShardMessage::Fetched { id, reply } => self.handle_fetched(context, gossip, from, id, reply),
             ShardMessage::Learn if self.is_member_node(&from) => self.handle_learn(context),
-            ShardMessage::Propose(plan) if is_from_owner => self.handle_proposal(context, gossip, from, &plan),
+            ShardMessage::Propose(plan) if is_from_owner => self.handle_proposal(context, from, &plan),
             ShardMessage::Approve(approval) => self.handle_approval(context, approval),
             ShardMessage::Complaint { node, reason } if self.is_member_node(&from) => {
                 self.handle_complaint(context, from, node, reason);
@@ -112,15 +122,15 @@ impl LocalShard {
     }
 
     /// Runs whatever the input since the last flush has made possible.
-    pub fn advance(&mut self, context: &mut Context, gossip: &Gossip) {
-        self.finish_recovery(context, gossip);
+    pub fn advance(&mut self, context: &mut Context) {
+        self.finish_recovery(context);
         self.start_fetch(context);
         self.route_writes(context);
         self.serve_waiting_reads(context);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        self.tick_comparison(context, gossip);
+        self.tick_comparison(context);
         self.tick_catch_up(context);
         self.tick_exports(context);
         self.tick_tail(context, gossip);
@@ -160,7 +170,8 @@ impl LocalShard {
             certified_counter: self.get_certified_counter(context),
             live_count: summary.live_count,
             byte_count: summary.byte_count,
-            is_catching_up: role != ShardRole::Standby && (self.is_recovering() || self.catch_up.is_importing() || !self.has_base(context)),
+            is_catching_up: role != ShardRole::Standby
+                && (self.is_recovering() || self.catch_up.is_importing() || !self.has_base(context)),
             is_forked: self.find_stopping_fork(context).is_some(),
             is_divergent: self.is_divergent,
             learners: self.list_learners(),
@@ -181,7 +192,12 @@ impl LocalShard {
 
     /// Returns the replicas other than this node.
     pub fn list_peers(&self, context: &Context) -> Vec<NodeId> {
-        self.descriptor().replicas.iter().map(|replica| replica.node).filter(|node| *node != context.me.node).collect()
+        self.descriptor()
+            .replicas
+            .iter()
+            .map(|replica| replica.node)
+            .filter(|node| *node != context.me.node)
+            .collect()
     }
 
     fn refuse_waiting_requests(&mut self, context: &mut Context, refusal: &Refusal) {
@@ -203,7 +219,7 @@ impl LocalShard {
     }
 
     fn has_head(&self, context: &Context, head: &Head) -> bool {
-        self.get_state(context).get_head_hash(head.counter.sequence) == Some(head.compute_hash())
+        context.ledger.get_head_hash(&self.shard.id, head.counter.sequence) == Some(head.compute_hash())
     }
 
     fn is_owner(&self, context: &Context) -> bool {

@@ -4,12 +4,12 @@
 use jesper_types::{status::SuspicionReason, *};
 
 use super::LocalShard;
-use crate::{context::Context, gossip::Gossip, message::ShardMessage};
+use crate::{context::Context, message::ShardMessage};
 
 pub(super) const MAX_EXCLUDED_NODES: usize = 32;
 
 impl LocalShard {
-    pub(super) fn handle_proposal(&mut self, context: &mut Context, gossip: &Gossip, from: NodeId, plan: &SealPlan) {
+    pub(super) fn handle_proposal(&mut self, context: &mut Context, from: NodeId, plan: &SealPlan) {
         let Some(member_index) = self.get_replica_index(context) else { return };
         if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES {
             return;
@@ -23,8 +23,11 @@ impl LocalShard {
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
         } else {
-            let placed = self.place_members(context, gossip, &plan.excluded);
-            is_supported &= plan.replicas.iter().all(|member| current.contains(member) || placed.contains(member))
+            let placed = self.place_members(context, &plan.excluded);
+            is_supported &= plan
+                .replicas
+                .iter()
+                .all(|member| current.contains(member) || placed.contains(member))
                 && current.iter().all(|member| plan.replicas.contains(member) || !placed.contains(member));
         }
         if is_supported {
@@ -34,12 +37,18 @@ impl LocalShard {
     }
 
     /// Reports suspected co-replicas to the writer. Without a writer, restores the copy count on learners.
-    pub(super) fn monitor_replicas(&mut self, context: &mut Context, gossip: &Gossip) {
-        let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node).filter(|_| self.get_replica_index(context).is_some()) else { return };
+    pub(super) fn monitor_replicas(&mut self, context: &mut Context) {
+        let Some(signer) = self
+            .get_voting_head(context)
+            .map(|head| head.signer.node)
+            .filter(|_| self.get_replica_index(context).is_some())
+        else {
+            return;
+        };
         let mut excluded = self.list_exclusions().to_vec();
         let mut is_degraded = false;
         for replica in self.descriptor().replicas {
-            is_degraded |= is_gone(context, gossip, &replica);
+            is_degraded |= is_gone(context, &replica);
             if let Some(reason) = context.get_suspicion(&replica.node) {
                 is_degraded = true;
                 excluded.push((replica.node, reason));
@@ -50,7 +59,7 @@ impl LocalShard {
             context.probe(signer);
         }
         if is_degraded && context.is_down(&signer) {
-            let mut learners = self.place_members(context, gossip, &excluded);
+            let mut learners = self.place_members(context, &excluded);
             learners.retain(|member| !self.descriptor().replicas.contains(member));
             learners.iter().for_each(|learner| self.send(context, learner.node, ShardMessage::Learn));
         }
@@ -62,33 +71,52 @@ impl LocalShard {
     }
 
     pub(super) fn is_below_shard_limit(&self, context: &Context) -> bool {
-        let shard_count = context.directory.list_shards(&self.descriptor().owner, &KeyRange::full()).len();
+        let shard_count = context.directory.count_shards(&self.descriptor().owner);
         (shard_count as u64) < context.membership.limits().max_shards_per_owner
     }
 
     /// Returns the slot's replicas in rendezvous order, under their current incarnations.
-    pub(super) fn place_members(&self, context: &Context, gossip: &Gossip, excluded: &[(NodeId, SuspicionReason)]) -> Vec<Member> {
+    pub(super) fn place_members(
+        &self,
+        context: &Context,
+        excluded: &[(NodeId, SuspicionReason)],
+    ) -> Vec<Member> {
         let descriptor = self.descriptor();
         let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
         let nodes = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_excluded);
         let get_member = |node: NodeId| {
-            let named = descriptor.replicas.iter().find(|replica| replica.node == node).map_or(0, |replica| replica.incarnation);
-            Member { node, incarnation: get_incarnation(gossip, &node).max(named) }
+            let named = descriptor
+                .replicas
+                .iter()
+                .find(|replica| replica.node == node)
+                .map_or(0, |replica| replica.incarnation);
+            Member { node, incarnation: context.membership.get_member(&node).incarnation.max(named) }
         };
         nodes.into_iter().map(get_member).collect()
     }
 
     /// Returns the replica set with each of `additions` in place of a replica that is not `placed`:
     /// the one of its own lab, or else the least healthy one.
-    pub(super) fn substitute_replicas(&self, context: &Context, gossip: &Gossip, placed: &[Member], additions: &[Member]) -> [Member; REPLICA_COUNT] {
+    pub(super) fn substitute_replicas(
+        &self,
+        context: &Context,
+        placed: &[Member],
+        additions: &[Member],
+    ) -> [Member; REPLICA_COUNT] {
         let mut replicas = self.descriptor().replicas;
         for addition in additions {
             let get_priority = |member: &Member| {
                 let has_own_substitute = placed.iter().any(|other| other.node.lab == member.node.lab);
-                let is_unhealthy = is_gone(context, gossip, member) || context.is_down(&member.node) || !context.membership.is_active(&member.node);
+                let is_unhealthy = is_gone(context, member)
+                    || context.is_down(&member.node)
+                    || !context.membership.is_active(&member.node);
                 (member.node.lab == addition.node.lab, !has_own_substitute, is_unhealthy)
             };
-            if let Some(replaced) = replicas.iter_mut().filter(|member| !placed.contains(member)).max_by_key(|member| get_priority(member)) {
+            if let Some(replaced) = replicas
+                .iter_mut()
+                .filter(|member| !placed.contains(member))
+                .max_by_key(|member| get_priority(member))
+            {
                 *replaced = *addition;
             }
         }
@@ -96,26 +124,33 @@ impl LocalShard {
     }
 
     /// Returns the plan that keeps the remaining replicas and replaces those that are gone.
-    pub(super) fn plan_forced_replacement(&self, context: &Context, gossip: &Gossip) -> Option<SealPlan> {
+    pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
         let excluded = self.list_exclusions().to_vec();
-        let mut replicas: Vec<_> = self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, gossip, member)).collect();
-        let substitutes = [self.place_members(context, gossip, &excluded), self.place_members(context, gossip, &[]), self.descriptor().replicas.to_vec()];
+        let mut replicas: Vec<_> =
+            self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member)).collect();
+        let substitutes = [
+            self.place_members(context, &excluded),
+            self.place_members(context, &[]),
+            self.descriptor().replicas.to_vec(),
+        ];
         for member in substitutes.concat() {
             if replicas.iter().all(|replica| replica.node.lab != member.node.lab) {
                 replicas.push(member);
             }
         }
         let replicas = *replicas.first_chunk::<REPLICA_COUNT>()?;
-        let voter_count = replicas.iter().filter(|member| !is_gone(context, gossip, member)).count();
-        (voter_count + 1 >= QUORUM_SIZE).then_some(SealPlan { shard: self.shard.id, is_split: false, replicas, excluded })
+        let voter_count = replicas.iter().filter(|member| !is_gone(context, member)).count();
+        (voter_count + 1 >= QUORUM_SIZE).then_some(SealPlan {
+            shard: self.shard.id,
+            is_split: false,
+            replicas,
+            excluded,
+        })
     }
 }
 
 /// Returns whether `member` is retired or has a later incarnation, so that it never votes again.
-pub(super) fn is_gone(context: &Context, gossip: &Gossip, member: &Member) -> bool {
-    context.membership.is_retired(&member.node) || get_incarnation(gossip, &member.node) > member.incarnation
-}
-
-fn get_incarnation(gossip: &Gossip, node: &NodeId) -> u64 {
-    gossip.get_incarnation(node).map_or(0, |notice| notice.member.incarnation)
+pub(super) fn is_gone(context: &Context, member: &Member) -> bool {
+    context.membership.is_retired(&member.node)
+        || context.membership.get_member(&member.node).incarnation > member.incarnation
 }

@@ -20,7 +20,8 @@ pub(super) struct WaitingRead {
 
 impl WaitingRead {
     fn get_awaited_counter(&self) -> Counter {
-        let pending = self.freshness.filter(|_| self.request.waits_for_pending).map(|freshness| freshness.counter);
+        let pending =
+            self.freshness.filter(|_| self.request.waits_for_pending).map(|freshness| freshness.counter);
         self.request.min_counter.max(pending.unwrap_or_default())
     }
 }
@@ -35,18 +36,28 @@ impl LocalShard {
         }
         let counter = match self.get_voting_head(context) {
             Some(head) if head.is_sealed() => head.counter,
-            _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(Counter::default, |sequence| {
-                let term_heads = self.get_state(context).term_heads();
-                let index = term_heads.partition_point(|head| head.counter.sequence < sequence);
-                Counter { term: term_heads[index].counter.term, sequence }
-            }),
+            _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(
+                Counter::default,
+                |sequence| {
+                    let term_heads = self.get_state(context).term_heads();
+                    let index = term_heads.partition_point(|head| head.counter.sequence < sequence);
+                    Counter { term: term_heads[index].counter.term, sequence }
+                },
+            ),
         };
         Ok(Freshness { incarnation: context.me.incarnation, counter, promised_term: self.vote.term() })
     }
 
-    pub fn handle_read(&mut self, context: &mut Context, token: u64, request: ReadRequest) -> Result<(), Refusal> {
+    pub fn handle_read(
+        &mut self,
+        context: &mut Context,
+        token: u64,
+        request: ReadRequest,
+    ) -> Result<(), Refusal> {
         if !self.descriptor().range.covers(&request.query.range) || request.query.limit > MAX_PAGE_ENTRIES {
-            return Err(Refusal::Invalid(format!("the query must lie inside the shard and have a limit of at most {MAX_PAGE_ENTRIES}")));
+            return Err(Refusal::Invalid(format!(
+                "the query must lie inside the shard and have a limit of at most {MAX_PAGE_ENTRIES}"
+            )));
         }
         if self.is_owner(context) {
             return Err(Refusal::UnknownShard);
@@ -58,7 +69,8 @@ impl LocalShard {
         let freshness = self.get_freshness(context, &request.query.range).ok();
         let read = WaitingRead { token, request, freshness, received_at: context.now };
         let certified_counter = self.get_certified_counter(context);
-        let needed = read.request.min_counter.max(freshness.map(|freshness| freshness.counter).unwrap_or_default());
+        let needed =
+            read.request.min_counter.max(freshness.map(|freshness| freshness.counter).unwrap_or_default());
         if Some(needed) > certified_counter {
             self.request_certificate(context, needed.sequence);
         }
@@ -77,13 +89,20 @@ impl LocalShard {
             return;
         }
         let certified_counter = self.get_certified_counter(context);
-        let ready: Vec<_> = self.waiting_reads.extract_if(.., |read| Some(read.get_awaited_counter()) <= certified_counter).collect();
+        let ready: Vec<_> = self
+            .waiting_reads
+            .extract_if(.., |read| Some(read.get_awaited_counter()) <= certified_counter)
+            .collect();
         ready.iter().for_each(|read| self.serve_read(context, read));
     }
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
         let mut is_late = false;
-        for read in self.waiting_reads.iter_mut().filter(|read| context.has_elapsed(read.received_at, CERTIFICATE_TIMEOUT)) {
+        for read in self
+            .waiting_reads
+            .iter_mut()
+            .filter(|read| context.has_elapsed(read.received_at, CERTIFICATE_TIMEOUT))
+        {
             // The pending commit may never be certified, and four other members may not hold it.
             read.request.waits_for_pending = false;
             is_late = true;
@@ -91,14 +110,23 @@ impl LocalShard {
         if is_late {
             self.probe_members(context);
         }
-        for read in self.waiting_reads.extract_if(.., |read| context.has_elapsed(read.received_at, READ_TIMEOUT)).collect::<Vec<_>>() {
+        for read in self
+            .waiting_reads
+            .extract_if(.., |read| context.has_elapsed(read.received_at, READ_TIMEOUT))
+            .collect::<Vec<_>>()
+        {
             let sequence = read.request.min_counter.sequence;
-            context.refuse(read.token, Refusal::Unavailable(format!("the replica has no certificate for sequence {sequence}")));
+            context.refuse(
+                read.token,
+                Refusal::Unavailable(format!("the replica has no certificate for sequence {sequence}")),
+            );
         }
     }
 
     fn request_certificate(&mut self, context: &mut Context, sequence: u64) {
-        if sequence > self.tail.requested_sequence && let Some(head) = self.get_voting_head(context) {
+        if sequence > self.tail.requested_sequence
+            && let Some(head) = self.get_voting_head(context)
+        {
             let signer = head.signer.node;
             self.tail.requested_sequence = sequence.min(head.counter.sequence);
             self.send(context, signer, ShardMessage::RequestCertificate { sequence });
@@ -113,29 +141,44 @@ impl LocalShard {
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
         let response = match read_records(context, &locations, request.content) {
             Ok(records) => Response::Page(Box::new(Page {
-                head: request.known_head.is_none_or(|hash| hash != certified.head.compute_hash()).then(|| certified.clone()),
+                head: request
+                    .known_head
+                    .is_none_or(|hash| hash != certified.head.compute_hash())
+                    .then(|| certified.clone()),
                 proof,
                 records,
-                watermark_path: watermark.map_or_else(Vec::new, |watermark| self.get_state(context).prove_head(watermark, sequence)),
+                watermark_path: watermark.map_or_else(Vec::new, |watermark| {
+                    context.ledger.prove_head(&self.shard.id, watermark, sequence)
+                }),
                 freshness: read.freshness,
             })),
-            Err(error) => Response::Refused(Refusal::Unavailable(format!("the replica cannot read its copy: {error}"))),
+            Err(error) => {
+                Response::Refused(Refusal::Unavailable(format!("the replica cannot read its copy: {error}")))
+            }
         };
         context.counters.served_reads += 1;
         context.reply(read.token, response);
     }
 }
 
-fn read_records(context: &Context, locations: &[RecordLocation], content: Content) -> Result<Vec<Record>, ReadError> {
+fn read_records(
+    context: &Context,
+    locations: &[RecordLocation],
+    content: Content,
+) -> Result<Vec<Record>, ReadError> {
     let ledger = &context.ledger;
     let mut records = Vec::with_capacity(locations.len());
     let Content::History { mut start, min_version, with_value } = content else {
         let mut byte_count = 0;
         for &location in locations {
             let stored = ledger.read_record(location)?;
-            let has_value = content == Content::Values && stored.header.is_live && byte_count < MAX_PAGE_VALUE_BYTES;
+            let has_value =
+                content == Content::Values && stored.header.is_live && byte_count < MAX_PAGE_VALUE_BYTES;
             byte_count += stored.header.value_size as usize;
-            records.push(Record { value: has_value.then(|| ledger.read_value(&stored)).transpose()?, header: stored.header });
+            records.push(Record {
+                value: has_value.then(|| ledger.read_value(&stored)).transpose()?,
+                header: stored.header,
+            });
         }
         return Ok(records);
     };
@@ -147,7 +190,10 @@ fn read_records(context: &Context, locations: &[RecordLocation], content: Conten
         start.take_if(|hash| *hash == stored.header.compute_hash());
         if start.is_none() {
             let has_value = is_last && with_value && stored.header.is_live;
-            records.push(Record { value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(), header: stored.header });
+            records.push(Record {
+                value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
+                header: stored.header,
+            });
         }
     }
     Ok(records)

@@ -10,7 +10,7 @@ use super::{
     placement::MAX_EXCLUDED_NODES,
     validation::{REPLICA_MAJORITY, verify_approval},
 };
-use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::ShardMessage};
+use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
 
 const REVIEW_INTERVAL: u64 = SECOND;
 const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
@@ -52,32 +52,57 @@ impl LocalShard {
         let hint = Self::find_preferred_writer(context, self.descriptor());
         let writer = self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?;
         let range = &self.shard.descriptor.range;
-        let is_inside = |key: &Vec<u8>| range.contains(key) && *key != range.start && key.len() <= MAX_NAMESPACE_BYTES + 1 + MAX_KEY_BYTES;
+        let is_inside = |key: &Vec<u8>| {
+            range.contains(key) && *key != range.start && key.len() <= MAX_NAMESPACE_BYTES + 1 + MAX_KEY_BYTES
+        };
         let key = key.or_else(|| context.ledger.find_median_key(&self.shard.id)).filter(is_inside);
-        writer.reconfiguration.split_key = Some(key.ok_or(Refusal::Invalid("the split key must lie strictly inside the shard".into()))?);
+        writer.reconfiguration.split_key =
+            Some(key.ok_or(Refusal::Invalid("the split key must lie strictly inside the shard".into()))?);
         writer.reconfiguration.reviewed_at = 0;
-        self.is_below_shard_limit(context).then_some(()).ok_or(Refusal::QuotaExceeded("the lab has reached max_shards_per_owner".into()))
+        self.is_below_shard_limit(context)
+            .then_some(())
+            .ok_or(Refusal::QuotaExceeded("the lab has reached max_shards_per_owner".into()))
     }
 
     pub(super) fn list_learners(&self) -> Vec<NodeId> {
-        self.writer.iter().flat_map(|writer| &writer.reconfiguration.learners).map(|member| member.node).collect()
+        self.writer
+            .iter()
+            .flat_map(|writer| &writer.reconfiguration.learners)
+            .map(|member| member.node)
+            .collect()
     }
 
-    pub(super) fn handle_complaint(&mut self, context: &mut Context, from: NodeId, node: NodeId, reason: SuspicionReason) {
+    pub(super) fn handle_complaint(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        node: NodeId,
+        reason: SuspicionReason,
+    ) {
         if !context.membership.is_known_node(&node) {
             return;
         }
         context.probe(node);
         if let Some(writer) = &mut self.writer {
-            writer.reconfiguration.complaints.entry(node).or_default().insert(from.lab, (reason, context.now));
-        } else if from.lab == self.descriptor().owner && !self.is_owner(context) && let Some(reason) = context.get_suspicion(&node) {
+            writer
+                .reconfiguration
+                .complaints
+                .entry(node)
+                .or_default()
+                .insert(from.lab, (reason, context.now));
+        } else if from.lab == self.descriptor().owner
+            && !self.is_owner(context)
+            && let Some(reason) = context.get_suspicion(&node)
+        {
             self.send(context, from, ShardMessage::Complaint { node, reason });
         }
     }
 
     pub(super) fn handle_approval(&mut self, context: &Context, approval: Receipt) {
-        if let Some((plan, approvals)) = self.writer.as_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
-            && let Err(index) = approvals.binary_search_by_key(&approval.member_index, |known| known.member_index)
+        if let Some((plan, approvals)) =
+            self.writer.as_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
+            && let Err(index) =
+                approvals.binary_search_by_key(&approval.member_index, |known| known.member_index)
             && approvals.len() < REPLICA_MAJORITY
             && verify_approval(context, &self.shard.descriptor, plan, &approval).is_ok()
         {
@@ -86,20 +111,28 @@ impl LocalShard {
     }
 
     /// Returns the seal once a plan is approved.
-    pub(super) fn advance_reconfiguration(&mut self, context: &mut Context, gossip: &Gossip) -> Option<Seal> {
+    pub(super) fn advance_reconfiguration(&mut self, context: &mut Context) -> Option<Seal> {
         let writer = self.writer.as_mut().filter(|_| !context.is_stopping)?;
         let (term, update_count) = (writer.term, writer.update_count);
         let state = &mut writer.reconfiguration;
-        if let Some((plan, approvals)) = state.proposal.take_if(|(_, approvals)| approvals.len() >= REPLICA_MAJORITY) {
+        if let Some((plan, approvals)) =
+            state.proposal.take_if(|(_, approvals)| approvals.len() >= REPLICA_MAJORITY)
+        {
             let split_key = state.split_key.take().filter(|_| plan.is_split);
             let successors = self.build_successors(context, term, &plan, split_key);
             return Some(Seal { successors, excluded: plan.excluded, approvals, forced: None });
         }
-        let interval = if state.learners.is_empty() && state.proposal.is_none() { REVIEW_INTERVAL } else { ACTIVE_REVIEW_INTERVAL };
+        let interval = if state.learners.is_empty() && state.proposal.is_none() {
+            REVIEW_INTERVAL
+        } else {
+            ACTIVE_REVIEW_INTERVAL
+        };
         if context.poll_interval(&mut state.reviewed_at, interval) {
             let mut state = std::mem::take(state);
             self.refresh_standby(context, &mut state, update_count);
-            let plan = self.plan_move(context, gossip, &mut state).or_else(|| self.plan_split(context, &mut state, update_count));
+            let plan = self
+                .plan_move(context, &mut state)
+                .or_else(|| self.plan_split(context, &mut state, update_count));
             state.proposal.take_if(|(proposed, _)| Some(&*proposed) != plan.as_ref());
             if let Some(plan) = plan {
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
@@ -111,24 +144,41 @@ impl LocalShard {
     }
 
     /// Returns the descriptors for a seal that is the next commit, in `term`.
-    pub(super) fn build_successors(&self, context: &mut Context, term: Term, plan: &SealPlan, split_key: Option<Vec<u8>>) -> Vec<Descriptor> {
+    pub(super) fn build_successors(
+        &self,
+        context: &mut Context,
+        term: Term,
+        plan: &SealPlan,
+        split_key: Option<Vec<u8>>,
+    ) -> Vec<Descriptor> {
         let Descriptor { owner, range, slot, .. } = self.descriptor().clone();
         let counter = Counter { term, sequence: self.get_state(context).next_sequence() };
         let parts = match split_key {
-            Some(key) => [KeyRange { start: range.start, end: Some(key.clone()) }, KeyRange { start: key, end: range.end }].into_iter().zip(slot.split()).collect(),
+            Some(key) => [
+                KeyRange { start: range.start, end: Some(key.clone()) },
+                KeyRange { start: key, end: range.end },
+            ]
+            .into_iter()
+            .zip(slot.split())
+            .collect(),
             None => vec![(range, slot)],
         };
         let build_descriptor = |(range, slot)| {
-            let origin = Origin { parent: self.shard.id, counter, tree_root: context.ledger.compute_restricted_root(&self.shard.id, &range) };
+            let origin = Origin {
+                parent: self.shard.id,
+                counter,
+                tree_root: context.ledger.compute_restricted_root(&self.shard.id, &range),
+            };
             Descriptor { owner, range, slot, replicas: plan.replicas, origin: Some(origin) }
         };
         parts.into_iter().map(build_descriptor).collect()
     }
 
-    fn plan_move(&self, context: &mut Context, gossip: &Gossip, state: &mut Reconfiguration) -> Option<SealPlan> {
+    fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let excluded = self.collect_exclusions(context, state);
-        let placed = self.place_members(context, gossip, &excluded);
-        let learners: Vec<_> = placed.iter().copied().filter(|member| !self.descriptor().replicas.contains(member)).collect();
+        let placed = self.place_members(context, &excluded);
+        let learners: Vec<_> =
+            placed.iter().copied().filter(|member| !self.descriptor().replicas.contains(member)).collect();
         if learners != state.learners {
             (state.learners, state.learners_chosen_at) = (learners, context.now);
         }
@@ -139,18 +189,34 @@ impl LocalShard {
             if !context.is_down(&learner.node) {
                 self.send(context, learner.node, ShardMessage::Learn);
                 self.send_probe(context, learner.node);
-                ready.extend(self.get_report(learner).filter(|report| target.is_some() && report.get_last_counter() >= target).map(|_| *learner));
+                ready.extend(
+                    self.get_report(learner)
+                        .filter(|report| target.is_some() && report.get_last_counter() >= target)
+                        .map(|_| *learner),
+                );
             }
         }
-        let is_complete = ready.len() == state.learners.len() || context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
-        let replicas = self.substitute_replicas(context, gossip, &placed, &ready);
-        (is_complete && !ready.is_empty()).then_some(SealPlan { shard: self.shard.id, is_split: false, replicas, excluded })
+        let is_complete = ready.len() == state.learners.len()
+            || context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
+        let replicas = self.substitute_replicas(context, &placed, &ready);
+        (is_complete && !ready.is_empty()).then_some(SealPlan {
+            shard: self.shard.id,
+            is_split: false,
+            replicas,
+            excluded,
+        })
     }
 
-    fn plan_split(&self, context: &Context, state: &mut Reconfiguration, update_count: u64) -> Option<SealPlan> {
+    fn plan_split(
+        &self,
+        context: &Context,
+        state: &mut Reconfiguration,
+        update_count: u64,
+    ) -> Option<SealPlan> {
         let limits = context.membership.limits();
         let summary = context.ledger.get_summary(&self.shard.id);
-        let mut is_due = summary.live_count > limits.split_record_count || summary.byte_count > limits.split_byte_count;
+        let mut is_due =
+            summary.live_count > limits.split_record_count || summary.byte_count > limits.split_byte_count;
         let (started_at, start_count) = state.rate_start;
         if context.has_elapsed(started_at, RATE_INTERVAL) {
             let rate = (update_count - start_count) * SECOND / context.now.abs_diff(started_at);
@@ -161,17 +227,24 @@ impl LocalShard {
             state.split_key = context.ledger.find_median_key(&self.shard.id);
         }
         // A split would discard the transfers that are in progress.
-        let is_moving = state.learners.iter().any(|learner| !context.is_down(&learner.node)) && !context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
-        (state.split_key.is_some() && !(is_due && is_moving) && self.is_below_shard_limit(context)).then(|| SealPlan {
-            shard: self.shard.id,
-            is_split: true,
-            replicas: self.descriptor().replicas,
-            excluded: self.list_exclusions().to_vec(),
-        })
+        let is_moving = state.learners.iter().any(|learner| !context.is_down(&learner.node))
+            && !context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
+        (state.split_key.is_some() && !(is_due && is_moving) && self.is_below_shard_limit(context)).then(
+            || SealPlan {
+                shard: self.shard.id,
+                is_split: true,
+                replicas: self.descriptor().replicas,
+                excluded: self.list_exclusions().to_vec(),
+            },
+        )
     }
 
     /// Returns the nodes that three members suspect, and the earlier exclusions that still apply.
-    fn collect_exclusions(&self, context: &mut Context, state: &mut Reconfiguration) -> Vec<(NodeId, SuspicionReason)> {
+    fn collect_exclusions(
+        &self,
+        context: &mut Context,
+        state: &mut Reconfiguration,
+    ) -> Vec<(NodeId, SuspicionReason)> {
         for Member { node, .. } in self.descriptor().replicas.iter().chain(&state.learners) {
             if let Some(reason) = context.get_suspicion(node) {
                 state.complaints.entry(*node).or_default().insert(context.me.node.lab, (reason, context.now));
@@ -181,10 +254,17 @@ impl LocalShard {
         let mut excluded: BTreeMap<_, _> = self.list_exclusions().iter().copied().collect();
         state.complaints.retain(|node, complaints| {
             // Complaints about a learner stop once it is excluded, so they last for as long as it is down.
-            complaints.retain(|_, (_, time)| context.is_down(node) || !context.has_elapsed(*time, COMPLAINT_LIFETIME));
+            complaints.retain(|_, (_, time)| {
+                context.is_down(node) || !context.has_elapsed(*time, COMPLAINT_LIFETIME)
+            });
             if complaints.len() >= REPLICA_MAJORITY {
-                let audit_count = complaints.values().filter(|(reason, _)| *reason == SuspicionReason::FailedAudit).count();
-                excluded.entry(*node).or_insert(if audit_count > 1 { SuspicionReason::FailedAudit } else { SuspicionReason::Unreachable });
+                let audit_count =
+                    complaints.values().filter(|(reason, _)| *reason == SuspicionReason::FailedAudit).count();
+                excluded.entry(*node).or_insert(if audit_count > 1 {
+                    SuspicionReason::FailedAudit
+                } else {
+                    SuspicionReason::Unreachable
+                });
             }
             !complaints.is_empty()
         });
@@ -201,8 +281,13 @@ impl LocalShard {
             return;
         }
         let mut writers = context.membership.list_writers(self.descriptor()).into_iter();
-        let Some(standby) = writers.find(|node| *node != context.me.node && !context.is_down(node)) else { return };
-        if state.standby.is_none_or(|(node, count)| node != standby || update_count - count >= STANDBY_UPDATE_COUNT) {
+        let Some(standby) = writers.find(|node| *node != context.me.node && !context.is_down(node)) else {
+            return;
+        };
+        if state
+            .standby
+            .is_none_or(|(node, count)| node != standby || update_count - count >= STANDBY_UPDATE_COUNT)
+        {
             state.standby = Some((standby, update_count));
             self.send(context, standby, ShardMessage::Learn);
         }

@@ -45,22 +45,34 @@ pub(super) struct Tail {
 
 impl LocalShard {
     /// Handles a commit that arrived alone. One that is ahead of the log is kept until the gap is filled.
-    pub fn handle_commit(&mut self, context: &mut Context, gossip: &mut Gossip, commit: Arc<Commit>) -> Result<(), Rejection> {
+    pub fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        commit: Arc<Commit>,
+    ) -> Result<(), Rejection> {
         self.verify_head_signer(context, gossip, &commit.head)?;
         self.compare_head(context, gossip, &commit.head);
         if self.has_head(context, &commit.head) {
             self.receipt_last_head(context);
             return Err(Rejection::Replayed);
         }
-        if self.is_owner(context) || (commit.head.counter.term < self.vote.term() && is_enforced(Rule::HonorPromise)) {
+        if self.is_owner(context)
+            || (commit.head.counter.term < self.vote.term() && is_enforced(Rule::HonorPromise))
+        {
             return Err(Rejection::StaleTerm);
         }
         let state = self.get_state(context);
         let continues_log = commit.head.counter.sequence <= state.next_sequence()
             && self.has_base(context)
             && match &commit.body {
-                CommitBody::TermStart(start) => start.adopted.as_ref().is_none_or(|adopted| self.has_head(context, &adopted.head)),
-                _ => opens_term(&commit) || state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
+                CommitBody::TermStart(start) => {
+                    start.adopted.as_ref().is_none_or(|adopted| self.has_head(context, &adopted.head))
+                }
+                _ => {
+                    opens_term(&commit)
+                        || state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term)
+                }
             };
         if !continues_log {
             self.buffer_commit(context, gossip, commit);
@@ -80,8 +92,9 @@ impl LocalShard {
     pub fn authorize_receipt(&self, context: &Context, counter: Counter, head_hash: &Hash) -> Option<u8> {
         let is_allowed = self.can_vote(context)
             && (counter.term >= self.vote.term() || !is_enforced(Rule::HonorPromise))
-            && self.get_state(context).get_head_hash(counter.sequence) == Some(*head_hash);
-        let writer_index = self.writer.as_ref().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
+            && context.ledger.get_head_hash(&self.shard.id, counter.sequence) == Some(*head_hash);
+        let writer_index =
+            self.writer.as_ref().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
         writer_index.or(self.get_replica_index(context)).filter(|_| is_allowed)
     }
 
@@ -97,7 +110,13 @@ impl LocalShard {
 
     /// Appends `commit`, whose signature is verified. `anchor_term` is the term of a validated term
     /// opening that extends the commit; it permits replacing a tail of a lower term.
-    pub(super) fn replay_commit(&mut self, context: &mut Context, gossip: &Gossip, commit: &Arc<Commit>, anchor_term: Option<Term>) -> Result<(), Rejection> {
+    pub(super) fn replay_commit(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        commit: &Arc<Commit>,
+        anchor_term: Option<Term>,
+    ) -> Result<(), Rejection> {
         let counter = commit.head.counter;
         let term = anchor_term.unwrap_or(counter.term);
         // A candidate adopts heads below its own promise. It never receipts them.
@@ -113,11 +132,19 @@ impl LocalShard {
         }
         // An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
         let tolerance = self.get_quota(context) / 10 + context.membership.limits().split_byte_count;
-        if !self.catch_up.is_fetching() && commit.body.mutations().iter().any(|mutation| self.exceeds_quota(context, gossip, mutation, tolerance)) {
+        if !self.catch_up.is_fetching()
+            && commit
+                .body
+                .mutations()
+                .iter()
+                .any(|mutation| self.exceeds_quota(context, gossip, mutation, tolerance))
+        {
             return Err(Rejection::OverQuota);
         }
         let tail_length = self.get_state(context).next_sequence() - self.get_settled_length(context);
-        if (tail_length >= MAX_TAIL_LENGTH || self.tail.unsettled_bytes >= MAX_TAIL_BYTES) && !opens_term(commit) {
+        if (tail_length >= MAX_TAIL_LENGTH || self.tail.unsettled_bytes >= MAX_TAIL_BYTES)
+            && !opens_term(commit)
+        {
             return Err(VerifyError::InvalidRecord("too many commits lack a certificate").into());
         }
         if counter.sequence < self.get_state(context).next_sequence() {
@@ -140,10 +167,16 @@ impl LocalShard {
     }
 
     pub(super) fn receipt_last_head(&mut self, context: &mut Context) {
-        let Some(head) = self.get_state(context).last_head().filter(|head| head.shard == self.shard.id) else { return };
+        let Some(head) = self.get_state(context).last_head().filter(|head| head.shard == self.shard.id)
+        else {
+            return;
+        };
         let (signer, counter, head_hash) = (head.signer, head.counter, head.compute_hash());
         self.raise_promise(context, signer, counter.term);
-        context.sign_when_durable(Statement::Receipt { shard: self.shard.id, counter, head_hash }, Rule::FsyncBeforeReceipt);
+        context.sign_when_durable(
+            Statement::Receipt { shard: self.shard.id, counter, head_hash },
+            Rule::FsyncBeforeReceipt,
+        );
     }
 
     pub(super) fn truncate_tail(&mut self, context: &mut Context, next_sequence: u64) {
@@ -154,7 +187,12 @@ impl LocalShard {
         self.tail.requested_sequence = 0;
     }
 
-    pub(super) fn verify_head_signer(&self, context: &mut Context, gossip: &mut Gossip, head: &Signed<Head>) -> Result<(), VerifyError> {
+    pub(super) fn verify_head_signer(
+        &self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        head: &Signed<Head>,
+    ) -> Result<(), VerifyError> {
         if head.shard != self.shard.id {
             return Err(VerifyError::WrongShard);
         }
@@ -165,9 +203,17 @@ impl LocalShard {
         result
     }
 
-    pub(super) fn handle_certificate_notice(&mut self, context: &mut Context, from: NodeId, notice: &CertificateNotice) {
+    pub(super) fn handle_certificate_notice(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        notice: &CertificateNotice,
+    ) {
         let Some(head) = self.get_state(context).get_tail_head(notice.counter.sequence) else { return };
-        if head.counter != notice.counter || head.signer.node != from || Some(head.counter) <= self.get_certified_counter(context) {
+        if head.counter != notice.counter
+            || head.signer.node != from
+            || Some(head.counter) <= self.get_certified_counter(context)
+        {
             return;
         }
         let certified = Arc::new(CertifiedHead { head: head.clone(), receipts: notice.receipts.to_vec() });
@@ -175,15 +221,22 @@ impl LocalShard {
             return self.accept_certificate(context, &certified);
         }
         self.tail.certified = Some(certified);
-        if self.tail.unsettled_bytes >= SETTLE_BYTES || notice.counter.sequence >= self.get_settled_length(context) + SETTLE_COMMIT_COUNT {
+        if self.tail.unsettled_bytes >= SETTLE_BYTES
+            || notice.counter.sequence >= self.get_settled_length(context) + SETTLE_COMMIT_COUNT
+        {
             self.settle_tail(context);
         }
     }
 
     /// Verifies a certificate for a head in the tail and makes the log permanent up to it.
     pub(super) fn accept_certificate(&mut self, context: &mut Context, certified: &Arc<CertifiedHead>) {
-        let is_in_tail = self.get_state(context).get_tail_head(certified.head.counter.sequence).is_some_and(|head| head.payload == certified.head.payload);
-        if is_in_tail && certified.verify_quorum(self.descriptor(), &context.membership, &context.verifier).is_ok() {
+        let is_in_tail = self
+            .get_state(context)
+            .get_tail_head(certified.head.counter.sequence)
+            .is_some_and(|head| head.payload == certified.head.payload);
+        if is_in_tail
+            && certified.verify_quorum(self.descriptor(), &context.membership, &context.verifier).is_ok()
+        {
             self.apply_certificate(context, certified.clone());
         }
     }
@@ -197,10 +250,17 @@ impl LocalShard {
             (self.tail.unsettled_bytes, self.tail.settled_at) = (0, context.now);
             return context.ledger.settle(&self.shard.id, certified);
         }
-        for commit in self.list_tail_commits(context).iter().rev().filter(|commit| commit.head.counter.sequence <= sequence) {
+        for commit in self
+            .list_tail_commits(context)
+            .iter()
+            .rev()
+            .filter(|commit| commit.head.counter.sequence <= sequence)
+        {
             if let CommitBody::Seal(seal) = &commit.body {
                 let certificate = self.build_certificate(context, &certified, &commit.head);
-                if let Err(error) = context.add_succession(&Arc::new(Succession { seal: seal.clone(), certificate })) {
+                if let Err(error) =
+                    context.add_succession(&Arc::new(Succession { seal: seal.clone(), certificate }))
+                {
                     tracing::warn!(shard = ?self.shard.id, %error, "a certified seal is invalid");
                 }
                 return;
@@ -209,9 +269,19 @@ impl LocalShard {
     }
 
     /// Returns the certificate of `head`, which is `certified.head` or one of its ancestors.
-    pub(super) fn build_certificate(&self, context: &Context, certified: &CertifiedHead, head: &Signed<Head>) -> Certificate {
+    pub(super) fn build_certificate(
+        &self,
+        context: &Context,
+        certified: &CertifiedHead,
+        head: &Signed<Head>,
+    ) -> Certificate {
         let (sequence, log_size) = (head.counter.sequence, certified.head.counter.sequence);
-        let prove_ancestor = || Box::new(Ancestor { head: head.clone(), path: self.get_state(context).prove_head(sequence, log_size) });
+        let prove_ancestor = || {
+            Box::new(Ancestor {
+                head: head.clone(),
+                path: context.ledger.prove_head(&self.shard.id, sequence, log_size),
+            })
+        };
         Certificate { certified: certified.clone(), ancestor: (sequence < log_size).then(prove_ancestor) }
     }
 
@@ -223,14 +293,21 @@ impl LocalShard {
             // The tail is about to be discarded, and it may be one side of a fork. The peers can tell.
             self.probe_members(context);
             self.settle_tail(context);
-            if (self.get_settled_length(context)..=self.get_state(context).next_sequence()).contains(&head.counter.sequence) {
+            if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
+                .contains(&head.counter.sequence)
+            {
                 context.ledger.truncate_tail(&self.shard.id, head.counter.sequence);
                 // If the seal does not extend this log, the successors fetch their base instead.
-                let _ = context.ledger.append_commit(&Arc::new(Commit { head: head.clone(), body: CommitBody::Seal(succession.seal.clone()) }));
+                let _ = context.ledger.append_commit(&Arc::new(Commit {
+                    head: head.clone(),
+                    body: CommitBody::Seal(succession.seal.clone()),
+                }));
             }
         }
         if self.has_head(context, head) && head.counter.sequence >= self.get_settled_length(context) {
-            context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head: head.clone(), receipts: Vec::new() }));
+            context
+                .ledger
+                .settle(&self.shard.id, Arc::new(CertifiedHead { head: head.clone(), receipts: Vec::new() }));
         }
     }
 
@@ -245,7 +322,10 @@ impl LocalShard {
             self.settle_tail(context);
         }
         let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
-        if is_member && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL) && self.has_base(context) {
+        if is_member
+            && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL)
+            && self.has_base(context)
+        {
             let byte_count = context.ledger.get_summary(&self.shard.id).byte_count;
             if self.tail.reported_size.replace(byte_count) != Some(byte_count) {
                 gossip.report_shard_size(context, &self.shard, byte_count);

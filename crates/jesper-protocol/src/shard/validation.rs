@@ -42,7 +42,8 @@ impl LocalShard {
     pub(super) fn validate_commit(&self, context: &mut Context, commit: &Commit) -> Result<(), Rejection> {
         let head = &commit.head;
         let previous = self.get_state(context).last_head();
-        let follows_seal = previous.is_some_and(|previous| previous.shard == self.shard.id && previous.is_sealed());
+        let follows_seal =
+            previous.is_some_and(|previous| previous.shard == self.shard.id && previous.is_sealed());
         if previous.is_some_and(|previous| previous.timestamp > head.timestamp) {
             return Err(VerifyError::InvalidRecord("the head's timestamp decreases").into());
         }
@@ -51,13 +52,17 @@ impl LocalShard {
                 return Err(VerifyError::InvalidTermStart("its term does not increase").into());
             }
             self.validate_term_opening(context, commit)?;
-        } else if previous.is_none_or(|previous| (previous.counter.term, previous.signer) != (head.counter.term, head.signer)) {
+        } else if previous.is_none_or(|previous| {
+            (previous.counter.term, previous.signer) != (head.counter.term, head.signer)
+        }) {
             return Err(VerifyError::InvalidTermStart("the head's term and signer have none").into());
         } else if follows_seal {
             return Err(VerifyError::InvalidSeal("only a term start may follow it").into());
         }
         match &commit.body {
-            CommitBody::Write(mutations) => mutations.iter().try_for_each(|mutation| self.validate_work_receipt(context, mutation)),
+            CommitBody::Write(mutations) => {
+                mutations.iter().try_for_each(|mutation| self.validate_work_receipt(context, mutation))
+            }
             CommitBody::TermStart(start) if start.follows_seal == follows_seal => Ok(()),
             CommitBody::TermStart(_) => Err(VerifyError::InvalidTermStart("follows_seal is wrong").into()),
             CommitBody::Seal(seal) => Ok(self.validate_seal(context, head, seal)?),
@@ -65,22 +70,38 @@ impl LocalShard {
     }
 
     /// Checks the promises of a term start or forced seal. It needs nothing from this node's log.
-    pub(super) fn validate_term_opening(&self, context: &Context, commit: &Commit) -> Result<(), VerifyError> {
+    pub(super) fn validate_term_opening(
+        &self,
+        context: &Context,
+        commit: &Commit,
+    ) -> Result<(), VerifyError> {
         let head = &commit.head;
         let verify_promise = |promise: &Signed<Promise>| {
-            if (promise.shard, promise.term, promise.candidate) != (self.shard.id, head.counter.term, head.signer) {
-                return Err(VerifyError::InvalidTermStart("a promise is for another shard, term or candidate"));
+            if (promise.shard, promise.term, promise.candidate)
+                != (self.shard.id, head.counter.term, head.signer)
+            {
+                return Err(VerifyError::InvalidTermStart(
+                    "a promise is for another shard, term or candidate",
+                ));
             }
             context.verifier.verify(&promise.member.node.key, promise)?;
-            self.descriptor().find_replica_index(&promise.member).ok_or(VerifyError::InvalidTermStart("a promise is not from a replica"))
+            self.descriptor()
+                .find_replica_index(&promise.member)
+                .ok_or(VerifyError::InvalidTermStart("a promise is not from a replica"))
         };
         match &commit.body {
             _ if !is_enforced(Rule::ValidateTermStart) => Ok(()),
             CommitBody::TermStart(start) if start.promises.len() <= REPLICA_COUNT => {
-                let indexes = start.promises.iter().map(|cited| verify_promise(&cited.promise)).collect::<Result<BTreeSet<_>, _>>()?;
+                let indexes = start
+                    .promises
+                    .iter()
+                    .map(|cited| verify_promise(&cited.promise))
+                    .collect::<Result<BTreeSet<_>, _>>()?;
                 let adopted = start.adopted.as_deref();
                 match adopted {
-                    Some(adopted) if adopted.head.counter.sequence.checked_add(1) == Some(head.counter.sequence) => {
+                    Some(adopted)
+                        if adopted.head.counter.sequence.checked_add(1) == Some(head.counter.sequence) =>
+                    {
                         head.verify_ancestor(&adopted.head, &adopted.path)?;
                     }
                     None if head.counter.sequence == 0 => {}
@@ -90,33 +111,61 @@ impl LocalShard {
                     let reported = cited.promise.last_head.as_deref();
                     reported.filter(|reported| head.verify_ancestor(reported, &cited.path).is_err())
                 });
-                let is_valid = indexes.len() == start.promises.len() && is_valid_base(adopted.map(|adopted| &*adopted.head), reports.collect());
-                is_valid.then_some(()).ok_or(VerifyError::InvalidTermStart("too few promises support the adopted head"))
+                let is_valid = indexes.len() == start.promises.len()
+                    && is_valid_base(adopted.map(|adopted| &*adopted.head), reports.collect());
+                is_valid
+                    .then_some(())
+                    .ok_or(VerifyError::InvalidTermStart("too few promises support the adopted head"))
             }
             CommitBody::Seal(Seal { forced: Some(forced), .. }) if forced.promises.len() <= REPLICA_COUNT => {
-                let indexes = forced.promises.iter().map(verify_promise).collect::<Result<BTreeSet<_>, _>>()?;
-                let remaining = forced.list_remaining(self.descriptor(), &context.membership, &context.verifier);
-                let is_valid = remaining.len() <= QUORUM_SIZE && remaining.iter().all(|index| *index == WRITER_INDEX || indexes.contains(index));
-                is_valid.then_some(()).ok_or(VerifyError::InvalidSeal("a forced seal needs the promises of all remaining members"))
+                let indexes =
+                    forced.promises.iter().map(verify_promise).collect::<Result<BTreeSet<_>, _>>()?;
+                let remaining =
+                    forced.list_remaining(self.descriptor(), &context.membership, &context.verifier);
+                let is_valid = remaining.len() <= QUORUM_SIZE
+                    && remaining.iter().all(|index| *index == WRITER_INDEX || indexes.contains(index));
+                is_valid.then_some(()).ok_or(VerifyError::InvalidSeal(
+                    "a forced seal needs the promises of all remaining members",
+                ))
             }
             _ => Err(VerifyError::InvalidTermStart("the commit opens no term")),
         }
     }
 
-    pub(super) fn validate_work_receipt(&self, context: &Context, mutation: &Mutation) -> Result<(), Rejection> {
+    pub(super) fn validate_work_receipt(
+        &self,
+        context: &Context,
+        mutation: &Mutation,
+    ) -> Result<(), Rejection> {
         if mutation.key.namespace() != RECEIPTS_NAMESPACE {
             return Ok(());
         }
-        work::verify_receipt_record(&self.descriptor().owner, &mutation.key, mutation.value(), &context.membership, &context.verifier)
-            .map(drop)
-            .map_err(|error| Rejection::InvalidWorkReceipt(error.to_string()))
+        work::verify_receipt_record(
+            &self.descriptor().owner,
+            &mutation.key,
+            mutation.value(),
+            &context.membership,
+            &context.verifier,
+        )
+        .map(drop)
+        .map_err(|error| Rejection::InvalidWorkReceipt(error.to_string()))
     }
 
     /// Returns whether `mutation` adds bytes to an owner that is more than `tolerance` above its quota.
-    pub(super) fn exceeds_quota(&self, context: &Context, gossip: &Gossip, mutation: &Mutation, tolerance: u64) -> bool {
-        let excess = gossip.get_usage(&self.descriptor().owner).checked_sub(self.get_quota(context).saturating_add(tolerance));
+    pub(super) fn exceeds_quota(
+        &self,
+        context: &Context,
+        gossip: &Gossip,
+        mutation: &Mutation,
+        tolerance: u64,
+    ) -> bool {
+        let excess = gossip
+            .get_usage(&self.descriptor().owner)
+            .checked_sub(self.get_quota(context).saturating_add(tolerance));
         matches!(mutation.operation, Operation::Put { .. })
-            && excess.is_some_and(|excess| mutation.key.namespace() != RECEIPTS_NAMESPACE || excess >= RECEIPT_RESERVE_BYTES)
+            && excess.is_some_and(|excess| {
+                mutation.key.namespace() != RECEIPTS_NAMESPACE || excess >= RECEIPT_RESERVE_BYTES
+            })
     }
 
     pub(super) fn get_quota(&self, context: &Context) -> u64 {
@@ -134,22 +183,46 @@ impl LocalShard {
         let replicas = seal.successors[0].replicas;
         if let Some(forced) = &seal.forced {
             let adopted = self.get_last_counter(context);
-            let is_kept = |member: &Member| replicas.contains(member) || forced.is_gone(member, &context.membership, &context.verifier);
+            let is_kept = |member: &Member| {
+                replicas.contains(member) || forced.is_gone(member, &context.membership, &context.verifier)
+            };
             let is_valid = seal.successors.len() == 1
                 && self.descriptor().replicas.iter().all(is_kept)
-                && forced.promises.iter().all(|promise| promise.last_head.as_ref().map(|head| head.counter) <= adopted);
-            return is_valid.then_some(()).ok_or(VerifyError::InvalidSeal("a forced seal must keep the remaining replicas and their highest head"));
+                && forced
+                    .promises
+                    .iter()
+                    .all(|promise| promise.last_head.as_ref().map(|head| head.counter) <= adopted);
+            return is_valid.then_some(()).ok_or(VerifyError::InvalidSeal(
+                "a forced seal must keep the remaining replicas and their highest head",
+            ));
         }
-        let plan = SealPlan { shard: self.shard.id, is_split: seal.successors.len() == 2, replicas, excluded: seal.excluded.clone() };
-        if seal.approvals.len() < REPLICA_MAJORITY || !seal.approvals.is_sorted_by(|first, second| first.member_index < second.member_index) {
+        let plan = SealPlan {
+            shard: self.shard.id,
+            is_split: seal.successors.len() == 2,
+            replicas,
+            excluded: seal.excluded.clone(),
+        };
+        if seal.approvals.len() < REPLICA_MAJORITY
+            || !seal.approvals.is_sorted_by(|first, second| first.member_index < second.member_index)
+        {
             return Err(VerifyError::InvalidSeal("it lacks three replicas' approvals"));
         }
-        seal.approvals.iter().try_for_each(|approval| verify_approval(context, self.descriptor(), &plan, approval))
+        seal.approvals
+            .iter()
+            .try_for_each(|approval| verify_approval(context, self.descriptor(), &plan, approval))
     }
 }
 
-pub(super) fn verify_approval(context: &Context, descriptor: &Descriptor, plan: &SealPlan, approval: &Receipt) -> Result<(), VerifyError> {
-    let replica = descriptor.replicas.get(usize::from(approval.member_index)).ok_or(VerifyError::InvalidReceiptIndex)?;
+pub(super) fn verify_approval(
+    context: &Context,
+    descriptor: &Descriptor,
+    plan: &SealPlan,
+    approval: &Receipt,
+) -> Result<(), VerifyError> {
+    let replica = descriptor
+        .replicas
+        .get(usize::from(approval.member_index))
+        .ok_or(VerifyError::InvalidReceiptIndex)?;
     context.verifier.verify_detached(&replica.node.key, plan, &approval.signature)
 }
 
@@ -161,7 +234,8 @@ pub(super) fn opens_term(commit: &Commit) -> bool {
 /// one entry per promise: the reported head, or `None` if `adopted` extends it.
 pub(super) fn is_valid_base(adopted: Option<&Head>, reports: Vec<Option<&Head>>) -> bool {
     let adopted_term = adopted.map(|head| head.counter.term);
-    let opposing: Vec<&Head> = reports.iter().flatten().copied().filter(|head| Some(head.counter.term) >= adopted_term).collect();
+    let opposing: Vec<&Head> =
+        reports.iter().flatten().copied().filter(|head| Some(head.counter.term) >= adopted_term).collect();
     if reports.len() - opposing.len() >= REPLICA_MAJORITY {
         return true;
     }

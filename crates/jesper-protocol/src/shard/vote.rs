@@ -18,7 +18,10 @@ impl Vote {
     pub fn load(context: &Context, shard: &Shard) -> Self {
         match context.ledger.get_metadata(&get_metadata_key(&shard.id)) {
             Some(bytes) => decode(bytes).expect("the ledger returns the metadata that was stored"),
-            None => Self { current: shard.base().map(|base| (base.signer, base.counter.term)), earlier: Vec::new() },
+            None => Self {
+                current: shard.base().map(|base| (base.signer, base.counter.term)),
+                earlier: Vec::new(),
+            },
         }
     }
 

@@ -48,7 +48,11 @@ impl WriteQueue {
     }
 
     pub fn has_full_commit(&self) -> bool {
-        self.0.len() >= MAX_COMMIT_MUTATIONS || self.0.front().is_some_and(|write| write.mutation.value().len() * self.0.len() >= MAX_COMMIT_BYTES / 2)
+        self.0.len() >= MAX_COMMIT_MUTATIONS
+            || self
+                .0
+                .front()
+                .is_some_and(|write| write.mutation.value().len() * self.0.len() >= MAX_COMMIT_BYTES / 2)
     }
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
@@ -81,7 +85,14 @@ impl RecentRequests {
 }
 
 impl LocalShard {
-    pub fn handle_write(&mut self, context: &mut Context, gossip: &Gossip, token: u64, author: PublicKey, request: WriteRequest) -> Result<(), Refusal> {
+    pub fn handle_write(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        token: u64,
+        author: PublicKey,
+        request: WriteRequest,
+    ) -> Result<(), Refusal> {
         let WriteRequest { key, operation, request_id, condition, .. } = request;
         let mutation = Mutation { key, operation, author, request_id };
         let byte_count = mutation.value().len();
@@ -89,12 +100,17 @@ impl LocalShard {
             return Err(Refusal::Invalid("the key lies outside the shard".into()));
         }
         if request_id.created_at > context.now + MAX_CLOCK_SKEW {
-            return Err(Refusal::Invalid(format!("the client's clock is more than {} s ahead of the node's", MAX_CLOCK_SKEW / SECOND)));
+            return Err(Refusal::Invalid(format!(
+                "the client's clock is more than {} s ahead of the node's",
+                MAX_CLOCK_SKEW / SECOND
+            )));
         }
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }
-        if self.queue.0.len() >= MAX_QUEUE_LENGTH || context.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES {
+        if self.queue.0.len() >= MAX_QUEUE_LENGTH
+            || context.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES
+        {
             return Err(Refusal::Overloaded { retry_after_ms: 100 });
         }
         if byte_count > 0 && !context.ledger.has_space((context.pending_write_bytes + byte_count) as u64) {
@@ -102,7 +118,8 @@ impl LocalShard {
         }
         if self.exceeds_quota(context, gossip, &mutation, 0) {
             let owner = self.descriptor().owner;
-            let (usage, quota, tier) = (gossip.get_usage(&owner), self.get_quota(context), context.get_tier(&owner));
+            let (usage, quota, tier) =
+                (gossip.get_usage(&owner), self.get_quota(context), context.get_tier(&owner));
             return Err(Refusal::QuotaExceeded(format!(
                 "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge data or earn the next tier"
             )));
@@ -119,23 +136,36 @@ impl LocalShard {
         let mut byte_count = 0;
         let mut key_hashes = HashSet::with_capacity(self.queue.0.len().min(MAX_COMMIT_MUTATIONS));
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
-        while mutations.len() < MAX_COMMIT_MUTATIONS && byte_count < MAX_COMMIT_BYTES && let Some(write) = self.queue.pop_write(context) {
+        while mutations.len() < MAX_COMMIT_MUTATIONS
+            && byte_count < MAX_COMMIT_BYTES
+            && let Some(write) = self.queue.pop_write(context)
+        {
             let mutation = &write.mutation;
-            let key_hash = std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), &mutation.key);
-            let may_be_retry = self.writer.as_ref().is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
+            let key_hash =
+                std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), &mutation.key);
+            let may_be_retry = self
+                .writer
+                .as_ref()
+                .is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
-            let response = if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
-                Some(Response::Refused(Refusal::OutcomeUnknown("the request id is older than the retained ids; check the client's clock".into())))
-            } else if !may_be_retry && !is_write_once && write.condition == Condition::Always {
-                None
-            } else if key_hashes.contains(&key_hash) {
-                // The check needs the result of an earlier mutation in this commit.
-                deferred.push(write);
-                continue;
-            } else {
-                self.check_write(context, &write, may_be_retry, is_write_once)
-                    .unwrap_or_else(|error| Some(Response::Refused(Refusal::Unavailable(format!("the writer cannot read its index: {error}")))))
-            };
+            let response =
+                if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
+                    Some(Response::Refused(Refusal::OutcomeUnknown(
+                        "the request id is older than the retained ids; check the client's clock".into(),
+                    )))
+                } else if !may_be_retry && !is_write_once && write.condition == Condition::Always {
+                    None
+                } else if key_hashes.contains(&key_hash) {
+                    // The check needs the result of an earlier mutation in this commit.
+                    deferred.push(write);
+                    continue;
+                } else {
+                    self.check_write(context, &write, may_be_retry, is_write_once).unwrap_or_else(|error| {
+                        Some(Response::Refused(Refusal::Unavailable(format!(
+                            "the writer cannot read its index: {error}"
+                        ))))
+                    })
+                };
             if let Some(response) = response {
                 context.reply(write.token, response);
                 continue;
@@ -172,25 +202,43 @@ impl LocalShard {
     }
 
     /// Returns the response if `write` must not be applied.
-    fn check_write(&self, context: &Context, write: &QueuedWrite, may_be_retry: bool, is_write_once: bool) -> Result<Option<Response>, ReadError> {
+    fn check_write(
+        &self,
+        context: &Context,
+        write: &QueuedWrite,
+        may_be_retry: bool,
+        is_write_once: bool,
+    ) -> Result<Option<Response>, ReadError> {
         let mutation = &write.mutation;
         let current = context.ledger.find_record(&self.shard.id, &mutation.key)?;
         let header = current.as_ref().map(|stored| &stored.header);
-        let is_occupied = is_write_once && header.is_some() && matches!(mutation.operation, Operation::Put { .. });
-        let conflict = (is_occupied || !write.condition.is_met(header)).then(|| header.map_or(0, |header| header.version));
-        if may_be_retry && is_enforced(Rule::DeduplicateRequests) && let Some(version) = find_request(context, current, mutation.request_id)? {
+        let is_occupied =
+            is_write_once && header.is_some() && matches!(mutation.operation, Operation::Put { .. });
+        let conflict = (is_occupied || !write.condition.is_met(header))
+            .then(|| header.map_or(0, |header| header.version));
+        if may_be_retry
+            && is_enforced(Rule::DeduplicateRequests)
+            && let Some(version) = find_request(context, current, mutation.request_id)?
+        {
             return Ok(Some(Response::AlreadyApplied { version }));
         }
         if let Some(version) = conflict {
             return Ok(Some(Response::Conflict { version }));
         }
-        Ok(self.validate_work_receipt(context, mutation).err().map(|error| Response::Refused(Refusal::Invalid(error.to_string()))))
+        Ok(self
+            .validate_work_receipt(context, mutation)
+            .err()
+            .map(|error| Response::Refused(Refusal::Invalid(error.to_string()))))
     }
 }
 
 /// Returns the version that request `id` wrote. A link's timestamp is at least the creation time of
 /// every request up to it, which bounds the walk whatever the clocks say.
-fn find_request(context: &Context, mut link: Option<StoredRecord>, id: RequestId) -> Result<Option<u64>, ReadError> {
+fn find_request(
+    context: &Context,
+    mut link: Option<StoredRecord>,
+    id: RequestId,
+) -> Result<Option<u64>, ReadError> {
     while let Some(stored) = link.filter(|stored| stored.header.timestamp >= id.created_at) {
         if stored.header.request_id == id {
             return Ok(Some(stored.header.version));

@@ -10,7 +10,6 @@ use super::{LocalShard, reconfiguration::Reconfiguration, write_queue::RecentReq
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
-    gossip::Gossip,
     message::{CertificateNotice, ShardMessage, count_value_bytes},
 };
 
@@ -71,7 +70,9 @@ impl Writer {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.pipeline.front().is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
+        self.pipeline
+            .front()
+            .is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
     }
 
     /// Returns the index of the last commit that has enough receipts.
@@ -82,7 +83,10 @@ impl Writer {
 
 impl PendingCommit {
     /// Returns the replicas' signatures among the first `required_count` receipts.
-    fn list_signatures<'a>(&'a self, descriptor: &'a Descriptor) -> impl Iterator<Item = (ReceiptPayload, &'a Receipt)> {
+    fn list_signatures<'a>(
+        &'a self,
+        descriptor: &'a Descriptor,
+    ) -> impl Iterator<Item = (ReceiptPayload, &'a Receipt)> {
         self.receipts[..self.required_count].iter().filter_map(|receipt| {
             let member = *descriptor.replicas.get(usize::from(receipt.member_index))?;
             Some((ReceiptPayload { head_hash: self.head_hash, member }, receipt))
@@ -97,7 +101,9 @@ impl LocalShard {
         self.writer = Some(Box::new(Writer {
             term,
             started_at: context.now,
-            recent_requests: RecentRequests::new(self.get_state(context).last_head().map_or(0, |head| head.timestamp)),
+            recent_requests: RecentRequests::new(
+                self.get_state(context).last_head().map_or(0, |head| head.timestamp),
+            ),
             reconfiguration: Reconfiguration::new(context.now),
             update_count: 0,
             pipeline: VecDeque::new(),
@@ -113,26 +119,32 @@ impl LocalShard {
     }
 
     pub fn has_pending_writes(&self) -> bool {
-        !self.queue.is_empty() || self.writer.as_ref().is_some_and(|writer| writer.pipeline.iter().any(|pending| !pending.tokens.is_empty()))
+        !self.queue.is_empty()
+            || self
+                .writer
+                .as_ref()
+                .is_some_and(|writer| writer.pipeline.iter().any(|pending| !pending.tokens.is_empty()))
     }
 
     /// Returns when the queued writes may be committed, unless they wait for a certificate.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
         let interval = (writer.latency / COMMITS_PER_ROUND_TRIP).min(MAX_COMMIT_INTERVAL);
-        let previous = writer.pipeline.back().filter(|pending| !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval));
+        let previous = writer.pipeline.back().filter(|pending| {
+            !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval)
+        });
         Some(previous.map_or(context.now, |pending| pending.signed_at + interval))
     }
 
     /// Returns the next commit of this node as candidate or writer, if one is due.
-    pub fn stage_commit(&mut self, context: &mut Context, gossip: &Gossip) -> Option<UnsignedCommit> {
-        if let Some(body) = self.advance_candidate(context, gossip) {
+    pub fn stage_commit(&mut self, context: &mut Context) -> Option<UnsignedCommit> {
+        if let Some(body) = self.advance_candidate(context) {
             return self.stage_body(context, body, Vec::new());
         }
         if !self.can_commit(context) {
             return None;
         }
-        if let Some(seal) = self.advance_reconfiguration(context, gossip) {
+        if let Some(seal) = self.advance_reconfiguration(context) {
             return self.stage_body(context, CommitBody::Seal(seal), Vec::new());
         }
         self.get_commit_deadline(context).filter(|deadline| *deadline <= context.now)?;
@@ -147,7 +159,9 @@ impl LocalShard {
         let batch = context.ledger.append_staged(staged, &commit);
         self.receipt_last_head(context);
         let required_count = match &commit.body {
-            CommitBody::Seal(Seal { forced: Some(forced), .. }) => forced.list_remaining(self.descriptor(), &context.membership, &context.verifier).len(),
+            CommitBody::Seal(Seal { forced: Some(forced), .. }) => {
+                forced.list_remaining(self.descriptor(), &context.membership, &context.verifier).len()
+            }
             _ => get_required_receipt_count(),
         };
         let learners = self.list_learners();
@@ -155,7 +169,16 @@ impl LocalShard {
         let certificate = writer.unsent_certificate.take().map(|(notice, _)| notice);
         let (byte_count, head_hash) = (count_value_bytes(&commit), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
-        writer.pipeline.push_back(PendingCommit { commit, head_hash, batch, tokens, receipts: Vec::new(), required_count, byte_count, signed_at: context.now });
+        writer.pipeline.push_back(PendingCommit {
+            commit,
+            head_hash,
+            batch,
+            tokens,
+            receipts: Vec::new(),
+            required_count,
+            byte_count,
+            signed_at: context.now,
+        });
         context.pending_write_bytes += byte_count;
         context.counters.signed_commits += 1;
         self.send_to_peers(context, &message);
@@ -166,17 +189,26 @@ impl LocalShard {
 
     /// Adds the signatures that [`Self::certify_commits`] will verify.
     pub fn collect_receipt_claims(&self, context: &Context, claims: &mut Vec<Claim>) {
-        if let Some(writer) = &self.writer && let Some(index) = writer.find_certifiable() {
+        if let Some(writer) = &self.writer
+            && let Some(index) = writer.find_certifiable()
+        {
             let signatures = writer.pipeline[index].list_signatures(self.descriptor());
-            claims.extend(signatures.map(|(payload, receipt)| context.verifier.create_claim(&payload.member.node.key, &payload, &receipt.signature)));
+            claims.extend(signatures.map(|(payload, receipt)| {
+                context.verifier.create_claim(&payload.member.node.key, &payload, &receipt.signature)
+            }));
         }
     }
 
     pub fn certify_commits(&mut self, context: &mut Context) {
-        while let Some(writer) = &mut self.writer && let Some(index) = writer.find_certifiable() {
+        while let Some(writer) = &mut self.writer
+            && let Some(index) = writer.find_certifiable()
+        {
             let pending = &mut writer.pipeline[index];
             let invalid = pending.list_signatures(&self.shard.descriptor).find(|(payload, receipt)| {
-                context.verifier.verify_detached(&payload.member.node.key, payload, &receipt.signature).is_err()
+                context
+                    .verifier
+                    .verify_detached(&payload.member.node.key, payload, &receipt.signature)
+                    .is_err()
             });
             if let Some(member_index) = invalid.map(|(_, receipt)| receipt.member_index) {
                 pending.receipts.retain(|receipt| receipt.member_index != member_index);
@@ -201,15 +233,23 @@ impl LocalShard {
     }
 
     pub(super) fn handle_receipt(&mut self, from: NodeId, counter: Counter, receipt: Receipt) {
-        let is_from_signer = self.descriptor().replicas.get(usize::from(receipt.member_index)).is_some_and(|replica| replica.node == from);
+        let is_from_signer = self
+            .descriptor()
+            .replicas
+            .get(usize::from(receipt.member_index))
+            .is_some_and(|replica| replica.node == from);
         if is_from_signer && let Some(writer) = &mut self.writer {
             writer.add_receipt(counter, receipt);
         }
     }
 
     pub(super) fn handle_certificate_request(&mut self, context: &mut Context, from: NodeId, sequence: u64) {
-        let Some(index) = self.descriptor().replicas.iter().position(|replica| replica.node == from) else { return };
-        if let Some(certified) = self.get_certified(context).filter(|certified| certified.head.counter.sequence >= sequence) {
+        let Some(index) = self.descriptor().replicas.iter().position(|replica| replica.node == from) else {
+            return;
+        };
+        if let Some(certified) =
+            self.get_certified(context).filter(|certified| certified.head.counter.sequence >= sequence)
+        {
             self.send(context, from, ShardMessage::Certificate(CertificateNotice::from(&**certified)));
         } else if let Some(writer) = &mut self.writer {
             writer.awaited_sequences[index] = writer.awaited_sequences[index].max(Some(sequence));
@@ -220,7 +260,10 @@ impl LocalShard {
         let Some(writer) = self.writer.take() else { return };
         for pending in writer.pipeline {
             context.pending_write_bytes -= pending.byte_count;
-            pending.tokens.into_iter().for_each(|token| context.refuse(token, Refusal::OutcomeUnknown(reason.into())));
+            pending
+                .tokens
+                .into_iter()
+                .for_each(|token| context.refuse(token, Refusal::OutcomeUnknown(reason.into())));
         }
         self.delay_campaign(context);
     }
@@ -228,9 +271,16 @@ impl LocalShard {
     pub(super) fn tick_writer(&mut self, context: &mut Context) {
         let Some(writer) = &mut self.writer else { return };
         writer.recent_requests.handle_tick(context);
-        let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping);
-        if writer.is_stalled(context) && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL) {
-            let expired = writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, COMMIT_TIMEOUT));
+        let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| {
+            context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
+        });
+        if writer.is_stalled(context)
+            && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
+        {
+            let expired = writer
+                .pipeline
+                .iter_mut()
+                .filter(|pending| context.has_elapsed(pending.signed_at, COMMIT_TIMEOUT));
             for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
                 context.refuse(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
             }
@@ -247,19 +297,30 @@ impl LocalShard {
     fn can_commit(&self, context: &Context) -> bool {
         self.writer.as_ref().is_some_and(|writer| {
             writer.pipeline.len() < MAX_PIPELINE_LENGTH
-                && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>() < MAX_PIPELINE_BYTES
-                && !self.get_state(context).last_head().is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
+                && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>()
+                    < MAX_PIPELINE_BYTES
+                && !self
+                    .get_state(context)
+                    .last_head()
+                    .is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
         })
     }
 
     /// Stages `body`, without the mutations that the ledger rejects.
-    fn stage_body(&mut self, context: &mut Context, mut body: CommitBody, mut tokens: Vec<u64>) -> Option<UnsignedCommit> {
+    fn stage_body(
+        &mut self,
+        context: &mut Context,
+        mut body: CommitBody,
+        mut tokens: Vec<u64>,
+    ) -> Option<UnsignedCommit> {
         let term = self.get_writer_term()?;
         // Only clients' clocks advance the timestamp, so a writer's wrong clock cannot expire their request ids.
         let previous = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
-        let timestamp = body.mutations().iter().map(|mutation| mutation.request_id.created_at).fold(previous, u64::max);
+        let timestamp =
+            body.mutations().iter().map(|mutation| mutation.request_id.created_at).fold(previous, u64::max);
         while body.kind() != HeadKind::Write || !tokens.is_empty() {
-            match (context.ledger.stage_commit(&self.shard.id, term, context.me, timestamp, &body), &mut body) {
+            match (context.ledger.stage_commit(&self.shard.id, term, context.me, timestamp, &body), &mut body)
+            {
                 (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens }),
                 (Err(CommitError::Mutation { index, reason }), CommitBody::Write(mutations)) => {
                     mutations.remove(index);
@@ -267,7 +328,9 @@ impl LocalShard {
                 }
                 (Err(error), _) => {
                     tracing::warn!(shard = ?self.shard.id, %error, "the writer cannot build a commit");
-                    tokens.into_iter().for_each(|token| context.refuse(token, Refusal::Unavailable(error.to_string())));
+                    tokens
+                        .into_iter()
+                        .for_each(|token| context.refuse(token, Refusal::Unavailable(error.to_string())));
                     self.stop_writer(context, "the writer cannot build a commit");
                     break;
                 }
@@ -284,7 +347,11 @@ impl LocalShard {
         for (awaited, replica) in writer.awaited_sequences.iter_mut().zip(&self.shard.descriptor.replicas) {
             if awaited.is_some() || is_term_start {
                 awaited.take_if(|sequence| *sequence <= counter.sequence);
-                context.send_shard_message(replica.node, self.shard.id, ShardMessage::Certificate(notice.clone()));
+                context.send_shard_message(
+                    replica.node,
+                    self.shard.id,
+                    ShardMessage::Certificate(notice.clone()),
+                );
             }
         }
         writer.unsent_certificate = Some((notice, context.now));
@@ -294,7 +361,8 @@ impl LocalShard {
         writer.update_count += update_count;
         context.counters.saved_updates += update_count;
         if let Some(last) = completed.last() {
-            writer.latency = (3 * writer.latency + context.now.saturating_sub(last.signed_at).min(SECOND)) / 4;
+            writer.latency =
+                (3 * writer.latency + context.now.saturating_sub(last.signed_at).min(SECOND)) / 4;
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
             context.pending_write_bytes -= byte_count;
@@ -302,7 +370,10 @@ impl LocalShard {
             let batch_size = batch.headers.len() as u32;
             for (token, header) in tokens.into_iter().zip(batch.headers) {
                 let path = batch.log.prove_inclusion(header.counter.index.into(), batch_size.into());
-                let saved = SavedRecord { record: BatchedRecord { header, batch_size, path }, certificate: certificate.clone() };
+                let saved = SavedRecord {
+                    record: BatchedRecord { header, batch_size, path },
+                    certificate: certificate.clone(),
+                };
                 context.reply(token, Response::Saved(Box::new(saved)));
             }
         }
