@@ -26,9 +26,7 @@ pub enum AdminError {
     NotJoined(String),
     #[error("lab {0} has already joined another pool")]
     JoinedOtherPool(String),
-    #[error(
-        "lab {0} is neither a founder of this pool nor admitted to it; pass its certificate with --admission"
-    )]
+    #[error("lab {0} is neither a founder of this pool nor admitted to it")]
     NotMember(String),
     #[error(
         "the pool lists other nodes or keys for lab {0} than its lab.toml; found the pool or admit the lab from the current lab.toml"
@@ -52,7 +50,7 @@ impl AdminError {
         move |error| Self::Io { action, path: path.into(), error }
     }
 
-    pub(crate) fn require_absent(path: &Path) -> Result<(), Self> {
+    pub fn require_absent(path: &Path) -> Result<(), Self> {
         if path.symlink_metadata().is_ok() { Err(Self::AlreadyExists(path.into())) } else { Ok(()) }
     }
 }

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use jesper_store::{FileDisk, log::format_disk};
 use jesper_types::work::WorkerSettings;
 use jesper_types::{
-    ClientConfig, DEFAULT_NODE_WEIGHT, JOBS_NAMESPACE, NodeEntry, NodeList, NodeState, Permission,
-    SNAPSHOTS_NAMESPACE, Scope, SecretKey, UserEntry, parse_address,
+    ClientConfig, DEFAULT_NODE_WEIGHT, NodeEntry, NodeList, NodeState, Scope, SecretKey, UserEntry,
+    parse_address,
 };
 
 use crate::{ADMIN_USER_NAME, AdminError, CLIENT_FILE_NAME, LabDirectory, NodeConfig, POOL_FILE_NAME};
@@ -87,12 +87,8 @@ impl LabDirectory {
         scope: Scope,
         secret_key: SecretKey,
     ) -> Result<PathBuf, AdminError> {
-        let reserved = [(Permission::Jobs, JOBS_NAMESPACE), (Permission::Read, SNAPSHOTS_NAMESPACE)];
-        let reserved = reserved.into_iter().filter(|(permission, _)| scope.permissions.contains(permission));
         let data_keys = match &scope.namespaces {
-            Some(names) => self
-                .get_data_keys()
-                .restrict_to(names.iter().map(String::as_str).chain(reserved.map(|(_, name)| name))),
+            Some(names) => self.get_data_keys().restrict_to(names.iter().map(String::as_str)),
             None => self.get_data_keys().clone(),
         };
         let mut list = self.list.clone();

@@ -13,7 +13,7 @@ pub use error::AdminError;
 pub use lab_directory::{ADMIN_USER_NAME, LabDirectory};
 pub use lab_members::NodeOptions;
 pub use node_config::NodeConfig;
-pub use public_files::{CertificateFile, LabFile, found_pool};
+pub use public_files::{CertificateFile, LabFile, found_pool, load_update};
 
 pub const POOL_FILE_NAME: &str = "pool.toml";
 pub const CLIENT_FILE_NAME: &str = "client.toml";

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use jesper_types::{
-    ConfigError, FileMode, NodeList, PoolConfig, PoolId, PoolSettings, Signature, Signed, SponsorCertificate,
-    Verifier, read_toml, write_toml,
+    ConfigError, FileMode, MembershipUpdate, NodeList, PoolConfig, PoolId, PoolSettings, Signature, Signed,
+    SponsorCertificate, Verifier, read_toml, write_toml,
 };
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::AdminError;
@@ -34,6 +35,21 @@ pub fn found_pool(lab_paths: &[PathBuf], settings: PoolSettings) -> Result<PoolC
     Ok(PoolConfig::found(lists?, settings)?)
 }
 
+/// Reads the lab file or certificate file at `path` as an update for `pool`.
+pub fn load_update(path: &Path, pool: PoolId) -> Result<MembershipUpdate, ConfigError> {
+    #[derive(Deserialize)]
+    struct FileHeader {
+        pool: PoolId,
+        certificate: Option<IgnoredAny>,
+    }
+    let header: FileHeader = read_toml(path)?;
+    check_pool(path, header.pool, pool)?;
+    Ok(match header.certificate {
+        Some(_) => MembershipUpdate::Certificate(CertificateFile::load(path, pool)?.certificate.into()),
+        None => MembershipUpdate::NodeList(LabFile::load(path)?.to_signed_list().into()),
+    })
+}
+
 impl LabFile {
     /// Reads `path` and verifies the lab's signature.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
@@ -60,12 +76,7 @@ impl CertificateFile {
     /// Reads `path`, which must hold a certificate for `pool`.
     pub fn load(path: &Path, pool: PoolId) -> Result<Self, ConfigError> {
         let file: Self = read_toml(path)?;
-        if file.pool != pool {
-            return Err(ConfigError::new_invalid(
-                path,
-                format!("it belongs to pool {}, not {pool}", file.pool),
-            ));
-        }
+        check_pool(path, file.pool, pool)?;
         Ok(file)
     }
 
@@ -77,4 +88,11 @@ impl CertificateFile {
             FileMode::Public,
         )
     }
+}
+
+fn check_pool(path: &Path, actual: PoolId, expected: PoolId) -> Result<(), ConfigError> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(ConfigError::new_invalid(path, format!("it is signed for pool {actual}, not {expected}")))
 }

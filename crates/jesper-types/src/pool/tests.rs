@@ -1,1 +1,266 @@
 //! Tests of membership merging, authorization, placement and the config files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+
+use crate::*;
+
+fn create_pool() -> (GeneratedPool, Verifier) {
+    let pool = GeneratedPool::new(1, &[2; 7], PoolSettings::default());
+    let verifier = Verifier::new(pool.config.id);
+    (pool, verifier)
+}
+
+fn sign_decision(pool: &GeneratedPool, decision: &Decision, sponsor_count: usize) -> SponsorCertificate {
+    let mut certificate = SponsorCertificate::new(decision.clone());
+    for lab in &pool.labs[..sponsor_count] {
+        certificate.add_signature(&pool.config.id, lab.id, &lab.root_key);
+    }
+    certificate
+}
+
+fn create_update(certificate: SponsorCertificate) -> MembershipUpdate {
+    MembershipUpdate::Certificate(Arc::new(certificate))
+}
+
+fn propose_admission(pool: &GeneratedPool, lab: &GeneratedLab) -> Decision {
+    Decision::Admit(pool.membership.propose_admission(lab.list.clone(), None).unwrap().into())
+}
+
+fn add_node(list: &mut NodeList, name: &str, key: PublicKey) {
+    list.nodes.push(NodeEntry { name: name.into(), key, ..list.nodes[0].clone() });
+}
+
+#[test]
+fn admission_needs_a_majority_of_valid_signatures_on_the_same_decision() {
+    let (mut pool, verifier) = create_pool();
+    let applicant = GeneratedLab::new(1, 7, 1);
+    let decision = propose_admission(&pool, &applicant);
+    let too_few = sign_decision(&pool, &decision, 3);
+    let add_signature = |pool_id, sponsor, key| {
+        let mut certificate = too_few.clone();
+        certificate.add_signature(&pool_id, sponsor, key);
+        certificate
+    };
+    let bad_signature = MembershipError::from(VerifyError::InvalidSignature("sponsor certificate"));
+    let complete = sign_decision(&pool, &decision, 4);
+    let cases = [
+        (too_few.clone(), MembershipError::MissingSponsors { actual: 3, required: 4 }),
+        (
+            add_signature(pool.config.id, applicant.id, &applicant.root_key),
+            MembershipError::UnknownLab(applicant.id),
+        ),
+        (add_signature(pool.config.id, pool.labs[3].id, &pool.labs[3].node_keys[0]), bad_signature.clone()),
+        (add_signature(NO_POOL, pool.labs[3].id, &pool.labs[3].root_key), bad_signature.clone()),
+        (
+            SponsorCertificate { decision: Decision::Remove(pool.labs[6].id), ..complete.clone() },
+            bad_signature,
+        ),
+    ];
+    for (certificate, expected) in cases {
+        assert_eq!(pool.membership.apply_update(&create_update(certificate), &verifier), Err(expected));
+    }
+    assert!(!pool.membership.is_known_node(&applicant.get_node(0)));
+    assert_eq!(pool.membership.apply_update(&create_update(complete.clone()), &verifier), Ok(true));
+    assert_eq!(pool.membership.apply_update(&create_update(complete), &verifier), Ok(false));
+    assert!(pool.membership.is_active(&applicant.get_node(0)));
+    assert_eq!(pool.membership.list_first_descriptors().count(), 8);
+}
+
+#[test]
+fn removal_retires_nodes_and_revokes_users_for_good() {
+    let (mut pool, verifier) = create_pool();
+    let removal = create_update(sign_decision(&pool, &Decision::Remove(pool.labs[6].id), 4));
+    let later_list = pool.labs[6].update_list(&pool.config.id, |_| {});
+    pool.membership.apply_updates(&[removal, later_list], &verifier).unwrap();
+    let lab = &pool.labs[6];
+    assert!(pool.membership.is_retired(&lab.get_node(0)) && pool.membership.is_known_node(&lab.get_node(0)));
+    assert_eq!(
+        pool.membership.authorize_admin(&lab.get_user()),
+        Err(AccessError::NotMember("lab-06".into()))
+    );
+}
+
+#[test]
+fn node_list_with_a_wrong_signer_or_a_small_order_key_is_rejected() {
+    let (mut pool, verifier) = create_pool();
+    let mut impostor = GeneratedLab { root_key: pool.labs[0].user_key.clone(), ..pool.labs[0].clone() };
+    let forged = impostor.update_list(&pool.config.id, |_| {});
+    assert!(matches!(
+        pool.membership.apply_update(&forged, &verifier),
+        Err(MembershipError::Verification(_))
+    ));
+    let weak = pool.labs[0].update_list(&pool.config.id, |list| add_node(list, "weak", PublicKey([0; 32])));
+    assert!(matches!(pool.membership.apply_update(&weak, &verifier), Err(MembershipError::WeakKey { .. })));
+}
+
+#[test]
+fn lab_cannot_disown_or_reactivate_a_node_in_any_delivery_order() {
+    let (mut pool, verifier) = create_pool();
+    let (pool_id, lab) = (pool.config.id, &mut pool.labs[0]);
+    let signer = NodeId { lab: lab.id, key: SecretKey::from_seed([9; 32]).public_key() };
+    let notice = lab.node_keys[0]
+        .sign(&pool_id, Incarnation { member: Member { node: lab.get_node(0), incarnation: 3 } });
+    let mut updates = [
+        lab.update_list(&pool_id, |list| add_node(list, "signer", signer.key)),
+        lab.update_list(&pool_id, |list| list.nodes.truncate(2)),
+        lab.update_list(&pool_id, |list| list.nodes[1].state = NodeState::Retired),
+        lab.clone().update_list(&pool_id, |list| list.nodes[0].weight = 7),
+        lab.update_list(&pool_id, |list| list.nodes[1].state = NodeState::Active),
+        MembershipUpdate::Incarnation(notice.into()),
+    ];
+    let mut digests = Vec::new();
+    for seed in 0..50 {
+        updates.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        let (mut first, mut second) = (pool.membership.clone(), pool.membership.clone());
+        first.apply_updates(&updates[..3], &verifier).unwrap();
+        second.apply_updates(&updates[3..], &verifier).unwrap();
+        first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
+        second.apply_updates(&first.list_missing_updates(&second.compute_digest()), &verifier).unwrap();
+        for membership in [first, second] {
+            assert!(membership.is_known_node(&signer) && !membership.is_active(&signer));
+            assert!(membership.is_retired(&lab.get_node(1)));
+            assert_eq!(membership.get_member(&lab.get_node(0)).incarnation, 3);
+            assert_eq!(membership.list_missing_updates(&membership.compute_digest()), []);
+            digests.push(membership.compute_digest());
+        }
+    }
+    assert!(digests.iter().all(|digest| *digest == digests[0]));
+}
+
+#[test]
+fn replaced_root_key_can_neither_sign_lists_nor_rotate_again() {
+    let (mut pool, verifier) = create_pool();
+    let old_key = pool.labs[0].root_key.clone();
+    let rotate_to = |seed| {
+        let next_key = SecretKey::from_seed([seed; 32]);
+        let mut lab = GeneratedLab { root_key: next_key.clone(), ..pool.labs[0].clone() };
+        lab.update_list(&pool.config.id, |list| list.rotate_root_key(&old_key, next_key.public_key()))
+    };
+    let (rotation, competing_rotation) = (rotate_to(1), rotate_to(2));
+    assert_eq!(pool.membership.apply_update(&rotation, &verifier), Ok(true));
+    let expected = MembershipError::ConflictingRootKey("lab-00".into());
+    assert_eq!(pool.membership.apply_update(&competing_rotation, &verifier), Err(expected));
+    let stale = pool.labs[0].update_list(&pool.config.id, |list| list.version = 1000);
+    assert_eq!(pool.membership.apply_update(&stale, &verifier), Ok(false));
+    assert!(pool.membership.authenticate(&old_key.public_key(), &pool.labs[0].id.to_credential()).is_err());
+}
+
+#[test]
+fn scope_limits_namespaces_and_operations_until_revocation_ends_both() {
+    let (mut pool, verifier) = create_pool();
+    let scope = Scope {
+        permissions: [Permission::Read, Permission::Write].into(),
+        namespaces: Some(["raw".into()].into()),
+    };
+    let restriction = pool.labs[0].update_list(&pool.config.id, |list| list.users[0].scope = scope);
+    pool.membership.apply_update(&restriction, &verifier).unwrap();
+    let (user, lab_id) = (pool.labs[0].get_user(), pool.labs[0].id);
+    assert_eq!(pool.membership.authenticate(&user.key(), &lab_id.to_credential()), Ok(user));
+    assert!(pool.membership.authenticate(&user.key(), &pool.labs[1].id.to_credential()).is_err());
+
+    let put = Operation::Put { value: "value".into(), metadata: Vec::new() };
+    let writes = [
+        ("raw", "a", &put, true),
+        ("_chunks", "0a1b2c3d/raw/upload/0", &put, true),
+        ("raw", "a", &Operation::Delete, false),
+        ("raw", "a", &Operation::Purge, false),
+        ("raw2", "a", &put, false),
+        ("_chunks", "0a1b2c3d/notes/upload/0", &put, false),
+        ("_chunks", "raw", &put, false),
+        ("_chunks", "0a1b2c3d/raw/upload/0", &Operation::Purge, false),
+        ("_namespaces", "raw", &put, false),
+        ("_jobs", "a", &put, false),
+        ("_receipts", "a", &put, false),
+    ];
+    for (namespace, name, operation, expected) in writes {
+        let key = Key::new(namespace, name).unwrap();
+        assert_eq!(
+            pool.membership.authorize_write(&user, &key, operation).is_ok(),
+            expected,
+            "{key:?} {operation:?}"
+        );
+    }
+    let can_read = |owner, range| pool.membership.authorize_read(&user, &owner, &range).is_ok();
+    assert!(
+        can_read(lab_id, Key::get_namespace_range("raw"))
+            && can_read(pool.labs[1].id, Key::get_namespace_range("notes"))
+    );
+    assert!(!can_read(lab_id, Key::get_namespace_range("notes")));
+    assert!(!can_read(lab_id, KeyRange { end: None, ..Key::get_namespace_range("raw") }));
+
+    let revocation = pool.labs[0].update_list(&pool.config.id, |list| list.users.clear());
+    pool.membership.apply_update(&revocation, &verifier).unwrap();
+    let result = pool.membership.authorize_write(&user, &Key::new("raw", "a").unwrap(), &put);
+    assert!(matches!(result, Err(AccessError::UnknownKey { .. })));
+}
+
+fn place_slots(membership: &Membership, owner: &LabId, slot_count: u64) -> Vec<Vec<NodeId>> {
+    (0..slot_count).map(|id| membership.place_replicas(owner, Slot { id, depth: 0 }, &|_| false)).collect()
+}
+
+#[test]
+fn placement_uses_five_other_labs_and_balances_uneven_labs() {
+    let node_counts: Vec<_> = (0..60).map(|index| 2 + index % 7).collect();
+    let pool = GeneratedPool::new(3, &node_counts, PoolSettings::default());
+    let mut shard_counts = BTreeMap::<NodeId, u32>::new();
+    for replicas in place_slots(&pool.membership, &pool.labs[0].id, 20_000) {
+        let labs: BTreeSet<_> = replicas.iter().map(|node| node.lab).collect();
+        assert!(labs.len() == REPLICA_COUNT && !labs.contains(&pool.labs[0].id));
+        replicas.into_iter().for_each(|node| *shard_counts.entry(node).or_default() += 1);
+    }
+    let mean = 100_000.0 / shard_counts.len() as f64;
+    assert!(shard_counts.values().all(|&count| (0.75..1.25).contains(&(f64::from(count) / mean))));
+}
+
+#[test]
+fn admission_moves_shards_only_to_the_new_lab_and_its_weight_is_capped() {
+    let (mut pool, verifier) = create_pool();
+    let mut applicant = GeneratedLab::new(1, 7, 1);
+    let before = place_slots(&pool.membership, &pool.labs[0].id, 500);
+    let admission = create_update(sign_decision(&pool, &propose_admission(&pool, &applicant), 4));
+    let inflation = applicant.update_list(&pool.config.id, |list| list.nodes[0].weight = u32::MAX);
+    pool.membership.apply_updates(&[admission, inflation], &verifier).unwrap();
+    let after = place_slots(&pool.membership, &pool.labs[0].id, 500);
+    let moved: Vec<_> = before
+        .iter()
+        .zip(&after)
+        .flat_map(|(old, new)| new.iter().filter(|node| !old.contains(node)))
+        .collect();
+    assert!(moved.iter().all(|node| node.lab == applicant.id));
+    // At its cap the new lab equals the six other candidates, so it is in 5 of 7 shards.
+    assert!((320..400).contains(&moved.len()), "{} replicas moved", moved.len());
+}
+
+#[test]
+fn pool_id_and_placement_match_golden_values() {
+    let (pool, _) = create_pool();
+    let placement_hash = hash_object("test", &place_slots(&pool.membership, &pool.labs[0].id, 1000));
+    assert_eq!(
+        [&pool.config.id.0, &placement_hash].map(|hash| hex::encode(&hash[..8])),
+        ["b04f2041084a2165", "3bafd6deb0cec17e"]
+    );
+}
+
+#[test]
+fn pool_config_accepts_windows_text_and_rejects_edits() {
+    let (pool, _) = create_pool();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pool.toml");
+    pool.config.save(&path).unwrap();
+    let text = std::fs::read_to_string(&path).unwrap();
+    let load_text = |text: String| {
+        std::fs::write(&path, text).unwrap();
+        PoolConfig::load(&path).map_err(|error| error.to_string())
+    };
+    assert_eq!(load_text(format!("\u{feff}\r\n{}", text.replace('\n', "\r\n"))), Ok(pool.config));
+    assert!(
+        load_text(text.replacen("weight = 100", "weight = 101", 1))
+            .unwrap_err()
+            .contains("do not match its pool id")
+    );
+    assert!(load_text(format!("colour = 1\n{text}")).unwrap_err().contains("line 1: unknown field `colour`"));
+}

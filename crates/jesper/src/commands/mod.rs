@@ -1,6 +1,11 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod user;
+mod node;
+mod pool;
+mod lab_session;
+mod lab;
 mod evidence;
 mod gc;
 mod get;
@@ -49,6 +54,14 @@ pub enum Command {
     Evidence(evidence::Arguments),
     /// Run a pool for development on this machine
     Dev(dev::Arguments),
+    /// Create a lab, join a pool and manage the root key
+    Lab(lab::Arguments),
+    /// Found a pool, and admit or remove labs
+    Pool(pool::Arguments),
+    /// Run, add, drain and retire nodes
+    Node(node::Arguments),
+    /// Issue, rotate and revoke user keys
+    User(user::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -70,6 +83,10 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments, context),
             Self::Evidence(arguments) => evidence::run(arguments, context),
             Self::Dev(arguments) => dev::run(arguments, context),
+            Self::Lab(arguments) => lab::run(arguments, context),
+            Self::Pool(arguments) => pool::run(arguments, context),
+            Self::Node(arguments) => node::run(arguments, context),
+            Self::User(arguments) => user::run(arguments, context),
             Self::Completions(arguments) => completions::run(arguments, context),
         }
     }

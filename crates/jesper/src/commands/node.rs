@@ -1,0 +1,246 @@
+//! `jesper node`: adds, changes, drains, retires and lists nodes, and runs one.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::try_join_all;
+use jesper_admin::NodeOptions;
+use jesper_client::RecordClient;
+use jesper_types::work::WorkerSettings;
+use jesper_types::{KeyRange, MIN_LAB_COUNT, MembershipError, NodeId, NodeState, SecretKey};
+use serde::Serialize;
+use serde_json::json;
+
+use super::lab_session::{LabArguments, LabSession};
+use super::pool_settings::parse_byte_count;
+use crate::context::{Context, block_on};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: NodeCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum NodeCommand {
+    /// Create a node's directory and add the node to the lab
+    Add(AddArguments),
+    /// Change a node's advertised address or weight, or cancel its drain
+    Set {
+        #[command(flatten)]
+        node: NodeArguments,
+        #[command(flatten)]
+        changes: NodeChanges,
+    },
+    /// Move a node's shards to other nodes; keep it running until they have moved
+    Drain {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// Return only when the node is a replica of no shard
+        #[arg(long, conflicts_with = "offline")]
+        wait: bool,
+    },
+    /// Revoke a drained node for good
+    Retire {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// Retire a node that still has shards, because it is destroyed or compromised
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the pool's nodes
+    List,
+}
+
+#[derive(clap::Args)]
+struct NodeArguments {
+    /// The node's name within its lab: lowercase letters, digits and '-'
+    name: String,
+    #[command(flatten)]
+    lab: LabArguments,
+}
+
+#[derive(clap::Args)]
+struct AddArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// The address at which other labs reach the node
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// The local address [default: the advertised port on all interfaces]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The address of the Prometheus metrics [default: the next port, on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// The node's share of the shards is proportional to this [default: 100]
+    #[arg(long)]
+    weight: Option<u32>,
+    /// The node refuses writes at this size, such as 700GB
+    #[arg(long, value_name = "SIZE", value_parser = parse_byte_count)]
+    disk_limit: Option<u64>,
+    /// Run other labs' native commands in bubblewrap
+    #[arg(long)]
+    allow_native: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct NodeChanges {
+    /// The address at which other labs reach the node
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// The node's share of the shards is proportional to this
+    #[arg(long)]
+    weight: Option<u32>,
+    /// Cancel a drain
+    #[arg(long)]
+    active: bool,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    match arguments.command {
+        NodeCommand::Add(arguments) => block_on(add_node(arguments, context)),
+        NodeCommand::Set { node, changes } => block_on(change_node(node, changes, context)),
+        NodeCommand::Drain { node, wait } => block_on(drain_node(node, wait, context)),
+        NodeCommand::Retire { node, force } => block_on(retire_node(node, force, context)),
+        NodeCommand::List => block_on(list_nodes(context)),
+    }
+}
+
+async fn add_node(arguments: AddArguments, context: &Context) -> Result<()> {
+    let NodeArguments { name, lab } = arguments.node;
+    let options = NodeOptions {
+        weight: arguments.weight,
+        listen_address: arguments.listen,
+        metrics_address: arguments.metrics_listen,
+        data_directory: None,
+        disk_limit_bytes: arguments.disk_limit,
+        jobs: WorkerSettings { allow_native: arguments.allow_native, ..WorkerSettings::default() },
+    };
+    let mut session = lab.open_session(context).await?;
+    session.lab.add_node(&name, &arguments.address, SecretKey::generate(), &options)?;
+    let directory = session.lab.get_node_directory(&name);
+    let next_step = match session.lab.get_membership() {
+        Ok(_) => "Move it to the node's machine, and run `jesper node run --dir DIRECTORY` there.",
+        Err(_) => "Leave it there until `jesper lab join` has added the pool config.",
+    };
+    let text = format!("Added node {name} with the directory {}.\n{next_step}", directory.display());
+    session.commit_list(json!({ "node": name, "directory": directory }), text).await
+}
+
+async fn change_node(
+    NodeArguments { name, lab }: NodeArguments,
+    changes: NodeChanges,
+    context: &Context,
+) -> Result<()> {
+    let mut session = lab.open_session(context).await?;
+    let entry = session.lab.get_node_mut(&name)?;
+    entry.address = changes.address.unwrap_or(entry.address.clone());
+    entry.weight = changes.weight.unwrap_or(entry.weight);
+    if changes.active {
+        entry.state = NodeState::Active;
+    }
+    let text = format!("Node {name} is {} at {} with weight {}.", entry.state, entry.address, entry.weight);
+    session.commit_list(json!({ "node": name }), text).await
+}
+
+async fn drain_node(
+    NodeArguments { name, lab }: NodeArguments,
+    should_wait: bool,
+    context: &Context,
+) -> Result<()> {
+    let mut session = lab.open_session(context).await?;
+    let node = set_node_state(&mut session, &name, NodeState::Draining)?;
+    let other_lab_count =
+        session.lab.get_membership()?.list_labs().filter(|lab| lab.id != node.lab && lab.weight > 0).count();
+    if other_lab_count < MIN_LAB_COUNT && !session.lab.list().nodes.iter().any(|entry| entry.is_active()) {
+        return Err(MembershipError::TooFewLabs(other_lab_count))
+            .context("no node could take this node's shards; add one first");
+    }
+    let text = format!("Node {name} is draining. Keep it running, and retire it when it has no shards.");
+    session.commit_list(json!({ "node": name, "state": NodeState::Draining }), text).await?;
+    if !should_wait {
+        return Ok(());
+    }
+    let client = session.connect(session.lab.get_membership()?).await?;
+    // Releases the lock on the lab directory, because a drain can take hours.
+    drop(session);
+    let mut reported_count = None;
+    loop {
+        let shard_count = count_replicated_shards(&client, &node).await?;
+        if reported_count.replace(shard_count) != Some(shard_count) {
+            eprintln!("Shards left on node {name}: {shard_count}");
+        }
+        if shard_count == 0 {
+            return Ok(());
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+async fn retire_node(
+    NodeArguments { name, lab }: NodeArguments,
+    is_forced: bool,
+    context: &Context,
+) -> Result<()> {
+    let mut session = lab.open_session(context).await?;
+    let node = set_node_state(&mut session, &name, NodeState::Retired)?;
+    if let Ok(membership) = session.lab.get_membership()
+        && !is_forced
+    {
+        ensure!(
+            session.is_online,
+            "--offline cannot check that node {name} is drained; check `jesper status`, then add --force"
+        );
+        let shard_count = count_replicated_shards(&session.connect(membership).await?, &node).await?;
+        ensure!(
+            shard_count == 0,
+            "node {name} is still a replica of {shard_count} shards; run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
+        );
+    }
+    let text = format!("Node {name} is retired. Stop it and delete its directory.");
+    session.commit_list(json!({ "node": name, "state": NodeState::Retired }), text).await
+}
+
+fn set_node_state(session: &mut LabSession, name: &str, state: NodeState) -> Result<NodeId> {
+    let lab = session.lab.id();
+    let entry = session.lab.get_node_mut(name)?;
+    entry.state = state;
+    Ok(NodeId { lab, key: entry.key })
+}
+
+async fn count_replicated_shards(client: &RecordClient, node: &NodeId) -> Result<usize> {
+    let (membership, range) = (client.get_membership(), KeyRange::full());
+    let shards = try_join_all(membership.list_labs().map(|lab| client.list_shards(lab.id, &range))).await?;
+    Ok(shards.iter().flatten().filter(|shard| shard.descriptor.has_replica_node(node)).count())
+}
+
+#[derive(Serialize)]
+struct NodeRow<'a> {
+    lab: &'a str,
+    node: String,
+    state: NodeState,
+    address: &'a str,
+    weight: u32,
+}
+
+async fn list_nodes(context: &Context) -> Result<()> {
+    let client = context.connect()?.records().clone();
+    client.refresh_membership().await?;
+    let membership = client.get_membership();
+    let entries = membership.list_all_labs().flat_map(|lab| lab.nodes.iter().map(move |entry| (lab, entry)));
+    let rows = entries.map(|(lab, entry)| NodeRow {
+        lab: &lab.name,
+        node: membership.get_node_name(&NodeId { lab: lab.id, key: entry.key }),
+        state: entry.state,
+        address: &entry.address,
+        weight: entry.weight,
+    });
+    context.print_list(&rows.collect::<Vec<_>>(), ["NODE", "STATE", "ADDRESS", "WEIGHT"], |row| {
+        [row.node.clone(), row.state.to_string(), row.address.into(), row.weight.to_string()]
+    })
+}

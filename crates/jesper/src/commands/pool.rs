@@ -1,0 +1,251 @@
+//! `jesper pool`: founds a pool, and admits and removes labs by their sponsors' signatures.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result, ensure};
+use jesper_admin::{AdminError, CertificateFile, LabFile, found_pool, load_update};
+use jesper_types::{
+    Decision, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate, Verifier,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::lab_session::{LabArguments, LabSession, publish_membership};
+use super::pool_settings::SettingsArguments;
+use crate::context::{Context, block_on};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: PoolCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum PoolCommand {
+    /// Write the pool config from the public files of at least six labs
+    Found {
+        /// Each founder's lab.toml
+        #[arg(value_name = "LAB_TOML", required = true)]
+        lab_files: Vec<PathBuf>,
+        /// Where to write the pool config
+        #[arg(short, long, value_name = "FILE", default_value = "pool.toml")]
+        output: PathBuf,
+        #[command(flatten)]
+        settings: SettingsArguments,
+    },
+    /// Propose to admit a lab, as its first sponsor
+    Admit {
+        /// The applicant's lab.toml
+        #[arg(value_name = "LAB_TOML")]
+        lab_file: PathBuf,
+        /// The highest total weight of the lab's nodes [default: twice the present one]
+        #[arg(long, value_name = "WEIGHT", value_parser = clap::value_parser!(u64).range(1..1 << 48))]
+        weight_cap: Option<u64>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Propose to remove a lab for good, as the first sponsor
+    Remove {
+        /// The lab's name or id
+        name: String,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Add this lab's signature to a certificate; the last required one publishes it
+    Sign {
+        /// The file from `pool admit` or `pool remove`
+        certificate: PathBuf,
+        #[command(flatten)]
+        lab: LabArguments,
+    },
+    /// Publish a certificate or lab.toml that was signed with --offline
+    Publish {
+        /// The signed file
+        file: PathBuf,
+    },
+    /// List the pool's labs
+    Labs,
+}
+
+#[derive(clap::Args)]
+struct ProposalArguments {
+    /// Where to write the certificate
+    #[arg(short, long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    lab: LabArguments,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        match arguments.command {
+            PoolCommand::Found { lab_files, output, settings } => {
+                AdminError::require_absent(&output)?;
+                let config = found_pool(&lab_files, settings.build_settings()?)?;
+                config.save(&output)?;
+                let text = format!(
+                    "Founded pool {}.\nSend {} to each founder, for `jesper lab join`.",
+                    config.id,
+                    output.display()
+                );
+                context.print_result(&json!({ "pool": config.id, "file": output }), text)
+            }
+            PoolCommand::Admit { lab_file, weight_cap, proposal } => {
+                let applicant = LabFile::load(&lab_file)?.lab;
+                proposal
+                    .propose_decision(context, |pool| {
+                        Ok(Decision::Admit(pool.propose_admission(applicant, weight_cap)?.into()))
+                    })
+                    .await
+            }
+            PoolCommand::Remove { name, proposal } => {
+                let find_lab = |pool: &Membership| pool.find_lab(&name).map(|lab| Decision::Remove(lab.id));
+                proposal
+                    .propose_decision(context, |pool| {
+                        find_lab(pool).with_context(|| format!("the pool has no lab named {name:?}"))
+                    })
+                    .await
+            }
+            PoolCommand::Sign { certificate: path, lab } => {
+                let session = lab.open_session(context).await?;
+                let file = CertificateFile::load(&path, session.lab.get_membership()?.pool_id())?;
+                sign_certificate(session, file.certificate, &path, context).await
+            }
+            PoolCommand::Publish { file } => publish_file(&file, context).await,
+            PoolCommand::Labs => list_labs(context).await,
+        }
+    })
+}
+
+impl ProposalArguments {
+    async fn propose_decision(
+        &self,
+        context: &Context,
+        create_decision: impl FnOnce(&Membership) -> Result<Decision>,
+    ) -> Result<()> {
+        AdminError::require_absent(&self.output)?;
+        let session = self.lab.open_session(context).await?;
+        let certificate = SponsorCertificate::new(create_decision(session.lab.get_membership()?)?);
+        sign_certificate(session, certificate, &self.output, context).await
+    }
+}
+
+async fn sign_certificate(
+    mut session: LabSession<'_>,
+    mut certificate: SponsorCertificate,
+    path: &Path,
+    context: &Context,
+) -> Result<()> {
+    let mut membership = session.lab.get_membership()?.clone();
+    let description = check_decision(&certificate.decision, &membership)?;
+    session.lab.sign_certificate(&mut certificate)?;
+    let (signature_count, required_count) = (certificate.signatures.len(), membership.sponsor_count());
+    CertificateFile { pool: membership.pool_id(), certificate: certificate.clone() }.save(path)?;
+    let is_published = signature_count >= required_count && session.is_online;
+    let next_step = if is_published {
+        membership.apply_update(
+            &MembershipUpdate::Certificate(Arc::new(certificate)),
+            &Verifier::new(membership.pool_id()),
+        )?;
+        session.lab.set_membership(membership)?;
+        session
+            .publish_membership()
+            .await
+            .context("the certificate is complete, but not published; retry with `jesper pool publish`")?;
+        "It is published and in effect.".into()
+    } else if signature_count >= required_count {
+        format!("It takes effect after `jesper pool publish {}`.", path.display())
+    } else {
+        format!("Send {} to the next sponsor, for `jesper pool sign`.", path.display())
+    };
+    context.print_result(
+        &json!({ "signature_count": signature_count, "required_count": required_count, "published": is_published }),
+        format!("Signed the {description}: {signature_count} of {required_count} signatures.\n{next_step}"),
+    )
+}
+
+/// Checks that a sponsor should sign `decision` in the present pool, and returns its description.
+fn check_decision(decision: &Decision, membership: &Membership) -> Result<String> {
+    match decision {
+        Decision::Admit(admission) => {
+            let expected = membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap))?;
+            ensure!(
+                expected == **admission,
+                "the first replicas differ from the pool's present placement; start again with `jesper pool admit`"
+            );
+            Ok(format!("admission of lab {} (id {})", admission.lab.name, admission.lab.compute_lab_id()))
+        }
+        Decision::Remove(id) => {
+            let lab = membership
+                .get_lab(id)
+                .filter(|lab| !lab.is_removed())
+                .ok_or(MembershipError::UnknownLab(*id))?;
+            let remaining_count =
+                membership.list_labs().filter(|other| other.id != *id && other.weight > 0).count();
+            if remaining_count < MIN_LAB_COUNT {
+                return Err(MembershipError::TooFewLabs(remaining_count))
+                    .context("admit another lab before this removal");
+            }
+            Ok(format!("removal of lab {} (id {id})", lab.name))
+        }
+    }
+}
+
+async fn publish_file(path: &Path, context: &Context) -> Result<()> {
+    let client = context.connect()?.records().clone();
+    let update = load_update(path, client.get_membership().pool_id())?;
+    client.refresh_membership().await?;
+    let mut membership = (*client.get_membership()).clone();
+    membership.apply_update(&update, client.verifier())?;
+    if let MembershipUpdate::NodeList(list) = &update {
+        let is_current = membership
+            .get_lab(&list.compute_lab_id())
+            .is_some_and(|lab| *lab.get_current_list() == list.payload);
+        ensure!(
+            is_current,
+            "the pool already has a newer node list of lab {} than version {}",
+            list.name,
+            list.version
+        );
+    }
+    publish_membership(&membership, [client]).await?;
+    context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
+}
+
+#[derive(Serialize)]
+struct LabRow {
+    lab: String,
+    id: String,
+    state: &'static str,
+    node_count: usize,
+    weight: u64,
+    weight_cap: u64,
+}
+
+async fn list_labs(context: &Context) -> Result<()> {
+    let client = context.connect()?.records().clone();
+    client.refresh_membership().await?;
+    let create_row = |lab: &jesper_types::Lab| LabRow {
+        lab: lab.name.clone(),
+        id: lab.id.to_string(),
+        state: match (lab.is_removed(), lab.is_founder()) {
+            (true, _) => "removed",
+            (false, true) => "founder",
+            (false, false) => "admitted",
+        },
+        node_count: lab.list_nodes().count(),
+        weight: lab.weight,
+        weight_cap: lab.weight_cap,
+    };
+    let rows: Vec<_> = client.get_membership().list_all_labs().map(create_row).collect();
+    context.print_list(&rows, ["LAB", "STATE", "NODES", "WEIGHT", "ID"], |row| {
+        [
+            row.lab.clone(),
+            row.state.into(),
+            row.node_count.to_string(),
+            format!("{}/{}", row.weight, row.weight_cap),
+            row.id.clone(),
+        ]
+    })
+}

@@ -1,0 +1,340 @@
+//! Derives the problems of a pool from a survey, each with the operator's next step.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use jesper_types::status::{ShardStatus, SuspicionReason};
+use jesper_types::{Descriptor, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
+use serde::Serialize;
+
+use super::survey::Survey;
+use crate::output::format_bytes;
+
+#[derive(Serialize)]
+pub struct Problem {
+    pub kind: ProblemKind,
+    pub severity: Severity,
+    pub description: String,
+    pub next_step: &'static str,
+    #[serde(flatten)]
+    subject: Subject,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Notice,
+    Warning,
+    Critical,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    PossibleLoss,
+    DivergentShard,
+    ForkedShard,
+    NoQuorum,
+    UnreachableNode,
+    MissingCopies,
+    DiskFull,
+    FailedAudit,
+    OverQuota,
+    Evidence,
+    DrainingNode,
+    CopyInProgress,
+}
+
+/// Returns the problems, the most severe first and grouped by kind.
+pub fn list_problems(survey: &Survey) -> Vec<Problem> {
+    let mut finder = ProblemFinder { survey, problems: Vec::new() };
+    survey.shards.iter().for_each(|shard| finder.check_shard(shard));
+    finder.check_forced_seals();
+    finder.check_nodes();
+    finder.check_audits();
+    finder.check_labs();
+    finder.problems.sort_by_key(|problem| (Reverse(problem.severity), problem.kind));
+    finder.problems
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Subject {
+    Lab {
+        lab: String,
+    },
+    Node {
+        node: String,
+    },
+    /// The bounds are `NAMESPACE/KEY`. `end` is exclusive, or null for the end of the owner's keys.
+    Range {
+        owner: String,
+        start: String,
+        end: Option<String>,
+    },
+}
+
+impl ProblemKind {
+    fn get_severity(self) -> Severity {
+        match self {
+            Self::DivergentShard | Self::ForkedShard | Self::NoQuorum => Severity::Critical,
+            Self::Evidence | Self::DrainingNode | Self::CopyInProgress => Severity::Notice,
+            _ => Severity::Warning,
+        }
+    }
+
+    fn get_next_step(self) -> &'static str {
+        match self {
+            Self::PossibleLoss => {
+                "The owner compares the range with its source or receipts and writes what is missing, for example with `jesper sync`."
+            }
+            Self::DivergentShard => {
+                "Two members lied or lost saved data. Keep all members' data directories, which hold both branches, and tell the pool's sponsors."
+            }
+            Self::ForkedShard => {
+                "The owner retires the node that signed the fork (`jesper evidence list`), then runs `jesper evidence resume ID`."
+            }
+            Self::NoQuorum => {
+                "Start the missing replicas. If they are destroyed, their labs run `jesper node retire NAME --force`."
+            }
+            Self::UnreachableNode => {
+                "The node's lab starts it or checks its address. If it is destroyed, the lab runs `jesper node retire NAME --force`."
+            }
+            Self::MissingCopies => {
+                "Start the missing replicas. Otherwise they are replaced after the repair grace period, if another node can take their place."
+            }
+            Self::DiskFull => {
+                "The node's lab frees disk space, raises disk_limit_bytes in node.toml, or adds a node with `jesper node add`."
+            }
+            Self::FailedAudit => {
+                "The replica is replaced once three members agree. The node's lab checks its disk."
+            }
+            Self::OverQuota => {
+                "Free space with `jesper rm --purge` or a retention period, or earn the next tier (`jesper tier`)."
+            }
+            Self::Evidence => {
+                "Inspect it with `jesper evidence list`. Sponsors can remove the lab with `jesper pool remove`."
+            }
+            Self::DrainingNode => {
+                "Keep the node running until it has no shards, then run `jesper node retire NAME`."
+            }
+            Self::CopyInProgress => "None: the copy becomes a replica when it is complete.",
+        }
+    }
+}
+
+struct ProblemFinder<'a> {
+    survey: &'a Survey,
+    problems: Vec<Problem>,
+}
+
+impl ProblemFinder<'_> {
+    fn check_shard(&mut self, shard: &Shard) {
+        let (survey, descriptor) = (self.survey, &shard.descriptor);
+        let missing_replicas = survey.list_missing_replicas(shard);
+        if !missing_replicas.is_empty() {
+            let copy_count = REPLICA_COUNT - missing_replicas.len();
+            let has_writer =
+                survey.nodes.iter().any(|(node, result)| node.lab == descriptor.owner && result.is_ok());
+            let kind = if copy_count + usize::from(has_writer) < QUORUM_SIZE {
+                ProblemKind::NoQuorum
+            } else {
+                ProblemKind::MissingCopies
+            };
+            let consequence = if kind == ProblemKind::NoQuorum { " and no quorum" } else { "" };
+            let names = self.join_node_names(&missing_replicas);
+            self.add_range_problem(
+                kind,
+                descriptor,
+                format!("has {copy_count} of {REPLICA_COUNT} copies{consequence}; missing: {names}"),
+            );
+        }
+        let is_gone = |replica: &jesper_types::Member| {
+            survey.membership.is_retired(&replica.node)
+                || survey.membership.get_member(&replica.node).incarnation > replica.incarnation
+        };
+        let gone_count = descriptor.replicas.iter().filter(|replica| is_gone(replica)).count();
+        if gone_count >= QUORUM_SIZE - 1 {
+            self.add_range_problem(
+                ProblemKind::PossibleLoss,
+                descriptor,
+                format!(
+                    "may have lost saved writes: {gone_count} of its replicas are retired or lost their disks"
+                ),
+            );
+        }
+        // One member's report is not enough, because it may lie.
+        let is_confirmed = |is_reported: fn(&ShardStatus) -> bool| {
+            survey.list_member_reports(shard).filter(|(_, report)| is_reported(report)).count() > 1
+        };
+        if is_confirmed(|report| report.is_forked) {
+            self.add_range_problem(
+                ProblemKind::ForkedShard,
+                descriptor,
+                "is stopped because its owner forked it".into(),
+            );
+        }
+        let witnesses = survey
+            .list_member_reports(shard)
+            .filter(|(_, report)| report.is_divergent)
+            .map(|(member, _)| &member.node);
+        let witnesses = self.join_node_names(witnesses);
+        if !witnesses.is_empty() {
+            self.add_range_problem(
+                ProblemKind::DivergentShard,
+                descriptor,
+                format!("has divergent certified heads, according to {witnesses}"),
+            );
+        }
+        let learners = self.join_node_names(&survey.list_learners(shard));
+        if !learners.is_empty() {
+            let size = format_bytes(survey.get_median_size(shard));
+            self.add_range_problem(
+                ProblemKind::CopyInProgress,
+                descriptor,
+                format!("({size}) is being copied to {learners}"),
+            );
+        }
+    }
+
+    fn check_forced_seals(&mut self) {
+        for succession in self.survey.forced_seals.values() {
+            let time = format_timestamp(succession.certificate.head().timestamp);
+            for successor in &succession.seal.successors {
+                let description = format!(
+                    "may have lost writes saved before {time}, when it continued with fewer than {QUORUM_SIZE} members"
+                );
+                self.add_range_problem(ProblemKind::PossibleLoss, successor, description);
+            }
+        }
+    }
+
+    fn check_nodes(&mut self) {
+        let survey = self.survey;
+        for (node, result) in &survey.nodes {
+            match result {
+                Err(error) => self.add_node_problem(
+                    ProblemKind::UnreachableNode,
+                    node,
+                    format!("is not reachable: {}", describe_cause(error)),
+                ),
+                Ok(status) if status.is_disk_full => {
+                    let description = format!(
+                        "refuses writes because its disk is full at {}",
+                        format_bytes(status.disk_bytes)
+                    );
+                    self.add_node_problem(ProblemKind::DiskFull, node, description);
+                }
+                Ok(_) => {}
+            }
+            if !survey.membership.is_active(node) {
+                let shard_count =
+                    survey.shards.iter().filter(|shard| shard.descriptor.has_replica_node(node)).count();
+                self.add_node_problem(
+                    ProblemKind::DrainingNode,
+                    node,
+                    format!("is draining and has {shard_count} of the checked shards left"),
+                );
+            }
+        }
+    }
+
+    fn check_audits(&mut self) {
+        let mut auditors = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for (auditor, result) in &self.survey.nodes {
+            for suspicion in result.iter().flat_map(|status| &status.suspicions) {
+                if suspicion.reason == SuspicionReason::FailedAudit {
+                    auditors.entry(suspicion.node).or_default().insert(*auditor);
+                }
+            }
+        }
+        for (node, auditors) in auditors {
+            self.add_node_problem(
+                ProblemKind::FailedAudit,
+                &node,
+                format!("failed storage audits by {}", self.join_node_names(&auditors)),
+            );
+        }
+    }
+
+    fn check_labs(&mut self) {
+        let Survey { quota, evidence, membership, .. } = self.survey;
+        if let Some(limit_bytes) = quota.limit_bytes.filter(|&limit_bytes| quota.used_bytes >= limit_bytes) {
+            let description =
+                format!("lab {} has reached its quota of {}", quota.lab, format_bytes(limit_bytes));
+            self.add_problem(ProblemKind::OverQuota, Subject::Lab { lab: quota.lab.clone() }, description);
+        }
+        for offender in evidence.iter().map(|item| item.offender()).collect::<BTreeSet<_>>() {
+            let (forks, false_audits): (Vec<_>, Vec<_>) = evidence
+                .iter()
+                .filter(|item| item.offender() == offender)
+                .partition(|item| item.as_fork().is_some());
+            let lab = membership.get_lab_name(&offender);
+            let description = format!(
+                "evidence against lab {lab}: {} of forks, {} of false audit answers",
+                forks.len(),
+                false_audits.len()
+            );
+            self.add_problem(ProblemKind::Evidence, Subject::Lab { lab }, description);
+        }
+    }
+
+    fn add_range_problem(&mut self, kind: ProblemKind, descriptor: &Descriptor, description: String) {
+        let format_bound = |bound: &[u8]| String::from_utf8_lossy(bound).replacen('\0', "/", 1);
+        let owner = self.survey.membership.get_lab_name(&descriptor.owner);
+        let (start, end) =
+            (format_bound(&descriptor.range.start), descriptor.range.end.as_deref().map(format_bound));
+        let keys = match (start.as_str(), &end) {
+            ("", None) => "all keys".into(),
+            ("", Some(end)) => format!("keys before {end:?}"),
+            (start, None) => format!("keys from {start:?}"),
+            (start, Some(end)) => format!("keys from {start:?} and before {end:?}"),
+        };
+        let description = format!("the shard of {owner} with {keys} {description}");
+        self.add_problem(kind, Subject::Range { owner, start, end }, description);
+    }
+
+    fn add_node_problem(&mut self, kind: ProblemKind, node: &NodeId, description: String) {
+        let node = self.survey.membership.get_node_name(node);
+        let description = format!("node {node} {description}");
+        self.add_problem(kind, Subject::Node { node }, description);
+    }
+
+    fn add_problem(&mut self, kind: ProblemKind, subject: Subject, description: String) {
+        self.problems.push(Problem {
+            kind,
+            severity: kind.get_severity(),
+            description,
+            next_step: kind.get_next_step(),
+            subject,
+        });
+    }
+
+    fn join_node_names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
+        nodes
+            .into_iter()
+            .map(|node| self.survey.membership.get_node_name(node))
+            .collect::<Vec<_>>()
+            .join(", ")
+    }
+}
+
+/// Returns the error of a request to one node, without the node's name.
+fn describe_cause(error: &jesper_client::Error) -> String {
+    match error {
+        jesper_client::Error::Unavailable(answers) => {
+            answers.0.iter().map(|(_, answer)| answer.to_string()).collect()
+        }
+        _ => error.to_string(),
+    }
+}
+
+fn format_timestamp(microseconds: u64) -> String {
+    // RFC 3339 ends with the year 9999, and an owner can sign any timestamp.
+    const MAX_SECONDS: u64 = 253_402_300_799;
+    humantime::format_rfc3339_seconds(
+        UNIX_EPOCH + Duration::from_secs(MAX_SECONDS.min(microseconds / 1_000_000)),
+    )
+    .to_string()
+}

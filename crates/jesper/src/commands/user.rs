@@ -1,0 +1,107 @@
+//! `jesper user`: issues, rotates and revokes a lab's scoped user keys.
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use jesper_types::{Key, Permission, Scope, SecretKey};
+use serde_json::json;
+use strum::VariantNames;
+
+use super::lab_session::{LabArguments, LabSession};
+use crate::context::{Context, block_on};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: UserCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum UserCommand {
+    /// Issue a key and write its client config
+    Add {
+        #[command(flatten)]
+        user: UserArguments,
+        /// Restrict the key to these namespaces [default: all]
+        #[arg(long = "namespace", value_name = "NAME,...", value_delimiter = ',', value_parser = parse_namespace)]
+        namespaces: Vec<String>,
+        /// The permitted operations [default: read,write,delete, and without --namespace also manage,jobs]
+        #[arg(long = "allow", value_name = "PERMISSION,...", value_delimiter = ',')]
+        #[arg(value_parser = PossibleValuesParser::new(Permission::VARIANTS).try_map(|name| name.parse::<Permission>()))]
+        permissions: Vec<Permission>,
+    },
+    /// Revoke a user's key and issue a new one with the same scope
+    Rotate(UserArguments),
+    /// Revoke a user's key; what it saved stays valid
+    Revoke(UserArguments),
+    /// List the lab's users
+    List(LabArguments),
+}
+
+#[derive(clap::Args)]
+struct UserArguments {
+    /// The user's name: lowercase letters, digits and '-'
+    name: String,
+    #[command(flatten)]
+    lab: LabArguments,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        match arguments.command {
+            UserCommand::Add { user, namespaces, permissions } => {
+                let scope = build_scope(namespaces, permissions)?;
+                issue_user(user.lab.open_session(context).await?, &user.name, scope).await
+            }
+            UserCommand::Rotate(UserArguments { name, lab }) => {
+                let mut session = lab.open_session(context).await?;
+                let scope = session.lab.revoke_user(&name)?;
+                issue_user(session, &name, scope).await
+            }
+            UserCommand::Revoke(UserArguments { name, lab }) => {
+                let mut session = lab.open_session(context).await?;
+                session.lab.revoke_user(&name)?;
+                session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
+            }
+            UserCommand::List(lab) => {
+                let session = lab.open_unrefreshed_session(context)?;
+                context.print_list(&session.lab.list().users, ["USER", "PERMISSIONS", "NAMESPACES"], |user| {
+                    let namespaces = user.scope.namespaces.as_ref().map_or("all".into(), join_names);
+                    [user.name.clone(), join_names(&user.scope.permissions), namespaces]
+                })
+            }
+        }
+    })
+}
+
+fn build_scope(namespaces: Vec<String>, mut permissions: Vec<Permission>) -> Result<Scope> {
+    let namespaces = (!namespaces.is_empty()).then(|| namespaces.into_iter().collect());
+    if permissions.is_empty() {
+        permissions.extend([Permission::Read, Permission::Write, Permission::Delete]);
+        permissions
+            .extend([Permission::Manage, Permission::Jobs].into_iter().filter(|_| namespaces.is_none()));
+    }
+    if namespaces.is_some() && permissions.contains(&Permission::Jobs) {
+        let message = "the jobs permission cannot be combined with --namespace: a lab's jobs hold keys to inputs from any namespace";
+        return Err(crate::exit::ExitCode::Usage.with_message(message));
+    }
+    Ok(Scope { permissions: permissions.into_iter().collect(), namespaces })
+}
+
+async fn issue_user(mut session: LabSession<'_>, name: &str, scope: Scope) -> Result<()> {
+    let config_path = session.lab.issue_user(name, scope, SecretKey::generate())?;
+    let text = format!(
+        "Issued a key to user {name}. Their config is {}, with the pool files beside it.",
+        config_path.display()
+    );
+    session.commit_list(json!({ "user": name, "config": config_path }), text).await
+}
+
+fn parse_namespace(name: &str) -> Result<String> {
+    anyhow::ensure!(!name.starts_with('_'), "namespaces that start with '_' are reserved");
+    Key::new(name, [])?;
+    Ok(name.into())
+}
+
+fn join_names(names: impl IntoIterator<Item = impl ToString>) -> String {
+    names.into_iter().map(|name| name.to_string()).collect::<Vec<_>>().join(",")
+}
