@@ -6,7 +6,7 @@
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 
-use crate::key_bits::{BitIndex, append_prefix};
+use crate::key_bits::{BitIndex, count_prefix_bytes, get_last_byte_mask};
 use crate::leaf::{PackedSummary, encode_u48};
 use crate::{Hash, Leaf, Summary};
 
@@ -34,7 +34,9 @@ pub(crate) struct Commitment {
 /// Collects preimages and hashes them together. Its buffers are reused.
 #[derive(Default)]
 pub(crate) struct BatchHasher {
+    /// All bytes from `used_bytes` on are zero.
     preimages: Vec<u8>,
+    used_bytes: usize,
     spans: Vec<Span>,
     hashes: Vec<Hash>,
 }
@@ -67,30 +69,27 @@ impl Commitment {
 
 impl BatchHasher {
     pub fn add_leaf(&mut self, key: &[u8], leaf: &Leaf) {
-        let mut header = [0; 48];
+        let (header, key_field) = self.add_preimage(48 + key.len()).split_at_mut(48);
         header[0] = LEAF_TAG;
         header[1] = leaf.is_live.into();
         header[2..4].copy_from_slice(&(key.len() as u16).to_le_bytes());
         header[4..10].copy_from_slice(&encode_u48(leaf.byte_count));
         header[10..16].copy_from_slice(&encode_u48(leaf.sequence));
         header[16..].copy_from_slice(&leaf.digest);
-        let offset = self.preimages.len();
-        self.preimages.extend_from_slice(&header);
-        self.preimages.extend_from_slice(key);
-        self.pad_preimage(offset);
+        key_field.copy_from_slice(key);
     }
 
     /// `key` is any key that shares its first `split_bit` bits with the keys under the node.
     pub fn add_inner(&mut self, key: &[u8], split_bit: BitIndex, children: [&Commitment; 2]) {
-        let mut header = [0; 107];
+        let (header, prefix) = self.add_preimage(107 + count_prefix_bytes(split_bit)).split_at_mut(107);
         header[0] = INNER_TAG;
         header[1..3].copy_from_slice(&(split_bit as u16).to_le_bytes());
         children[0].write_to(&mut header[3..55]);
         children[1].write_to(&mut header[55..]);
-        let offset = self.preimages.len();
-        self.preimages.extend_from_slice(&header);
-        append_prefix(&mut self.preimages, key, 0, split_bit);
-        self.pad_preimage(offset);
+        prefix.copy_from_slice(&key[..prefix.len()]);
+        if let Some(last) = prefix.last_mut() {
+            *last &= get_last_byte_mask(split_bit);
+        }
     }
 
     /// Returns the hashes of the nodes added since the last call, in the order of addition.
@@ -108,15 +107,22 @@ impl BatchHasher {
             };
             hash_spans(&self.preimages, spans, &mut self.hashes);
         }
-        self.preimages.clear();
+        self.preimages[..std::mem::take(&mut self.used_bytes)].fill(0);
         self.spans.clear();
         &self.hashes
     }
 
-    fn pad_preimage(&mut self, offset: usize) {
-        let length = (self.preimages.len() - offset).next_multiple_of(BLOCK_LEN).max(MIN_PREIMAGE_BYTES);
-        self.preimages.resize(offset + length, 0);
+    /// Returns `byte_count` bytes to fill, which are followed by their zero padding.
+    #[inline(always)]
+    fn add_preimage(&mut self, byte_count: usize) -> &mut [u8] {
+        let (offset, length) =
+            (self.used_bytes, byte_count.next_multiple_of(BLOCK_LEN).max(MIN_PREIMAGE_BYTES));
+        self.used_bytes += length;
+        if self.preimages.len() < self.used_bytes {
+            self.preimages.resize(self.used_bytes, 0);
+        }
         self.spans.push(Span { length, offset, index: self.spans.len() });
+        &mut self.preimages[offset..][..byte_count]
     }
 }
 
@@ -127,8 +133,12 @@ fn hash_lanes<const LENGTH: usize>(preimages: &[u8], spans: &[Span], hashes: &mu
         *input = preimages[span.offset..].first_chunk().expect("span.length equals LENGTH");
     }
     let mut outputs = [Hash::default(); LANE_COUNT];
-    Platform::detect().hash_many(
-        &inputs[..spans.len()],
+    // A SIMD pass takes the same time at any width, so one padded pass beats several narrower ones.
+    let platform = Platform::detect();
+    let pass_width =
+        if spans.len() == 1 { 1 } else { spans.len().next_power_of_two().max(4).min(platform.simd_degree()) };
+    platform.hash_many(
+        &inputs[..spans.len().next_multiple_of(pass_width)],
         &words_from_le_bytes_32(HASH_KEY),
         0,
         IncrementCounter::No,

@@ -43,21 +43,24 @@ impl Summary {
     }
 
     /// Encodes the summary as it is hashed and stored. Both counts must fit in 32 bits.
+    #[inline(always)]
     pub(crate) fn pack(self) -> PackedSummary {
+        // Whole words, because a load that spans several narrower stores stalls.
         let mut packed = [0; 20];
-        packed[..4].copy_from_slice(&(self.leaf_count as u32).to_le_bytes());
-        packed[4..8].copy_from_slice(&(self.live_count as u32).to_le_bytes());
-        packed[8..14].copy_from_slice(&encode_u48(self.byte_count));
-        packed[14..].copy_from_slice(&encode_u48(self.max_sequence));
+        packed[..8].copy_from_slice(&(self.leaf_count | self.live_count << 32).to_le_bytes());
+        packed[8..16].copy_from_slice(&(self.byte_count | self.max_sequence << 48).to_le_bytes());
+        packed[16..].copy_from_slice(&((self.max_sequence >> 16) as u32).to_le_bytes());
         packed
     }
 
+    #[inline(always)]
     pub(crate) fn unpack(packed: &PackedSummary) -> Self {
+        let middle_word = decode_integer(&packed[8..16]);
         Self {
             leaf_count: decode_integer(&packed[..4]),
             live_count: decode_integer(&packed[4..8]),
-            byte_count: decode_integer(&packed[8..14]),
-            max_sequence: decode_integer(&packed[14..]),
+            byte_count: middle_word & MAX_BYTE_COUNT,
+            max_sequence: middle_word >> 48 | decode_integer(&packed[16..]) << 16,
         }
     }
 }

@@ -14,13 +14,15 @@ use crate::leaf::{decode_integer, encode_u48};
 use crate::{Hash, Leaf, MAX_KEY_BYTES, Summary};
 
 /// The maximum number of keys that descend in lockstep.
-pub(super) const LOCKSTEP_KEY_COUNT: usize = 128;
+pub(super) const LOCKSTEP_KEY_COUNT: usize = 64;
 
 const LEAF_FLAG: u32 = 1 << 31;
 /// Leaves room for the unused ends of chunks below the 31-bit limit of a leaf index.
 const MAX_LEAF_WORDS: usize = (1 << 31) - (1 << 20);
 const WORD_BYTES: usize = 8;
-const PREFETCH_DISTANCE: usize = 16;
+/// A prefetch that misses the TLB does not retire before its page walk ends. Misses therefore overlap only
+/// if their prefetches are issued back to back; a fixed distance ahead of the work gains nothing.
+const PREFETCH_BURST: usize = 64;
 
 // Byte offsets within a leaf.
 const KEY_LENGTH: Range<usize> = 0..2;
@@ -147,16 +149,18 @@ impl Nodes {
     ) -> [NodeId; LOCKSTEP_KEY_COUNT] {
         let mut cursors = [id; LOCKSTEP_KEY_COUNT];
         let mut active_indices: [u8; LOCKSTEP_KEY_COUNT] = std::array::from_fn(|index| index as u8);
+        let mut children = [[id; 2]; LOCKSTEP_KEY_COUNT];
         let mut active_count = items.len();
         while active_count > 0 {
             for position in 0..std::mem::take(&mut active_count) {
                 let index = usize::from(active_indices[position]);
                 let Some(inner) = self.get_inner(cursors[index]) else { continue };
-                self.prefetch_children(inner);
+                children[active_count] = inner.children;
                 cursors[index] = inner.select_child(get_key(&items[index]));
                 active_indices[active_count] = index as u8;
                 active_count += 1;
             }
+            children[..active_count].as_flattened().iter().for_each(|&child| self.prefetch_node(child));
         }
         cursors
     }
@@ -182,6 +186,7 @@ impl Nodes {
     /// Creates a leaf with one reference.
     pub fn create_leaf(&mut self, key: &[u8], leaf: &Leaf) -> NodeId {
         let word_count = count_leaf_words(key.len());
+        self.prefetch_free_slots(self.free_leaves.get(word_count).map_or(&[], Vec::as_slice));
         let reused = self.free_leaves.get_mut(word_count).and_then(Vec::pop);
         let id = reused.unwrap_or_else(|| NodeId(self.leaf_words.allocate(word_count) as u32 | LEAF_FLAG));
         self.used_bytes += word_count * WORD_BYTES;
@@ -203,10 +208,8 @@ impl Nodes {
         let summary = self.get_summary(left).combine(self.get_summary(right));
         let height = (1 + self.get_height(left).max(self.get_height(right))).min(MAX_STORED_HEIGHT);
         let [shape @ .., _] = (split_bit | (height as u32) << HEIGHT_SHIFT).to_le_bytes();
+        self.prefetch_free_slots(&self.free_inners);
         let id = self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32));
-        if let Some(upcoming) = self.free_inners.iter().nth_back(PREFETCH_DISTANCE) {
-            self.inners.prefetch(upcoming.index(), 0);
-        }
         self.used_bytes += size_of::<Inner>();
         let commitment = Commitment::new(Hash::default(), summary);
         self.inners[id.index()] = Inner { commitment, children, shape, reference_count: 1 };
@@ -237,15 +240,23 @@ impl Nodes {
     }
 
     /// Subtracts at most `budget` queued references. The breadth-first order lets cache misses overlap.
-    pub fn process_releases(&mut self, budget: usize) {
-        for _ in 0..budget {
-            let Some(id) = self.pending_releases.pop_front() else { return };
-            if let Some(&upcoming) = self.pending_releases.get(PREFETCH_DISTANCE) {
-                self.prefetch_node(upcoming);
+    pub fn process_releases(&mut self, mut budget: usize) {
+        while let burst @ 1.. = self.pending_releases.len().min(PREFETCH_BURST).min(budget) {
+            budget -= burst;
+            self.pending_releases.range(..burst).for_each(|&id| self.prefetch_node(id));
+            for _ in 0..burst {
+                let id = self.pending_releases.pop_front().expect("burst is at most the queue length");
+                if self.subtract_reference(id) {
+                    self.free_node(id);
+                }
             }
-            if self.subtract_reference(id) {
-                self.free_node(id);
-            }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_free_slots(&self, free_list: &[NodeId]) {
+        if free_list.len().is_multiple_of(PREFETCH_BURST) {
+            free_list.iter().rev().take(PREFETCH_BURST).for_each(|&id| self.prefetch_node(id));
         }
     }
 

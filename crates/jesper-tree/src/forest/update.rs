@@ -10,7 +10,7 @@ use crate::key_bits::{BitIndex, NO_DIVERGENCE, find_divergence, get_bit};
 use crate::{Leaf, MAX_BYTE_COUNT, MAX_DEPTH, MAX_KEY_BYTES, MAX_SEQUENCE, UpdateError};
 
 /// New nodes are hashed once this many are pending, while they are still in the L2 cache.
-const MAX_DIRTY_NODES: usize = 2048;
+const MAX_DIRTY_NODES: usize = 1024;
 /// The number of leaves that `build` buffers.
 const BUILD_BATCH_LEAVES: usize = 4096;
 /// Exceeds the references that an update of a typical key creates, so freeing keeps up with allocation.
@@ -118,34 +118,43 @@ impl<'k> Merge<'_, 'k> {
     }
 
     fn merge_changes(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
-        // The subtree covers an interval of keys, so the first or the last key leaves it earliest.
-        let last_index = changes.len() - 1;
-        let (divergence, outermost_index) = (self.get_divergence(id, changes, 0), 0)
-            .min((self.get_divergence(id, changes, last_index), last_index));
-        let key_index = changes[0].index;
-        match self.nodes.get_inner(id) {
-            Some(inner) if inner.split_bit() < divergence => {
-                let (split_bit, [left, right]) = (inner.split_bit(), inner.children);
-                let (left_changes, right_changes) =
-                    changes.split_at_mut(count_left_changes(changes, split_bit));
-                let left = self.merge_subtree(left, left_changes, depth + 1);
-                let right = self.merge_subtree(right, right_changes, depth + 1);
-                self.join_children(split_bit, [left, right], key_index)
-            }
-            None if divergence == NO_DIVERGENCE => self.build_subtree(changes, depth),
-            _ => {
-                let new_key = changes[outermost_index].key;
-                if depth + 1 + self.nodes.get_height(id) > MAX_DEPTH {
-                    self.too_deep_key.get_or_insert(new_key);
-                }
-                let (left, right) = changes.split_at_mut(count_left_changes(changes, divergence));
-                let children = match get_bit(new_key, divergence) {
-                    0 => [self.build_subtree(left, depth + 1), self.merge_subtree(id, right, depth + 1)],
-                    _ => [self.merge_subtree(id, left, depth + 1), self.build_subtree(right, depth + 1)],
-                };
-                self.join_children(divergence, children, key_index)
-            }
+        let divergence = self.get_divergence(id, changes);
+        let Some(inner) = self.nodes.get_inner(id) else {
+            let is_overwrite = divergence == NO_DIVERGENCE && changes.len() == 1;
+            return if is_overwrite {
+                self.build_subtree(changes, depth)
+            } else {
+                self.insert_above(id, changes, depth)
+            };
+        };
+        let (split_bit, [left, right]) = (inner.split_bit(), inner.children);
+        if divergence < split_bit
+            || matches!(changes, [first, .., last] if find_divergence(first.key, last.key) < split_bit)
+        {
+            return self.insert_above(id, changes, depth);
         }
+        let (left_changes, right_changes) = changes.split_at_mut(count_left_changes(changes, split_bit));
+        let left = self.merge_subtree(left, left_changes, depth + 1);
+        let right = self.merge_subtree(right, right_changes, depth + 1);
+        self.join_children(split_bit, [left, right], changes[0].index)
+    }
+
+    /// Merges `changes` of which at least one lacks the prefix of `id`, and so needs a new parent for it.
+    fn insert_above(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+        // The subtree covers an interval of keys, so the first or the last key leaves it earliest.
+        let [first, last] =
+            [0, changes.len() - 1].map(|index| (self.get_divergence(id, &mut changes[index..]), index));
+        let (split_bit, outermost_index) = first.min(last);
+        let new_key = changes[outermost_index].key;
+        if depth + 1 + self.nodes.get_height(id) > MAX_DEPTH {
+            self.too_deep_key.get_or_insert(new_key);
+        }
+        let (left, right) = changes.split_at_mut(count_left_changes(changes, split_bit));
+        let children = match get_bit(new_key, split_bit) {
+            0 => [self.build_subtree(left, depth + 1), self.merge_subtree(id, right, depth + 1)],
+            _ => [self.merge_subtree(id, left, depth + 1), self.build_subtree(right, depth + 1)],
+        };
+        self.join_children(split_bit, children, changes[0].index)
     }
 
     /// Builds a subtree that holds only the sorted, non-empty `changes`.
@@ -171,13 +180,14 @@ impl<'k> Merge<'_, 'k> {
         self.dirty.join_children(self.nodes, split_bit, children, key_index)
     }
 
+    /// Returns the divergence of the first of `changes`.
     #[inline(always)]
-    fn get_divergence(&self, id: NodeId, changes: &mut [Change<'k>], index: usize) -> BitIndex {
-        if changes[index].divergence.is_none() {
-            let group = if changes.len() <= LOCKSTEP_KEY_COUNT { 0..changes.len() } else { index..index + 1 };
-            self.find_divergences(id, &mut changes[group]);
+    fn get_divergence(&self, id: NodeId, changes: &mut [Change<'k>]) -> BitIndex {
+        if changes[0].divergence.is_none() {
+            let group_length = changes.len().min(LOCKSTEP_KEY_COUNT);
+            self.find_divergences(id, &mut changes[..group_length]);
         }
-        changes[index].divergence.expect("find_divergences sets divergence")
+        changes[0].divergence.expect("find_divergences sets divergence")
     }
 
     #[inline(never)]
