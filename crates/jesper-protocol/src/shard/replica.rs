@@ -39,7 +39,6 @@ pub(super) struct Tail {
     pub requested_sequence: u64,
     unsettled_bytes: usize,
     settled_at: Timestamp,
-    reported_size: Option<u64>,
     size_reported_at: Timestamp,
 }
 
@@ -324,12 +323,9 @@ impl LocalShard {
         let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
         if is_member
             && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL)
-            && self.has_base(context)
+            && let Some(certified) = self.get_certified(context)
         {
-            let byte_count = context.ledger.get_summary(&self.shard.id).byte_count;
-            if self.tail.reported_size.replace(byte_count) != Some(byte_count) {
-                gossip.report_shard_size(context, &self.shard, byte_count);
-            }
+            gossip.report_shard_size(context, &self.shard, certified);
         }
     }
 

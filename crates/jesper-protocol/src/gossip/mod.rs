@@ -1,0 +1,242 @@
+//! Spreads the little state that is not confined to one shard: membership and evidence to every node,
+//! successions to the owner's nodes and to directory nodes, and certified shard sizes to directory nodes.
+//!
+//! New items are verified and then flooded over a few stable neighbours. Once per round a node also exchanges
+//! checksums with one neighbour, and each side requests what differs, which repairs lost messages, restarts and
+//! partitions. A node's periodic traffic does not depend on the pool's size.
+
+mod evidence_set;
+mod membership;
+mod message;
+mod overlay;
+mod routes;
+mod sizes;
+mod usage;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp, VerifyError};
+
+use self::evidence_set::EvidenceSet;
+use self::membership::ForwardedMembership;
+pub use self::message::{Checksums, GossipMessage, ShardSize};
+use self::message::{send_batches, send_message};
+use self::overlay::{Group, Overlay};
+use self::sizes::SizeTable;
+use self::usage::SizeReports;
+use crate::context::Context;
+
+const ROUND_INTERVAL_US: u64 = 1_000_000;
+/// The most requests that this node sends per round.
+const MAX_REQUESTS_PER_ROUND: usize = 32;
+/// The most requests of one lab that this node answers per round.
+const MAX_ANSWERS_PER_LAB_AND_ROUND: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Gossip {
+    overlay: Overlay,
+    is_directory_node: bool,
+    round: usize,
+    round_started_at: Timestamp,
+    sent_requests: BTreeSet<(NodeId, RequestKind)>,
+    answer_counts: BTreeMap<LabId, usize>,
+    forwarded: ForwardedMembership,
+    evidence: EvidenceSet,
+    new_evidence: Vec<Evidence>,
+    /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
+    recent_successions: VecDeque<ShardId>,
+    sizes: SizeTable,
+    changed_sizes: Vec<Arc<ShardSize>>,
+    /// Sizes of shards that this node does not know yet, with the round in which they arrived.
+    early_sizes: Vec<(usize, Arc<ShardSize>)>,
+    reports: SizeReports,
+    usage: BTreeMap<LabId, u64>,
+}
+
+impl Gossip {
+    /// Restores the persisted membership and evidence.
+    pub(crate) fn new(context: &mut Context) -> Self {
+        let mut gossip =
+            Self { evidence: EvidenceSet::load(context), round_started_at: context.now, ..Self::default() };
+        gossip.restore_membership(context);
+        gossip
+    }
+
+    pub(crate) fn handle_message(&mut self, context: &mut Context, from: NodeId, message: GossipMessage) {
+        use GossipMessage::*;
+        self.overlay.record_answer(&from);
+        if matches!(message, MembershipRequest(_) | EvidenceRequest(_) | DirectoryRequest(_))
+            && !self.admit_answer(from.lab)
+        {
+            return;
+        }
+        // Invalid items are dropped. If the cause is this node's outdated view, a later round fetches them again.
+        match message {
+            Summary { checksums, is_reply } => self.handle_summary(context, from, checksums, is_reply),
+            MembershipRequest(digest) => {
+                let updates = self.list_missing_updates(context, &digest);
+                send_batches(context, [from], &updates, Membership);
+            }
+            Membership(updates) => {
+                if self.publish_membership(context, updates).is_err() {
+                    self.request_membership(context, from);
+                }
+            }
+            EvidenceRequest(ids) => {
+                send_batches(context, [from], &self.evidence.list_missing(&ids), Evidence)
+            }
+            Evidence(items) => {
+                if items
+                    .into_iter()
+                    .try_for_each(|evidence| self.add_evidence(context, from, evidence))
+                    .is_err()
+                {
+                    self.request_membership(context, from);
+                }
+            }
+            OwnerChecksums(checksums) => self.handle_owner_checksums(context, from, checksums),
+            DirectoryRequest(shards) => self.answer_directory_request(context, from, &shards),
+            Successions(successions) => self.handle_successions(context, from, successions),
+            Sizes(sizes) => self.handle_sizes(context, sizes),
+            UsageRequest(checksum) => self.answer_usage_request(context, from, checksum),
+            Usage(totals) => self.handle_usage(context, from, totals),
+        }
+    }
+
+    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
+        self.forward_membership(context);
+        // The absolute difference also starts a round after the clock has jumped backwards.
+        if context.now.abs_diff(self.round_started_at) >= ROUND_INTERVAL_US {
+            self.run_round(context);
+        }
+        self.flush_sizes(context);
+    }
+
+    /// Verifies, stores and spreads `evidence`.
+    pub(crate) fn publish_evidence(
+        &mut self,
+        context: &mut Context,
+        evidence: Evidence,
+    ) -> Result<(), VerifyError> {
+        self.add_evidence(context, context.me.node, evidence)
+    }
+
+    /// Returns the evidence, sorted by id, each with the time at which this node first held it.
+    pub(crate) fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
+        self.evidence.iter()
+    }
+
+    /// Returns the evidence stored since the last call.
+    pub(crate) fn take_new_evidence(&mut self) -> Vec<Evidence> {
+        std::mem::take(&mut self.new_evidence)
+    }
+
+    /// Returns the sum of the last reported sizes of the owner's shards.
+    pub(crate) fn get_usage(&self, owner: &LabId) -> u64 {
+        self.usage.get(owner).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn list_usage(&self) -> Vec<(LabId, u64)> {
+        self.usage.iter().map(|(owner, byte_count)| (*owner, *byte_count)).collect()
+    }
+
+    fn run_round(&mut self, context: &mut Context) {
+        self.round_started_at = context.now;
+        self.sent_requests.clear();
+        self.answer_counts.clear();
+        self.trim_recent_successions();
+        let groups = [Group::Pool, Group::Lab, Group::Directory];
+        let neighbours =
+            self.overlay.list_neighbours(&groups[..2 + usize::from(self.is_directory_node)], context.now);
+        // The first round asks every neighbour, so that a restarted node catches up at once.
+        let is_selected = |index: usize| self.round == 0 || index == self.round % neighbours.len();
+        let selected: Vec<_> =
+            neighbours.iter().enumerate().filter(|(index, _)| is_selected(*index)).collect();
+        for (_, &neighbour) in selected {
+            self.overlay.record_request(neighbour, context.now);
+            let checksums = self.compute_checksums(context, &neighbour);
+            send_message(context, neighbour, GossipMessage::Summary { checksums, is_reply: false });
+        }
+        self.run_usage_round(context);
+        self.round += 1;
+    }
+
+    fn compute_checksums(&self, context: &Context, peer: &NodeId) -> Checksums {
+        Checksums {
+            membership: self.forwarded.checksum,
+            evidence: self.evidence.checksum(),
+            directory: self.compute_directory_checksum(context, peer),
+        }
+    }
+
+    fn handle_summary(&mut self, context: &mut Context, from: NodeId, remote: Checksums, is_reply: bool) {
+        let local = self.compute_checksums(context, &from);
+        if !is_reply {
+            send_message(context, from, GossipMessage::Summary { checksums: local, is_reply: true });
+        }
+        if local.membership != remote.membership {
+            self.request_membership(context, from);
+        }
+        if local.evidence != remote.evidence && self.admit_request(from, RequestKind::Evidence) {
+            send_message(context, from, GossipMessage::EvidenceRequest(self.evidence.list_ids()));
+        }
+        if local.directory != remote.directory {
+            self.repair_directory(context, from);
+        }
+    }
+
+    fn add_evidence(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        evidence: Evidence,
+    ) -> Result<(), VerifyError> {
+        if self.evidence.insert(context, &evidence)? {
+            self.forward_items(
+                context,
+                Group::Pool,
+                from,
+                std::slice::from_ref(&evidence),
+                GossipMessage::Evidence,
+            );
+            self.new_evidence.push(evidence);
+        }
+        Ok(())
+    }
+
+    /// Sends `items` to the neighbours in `group` other than `source`.
+    fn forward_items<T: BorshSerialize + Clone>(
+        &self,
+        context: &mut Context,
+        group: Group,
+        source: NodeId,
+        items: &[T],
+        create_message: fn(Vec<T>) -> GossipMessage,
+    ) {
+        if !items.is_empty() {
+            let mut recipients = self.overlay.list_neighbours(&[group], context.now);
+            recipients.remove(&source);
+            send_batches(context, recipients, items, create_message);
+        }
+    }
+
+    /// Allows each request to each peer once per round.
+    fn admit_request(&mut self, peer: NodeId, kind: RequestKind) -> bool {
+        self.sent_requests.len() < MAX_REQUESTS_PER_ROUND && self.sent_requests.insert((peer, kind))
+    }
+
+    fn admit_answer(&mut self, lab: LabId) -> bool {
+        let count = self.answer_counts.entry(lab).or_default();
+        *count += 1;
+        *count <= MAX_ANSWERS_PER_LAB_AND_ROUND
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKind {
+    Membership,
+    Evidence,
+    Routes(LabId),
+}

@@ -1,0 +1,173 @@
+//! Brings each owner's storage usage to every node.
+//!
+//! A shard's members send its certified size to a directory node of their own lab. Directory nodes flood sizes
+//! among themselves, and the other nodes poll their own lab's directory nodes for the totals.
+//!
+//! A change is sent at once if it exceeds the shard's share of 1/64 of the base quota, so an owner's total lags
+//! by at most that much plus a few seconds of writes. Smaller changes are sent at a rate that is fixed for the
+//! whole pool, so a directory node's load depends on neither the update rate nor the pool's size.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use jesper_types::{CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, VerifyError};
+
+use super::message::{ShardSize, compute_checksum, send_batches, send_message};
+use super::overlay::{Group, is_directory_node};
+use super::sizes::build_size_query;
+use super::{Gossip, GossipMessage};
+use crate::context::Context;
+
+const QUOTA_PRECISION_DIVISOR: u64 = 64;
+/// The number of small size changes that all nodes of a pool together report per round.
+const POOL_SMALL_REPORTS_PER_ROUND: usize = 16;
+const USAGE_POLL_ROUNDS: usize = 2;
+/// The most sizes that wait for their shard's succession.
+const MAX_EARLY_SIZES: usize = 1024;
+
+/// The sizes of the shards of which this node is a member.
+#[derive(Default)]
+pub(super) struct SizeReports {
+    shards: BTreeMap<ShardId, ReportState>,
+    /// The shards with a small unreported change, oldest first.
+    queue: VecDeque<ShardId>,
+    /// A small report costs the pool's node count.
+    credit: usize,
+    /// Sent at the next tick.
+    outgoing: Vec<Arc<ShardSize>>,
+}
+
+impl Gossip {
+    /// Records the size of `shard` at the certified `head`, whose tree the ledger holds.
+    pub(crate) fn report_shard_size(&mut self, context: &Context, shard: &Shard, head: &Arc<CertifiedHead>) {
+        let counter = head.head.counter;
+        if self.reports.shards.entry(shard.id).or_default().counter.replace(counter) == Some(counter) {
+            return;
+        }
+        let (proof, _) = context.ledger.prove(&shard.id, counter.sequence, &build_size_query());
+        let size = Arc::new(ShardSize { shard: shard.id, head: head.clone(), proof });
+        let Ok(byte_count) = size.verify_byte_count(&shard.get_tree_root(&head.head)) else { return };
+        let (owner, base_quota) = (shard.descriptor.owner, context.membership.get_storage_quota(0));
+        let precision =
+            base_quota / QUOTA_PRECISION_DIVISOR / context.directory.count_shards(&owner).max(1) as u64;
+        let may_be_over_quota = self.get_usage(&owner) >= base_quota;
+        let state = self.reports.shards.entry(shard.id).or_default();
+        let is_urgent = match state.reported_bytes {
+            Some(reported) => {
+                byte_count.abs_diff(reported) > precision || (may_be_over_quota && byte_count < reported)
+            }
+            None => byte_count > 0 || shard.descriptor.origin.is_some(),
+        };
+        if is_urgent {
+            (state.reported_bytes, state.unreported) = (Some(byte_count), None);
+            self.reports.outgoing.push(size);
+        } else if state.reported_bytes.unwrap_or(0) == byte_count {
+            state.unreported = None;
+        } else if state.unreported.replace((byte_count, size)).is_none()
+            && !self.reports.queue.contains(&shard.id)
+        {
+            self.reports.queue.push_back(shard.id);
+        }
+    }
+
+    pub(super) fn handle_sizes(&mut self, context: &mut Context, sizes: Vec<Arc<ShardSize>>) {
+        if !self.is_directory_node {
+            return;
+        }
+        for size in sizes {
+            match self.sizes.insert(context, &size) {
+                Ok(has_changed) => self.changed_sizes.extend(has_changed.then_some(size)),
+                Err(VerifyError::UnknownShard(_)) if self.early_sizes.len() < MAX_EARLY_SIZES => {
+                    self.early_sizes.push((self.round, size))
+                }
+                Err(VerifyError::UnknownShard(_) | VerifyError::UnknownSigner(_)) => {}
+                Err(_) => break,
+            }
+        }
+    }
+
+    pub(super) fn handle_usage(&mut self, context: &Context, from: NodeId, totals: Vec<(LabId, u64)>) {
+        if from.lab == context.me.node.lab
+            && !self.is_directory_node
+            && is_directory_node(&context.membership, &from)
+        {
+            // A directory node that has just restarted omits the owners that it has not heard of yet.
+            self.usage
+                .extend(totals.into_iter().filter(|(owner, _)| context.membership.get_lab(owner).is_some()));
+        }
+    }
+
+    pub(super) fn answer_usage_request(&self, context: &mut Context, from: NodeId, checksum: u64) {
+        if from.lab == context.me.node.lab && checksum != compute_checksum(&self.usage) {
+            send_message(context, from, GossipMessage::Usage(self.list_usage()));
+        }
+    }
+
+    /// Sends this node's reports, and floods the sizes that changed since the last tick.
+    pub(super) fn flush_sizes(&mut self, context: &mut Context) {
+        let reports = std::mem::take(&mut self.reports.outgoing);
+        if self.is_directory_node {
+            self.handle_sizes(context, reports);
+        } else if !reports.is_empty() {
+            let recipient = self.select_directory_node(context);
+            send_batches(context, recipient, &reports, GossipMessage::Sizes);
+        }
+        if !self.changed_sizes.is_empty() {
+            self.usage = self.sizes.list_totals().collect();
+            let sizes = std::mem::take(&mut self.changed_sizes);
+            self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
+        }
+    }
+
+    pub(super) fn run_usage_round(&mut self, context: &mut Context) {
+        self.reports.shards.retain(|shard, _| context.directory.get_succession(shard).is_none());
+        self.reports.release_small_reports(self.overlay.node_count());
+        self.retry_early_sizes(context);
+        if !self.is_directory_node
+            && self.round.is_multiple_of(USAGE_POLL_ROUNDS)
+            && let Some(node) = self.select_directory_node(context)
+        {
+            send_message(context, node, GossipMessage::UsageRequest(compute_checksum(&self.usage)));
+        }
+    }
+
+    /// A size can overtake the succession that creates its shard, because the two take different paths.
+    fn retry_early_sizes(&mut self, context: &mut Context) {
+        const MAX_WAIT_ROUNDS: usize = 30;
+        self.early_sizes.retain(|(round, _)| self.round < round + MAX_WAIT_ROUNDS);
+        let ready =
+            self.early_sizes.extract_if(.., |(_, size)| context.directory.get_shard(&size.shard).is_some());
+        let sizes = ready.map(|(_, size)| size).collect();
+        self.handle_sizes(context, sizes);
+    }
+
+    /// Returns this lab's directory nodes in rotation, preferring those that are not known to be down.
+    fn select_directory_node(&self, context: &Context) -> Option<NodeId> {
+        let mut nodes = context.membership.list_directory_nodes(&context.me.node.lab);
+        let offset = (self.round / USAGE_POLL_ROUNDS).checked_rem(nodes.len())?;
+        nodes.rotate_left(offset);
+        nodes.into_iter().min_by_key(|node| context.is_down(node))
+    }
+}
+
+#[derive(Default)]
+struct ReportState {
+    counter: Option<Counter>,
+    reported_bytes: Option<u64>,
+    unreported: Option<(u64, Arc<ShardSize>)>,
+}
+
+impl SizeReports {
+    fn release_small_reports(&mut self, node_count: usize) {
+        self.credit = self.credit.min(node_count) + POOL_SMALL_REPORTS_PER_ROUND;
+        while self.credit >= node_count
+            && let Some(shard) = self.queue.pop_front()
+        {
+            let Some(state) = self.shards.get_mut(&shard) else { continue };
+            let Some((byte_count, size)) = state.unreported.take() else { continue };
+            state.reported_bytes = Some(byte_count);
+            self.outgoing.push(size);
+            self.credit -= node_count;
+        }
+    }
+}
