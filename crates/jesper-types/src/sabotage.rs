@@ -3,6 +3,11 @@
 
 /// A safety rule that the simulator can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(
+    feature = "simulation",
+    derive(strum::VariantArray, strum::EnumString),
+    strum(serialize_all = "kebab-case")
+)]
 pub enum Rule {
     FourReceipts,
     FsyncBeforeReceipt,

@@ -1,0 +1,195 @@
+//! The last phase of a run: after healing, the pool must serve every call and restore five copies.
+
+use std::collections::BTreeSet;
+
+use jesper_client::ReadOptions;
+use jesper_types::{Directory, KeyRange, LabId, Member, Shard};
+
+use super::{
+    CheckResult,
+    durability::{has_required_value, list_stored_links},
+    ensure,
+    history::{Chains, check_history},
+};
+use crate::{
+    client::{Action, Call, Read},
+    config::Threat,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    workload::create_key,
+};
+
+const RETRY_INTERVAL: u64 = 300 * MILLISECOND;
+const CONVERGENCE_TIMEOUT: u64 = 60 * SECOND;
+
+impl Simulation {
+    /// Heals all faults, requires convergence, and checks the whole history.
+    pub fn finish_run(&mut self) -> CheckResult {
+        self.check_convictions()?;
+        self.heal_faults()?;
+        for index in 0..self.history.len() {
+            if self
+                .clients
+                .iter()
+                .flat_map(|client| &client.pending_calls)
+                .any(|(pending, _)| *pending == index)
+            {
+                self.wait_for_call(index)?;
+            }
+        }
+        for lab in 0..self.config.owner_count {
+            self.write_to_each_shard(lab)?;
+        }
+        let chains = self.read_final_chains()?;
+        let is_linearizable = self.config.threat != Threat::AllReplicasLie;
+        check_history(&self.history, &chains, is_linearizable, &self.membership, &self.verifier)?;
+        self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
+            simulation.resume_forked_shards();
+            simulation.find_incomplete_copy(&chains)
+        })?;
+        self.count_final_state()?;
+        self.check_convictions()
+    }
+
+    /// Returns the union of the running nodes' directories, which must agree on every seal.
+    pub fn merge_directories(&self) -> CheckResult<Directory> {
+        let mut directory = Directory::new(&self.membership);
+        for first in self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id()) {
+            for succession in self.list_cores().flat_map(|(_, core)| {
+                core.directory().list_descendants(&first, &KeyRange::full(), usize::MAX)
+            }) {
+                let result = directory.add_succession(&succession, &self.membership, &self.verifier);
+                ensure!(
+                    result.is_ok(),
+                    Durability,
+                    "nodes disagree on the seal of {:?}: {result:?}",
+                    succession.parent()
+                );
+            }
+        }
+        Ok(directory)
+    }
+
+    /// Repeats the action from `create_action` until it succeeds.
+    pub fn retry_call(
+        &mut self,
+        client: usize,
+        owner: LabId,
+        create_action: impl Fn(&mut Self) -> Action,
+    ) -> CheckResult<&Call> {
+        self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
+            simulation.resume_forked_shards();
+            let action = create_action(simulation);
+            let kind = if matches!(action, Action::Write(_)) { "write" } else { "read" };
+            Ok(simulation
+                .run_call(client, owner, action)?
+                .get_error()
+                .map(|error| format!("a {kind} still fails: {error}")))
+        })?;
+        Ok(self.history.last().expect("a call was made"))
+    }
+
+    fn write_to_each_shard(&mut self, lab: usize) -> CheckResult {
+        let (client, owner, directory) =
+            (self.add_client(lab), self.pool.labs[lab].id, self.merge_directories()?);
+        let mut keys = Vec::from_iter((0..self.config.key_count).map(create_key));
+        keys.dedup_by_key(|key| directory.find_shard(&owner, key.as_bytes()).map(|shard| shard.id));
+        for key in keys {
+            self.retry_call(client, owner, |simulation| Action::Write(simulation.create_put(key.clone())))?;
+        }
+        Ok(())
+    }
+
+    /// Reads the history of every key that a client tried to write, through a client without state.
+    fn read_final_chains(&mut self) -> CheckResult<Chains> {
+        let keys: BTreeSet<_> = self
+            .history
+            .iter()
+            .filter_map(|call| Some((call.owner, call.get_write()?.key.clone())))
+            .collect();
+        let client = self.add_client(self.pool.labs.len() - 1);
+        let mut chains = Chains::new();
+        for (owner, key) in keys {
+            let call = self.retry_call(client, owner, |_| {
+                Action::Read(Read::History(key.clone()), ReadOptions::default())
+            })?;
+            let records = &call.get_page().expect("the read succeeded").records;
+            chains.insert((owner, key), records.iter().rev().map(|record| record.header.clone()).collect());
+        }
+        Ok(chains)
+    }
+
+    fn find_incomplete_copy(&self, chains: &Chains) -> CheckResult<Option<String>> {
+        let directory = self.merge_directories()?;
+        let mut shards =
+            self.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()));
+        Ok(shards.find_map(|shard| {
+            shard.descriptor.replicas.iter().find_map(|replica| {
+                let problem = self.check_copy(&shard, replica, chains).err()?;
+                Some(format!(
+                    "a replica {problem}: Node({}) in {:?}",
+                    self.node_indexes[&replica.node], shard.id
+                ))
+            })
+        }))
+    }
+
+    fn check_copy(&self, shard: &Shard, replica: &Member, chains: &Chains) -> Result<(), &'static str> {
+        let get_core = |member: &Member| self.get_core(self.node_indexes[&member.node]);
+        let get_last_head =
+            |member| Some(&get_core(member)?.ledger().get_shard(&shard.id)?.last_head()?.payload);
+        let require = |condition: bool, problem| condition.then_some(()).ok_or(problem);
+        let core = get_core(replica).ok_or("is not running")?;
+        let ledger = core.ledger();
+        require(self.membership.is_active(&replica.node), "is not drained")?;
+        require(ledger.incarnation() == replica.incarnation, "has another incarnation")?;
+        let status = core
+            .get_status()
+            .shards
+            .into_iter()
+            .find(|status| status.id == shard.id)
+            .ok_or("lacks the shard")?;
+        require(!status.is_catching_up, "is catching up")?;
+        require(!status.is_divergent, "reports divergent heads")?;
+        require(
+            status.certified_counter.is_some() && status.certified_counter == status.last_counter,
+            "has an uncertified head",
+        )?;
+        require(
+            get_last_head(replica) == get_last_head(&shard.descriptor.replicas[0]),
+            "has another last head",
+        )?;
+        for ((owner, key), chain) in chains {
+            if *owner == shard.descriptor.owner && shard.descriptor.range.contains(key.as_bytes()) {
+                let links = Vec::from_iter(list_stored_links(ledger, &shard.id, key));
+                require(
+                    links.iter().rev().map(|link| &link.header).take(chain.len()).eq(chain),
+                    "lacks a version",
+                )?;
+                require(
+                    links.iter().all(|link| has_required_value(ledger, link, &links[0].header)),
+                    "lacks a value",
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_final_state(&mut self) -> CheckResult {
+        let directory = self.merge_directories()?;
+        for first in self.membership.list_first_descriptors() {
+            for succession in directory.list_descendants(&first.compute_id(), &KeyRange::full(), usize::MAX) {
+                self.statistics.increment(match succession.seal.successors.len() {
+                    _ if succession.seal.forced.is_some() => "forced seals",
+                    1 => "moves",
+                    _ => "splits",
+                });
+            }
+        }
+        for process in self.nodes.iter().filter_map(|node| node.process.as_ref()) {
+            self.statistics.add_node_counters(process.core.get_status().counters);
+        }
+        self.statistics.add_count("events", self.scheduler.event_count);
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! P1: when a client is told that a write is saved, three replicas can recover it from their disks.
+
+use jesper_store::{Ledger, StoredRecord};
+use jesper_types::{Key, LabId, RecordHeader, ShardId};
+
+use super::{CheckResult, ensure};
+use crate::{config::Threat, node::open_ledger, simulation::Simulation};
+
+const REQUIRED_COPY_COUNT: usize = 3;
+/// Recovering three disks costs far more than a write, so only one call in this many is checked.
+const SAMPLING_INTERVAL: usize = 16;
+
+impl Simulation {
+    pub fn check_durability(&mut self, call_index: usize) -> CheckResult {
+        let Some(saved) = self.history[call_index].get_saved_write() else { return Ok(()) };
+        if !call_index.is_multiple_of(SAMPLING_INTERVAL) {
+            return Ok(());
+        }
+        // The shard may have moved since the write was certified, so other nodes count too.
+        let descriptor = &saved.shard.descriptor;
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.id.lab != descriptor.owner));
+        nodes.sort_by_key(|node| !descriptor.has_replica_node(&node.id));
+        let holders = nodes.into_iter().filter(|node| {
+            // A batch reaches the disk only when its fsync ends, so a copy holds only synced data.
+            node.has_lost_data
+                || self.config.threat == Threat::LyingLab(node.lab)
+                || open_ledger(node.disk.copy_disk())
+                    .is_ok_and(|ledger| holds_record(&ledger, descriptor.owner, &saved.header))
+        });
+        let copy_count = holders.take(REQUIRED_COPY_COUNT).count();
+        ensure!(
+            copy_count == REQUIRED_COPY_COUNT,
+            Durability,
+            "call {call_index} was saved with {copy_count} durable copies"
+        );
+        self.statistics.increment("writes recovered from three disks");
+        Ok(())
+    }
+}
+
+/// Lists the stored links of `key`, newest first.
+pub(super) fn list_stored_links(
+    ledger: &Ledger,
+    shard: &ShardId,
+    key: &Key,
+) -> impl Iterator<Item = StoredRecord> {
+    std::iter::successors(ledger.find_record(shard, key).ok().flatten(), |link| {
+        ledger.read_record(link.previous?).ok()
+    })
+}
+
+/// Returns whether `link` has its value, or needs none because of the key's `latest` header.
+pub(super) fn has_required_value(ledger: &Ledger, link: &StoredRecord, latest: &RecordHeader) -> bool {
+    let header = &link.header;
+    !header.is_live
+        || latest.is_removed(header.version)
+        || ledger.read_value(link).is_ok_and(|value| header.matches_value(&value))
+}
+
+fn holds_record(ledger: &Ledger, owner: LabId, header: &RecordHeader) -> bool {
+    let is_owned =
+        |shard: &ShardId| ledger.get_shard(shard).is_some_and(|state| state.descriptor().owner == owner);
+    ledger.list_shards().into_iter().filter(is_owned).any(|shard| {
+        let links = Vec::from_iter(list_stored_links(ledger, &shard, &header.key));
+        links.iter().any(|link| link.header == *header && has_required_value(ledger, link, &links[0].header))
+    })
+}

@@ -1,0 +1,49 @@
+//! Checks each head, receipt and promise that a production core signs, before any liar rewrites it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{Commit, Counter, Member, ShardId, Term};
+
+use super::{CheckResult, ensure};
+use crate::{config::Threat, simulation::Simulation};
+
+#[derive(Default)]
+pub struct Statements {
+    /// Every commit that a writer has sent.
+    pub commits: BTreeMap<(Counter, ShardId), Arc<Commit>>,
+    promised_terms: BTreeMap<(ShardId, Member), Term>,
+}
+
+impl Simulation {
+    pub fn check_statement(&mut self, index: usize, message: &PeerMessage) -> CheckResult {
+        let (PeerMessage::Shard(shard, message), Some(core)) = (message, self.get_core(index)) else {
+            return Ok(());
+        };
+        let member = Member { node: self.nodes[index].id, incarnation: core.ledger().incarnation() };
+        let term = match message {
+            ShardMessage::Append { commit, .. } => {
+                let counter = commit.head.counter;
+                let first =
+                    self.statements.commits.entry((counter, *shard)).or_insert_with(|| commit.clone());
+                ensure!(
+                    first.head.payload == commit.head.payload,
+                    NoFalseConviction,
+                    "Node({index}) signed a second head for {counter:?}"
+                );
+                return Ok(());
+            }
+            ShardMessage::Receipt { counter, .. } => counter.term,
+            ShardMessage::Promise(promise) => promise.term,
+            _ => return Ok(()),
+        };
+        let promised = self.statements.promised_terms.insert((*shard, member), term);
+        let may_forget = matches!(self.config.threat, Threat::OldDisks(lab) | Threat::LyingLab(lab) if lab == self.nodes[index].lab);
+        ensure!(
+            promised <= Some(term) || may_forget,
+            PromiseKeeping,
+            "Node({index}) voted in {term:?} of {shard:?} after {promised:?}"
+        );
+        Ok(())
+    }
+}

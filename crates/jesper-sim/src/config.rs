@@ -1,0 +1,114 @@
+//! The parameters of one run. A seed selects a pool shape, a threat and a subset of the faults, because
+//! runs that differ widely reach more states than runs that all use every fault.
+
+use jesper_types::Limits;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
+
+use crate::{
+    faults::Fault,
+    scheduler::{MILLISECOND, SECOND},
+};
+
+/// Who misbehaves. It determines the properties that the trust model promises for the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Threat {
+    None,
+    /// The nodes of this lab lie to peers and clients.
+    LyingLab(usize),
+    /// The nodes of this lab restart from old disks, which can go undetected and then counts as lying.
+    OldDisks(usize),
+    /// Lab 0 signs forks and invalid term starts.
+    LyingOwner,
+    /// Every lab but lab 0 lies to clients. Reads stay authentic and monotonic, but not fresh.
+    AllReplicasLie,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub seed: u64,
+    /// The number of nodes in each lab.
+    pub node_counts: Vec<usize>,
+    /// The first `owner_count` labs own the workload's records.
+    pub owner_count: usize,
+    pub key_count: usize,
+    pub limits: Limits,
+    pub threat: Threat,
+    pub faults: Vec<Fault>,
+    /// The probability that a lying node falsifies a message.
+    pub lie_probability: f64,
+    pub client_reset_probability: f64,
+    /// This and the following fields are in microseconds.
+    pub network_latency: u64,
+    pub fsync_latency: u64,
+    pub mean_call_interval: u64,
+    pub mean_fault_interval: u64,
+    pub fault_phase_duration: u64,
+}
+
+impl Config {
+    /// Returns a pool of seven labs without faults. Lab 0 has three nodes and owns the records.
+    pub fn new_fault_free(seed: u64) -> Self {
+        Self {
+            seed,
+            node_counts: vec![3, 1, 1, 1, 1, 1, 1],
+            owner_count: 1,
+            key_count: 4,
+            limits: Limits::default(),
+            threat: Threat::None,
+            faults: Vec::new(),
+            lie_probability: 0.0,
+            client_reset_probability: 0.0,
+            network_latency: MILLISECOND,
+            fsync_latency: MILLISECOND,
+            mean_call_interval: 50 * MILLISECOND,
+            mean_fault_interval: SECOND,
+            fault_phase_duration: 5 * SECOND,
+        }
+    }
+
+    pub fn from_seed(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let lab_count = rng.random_range(6..=8);
+        let threat = match rng.random_range(0..10) {
+            0..=2 => Threat::None,
+            3..=6 => Threat::LyingLab(rng.random_range(2..lab_count)),
+            7 => Threat::OldDisks(rng.random_range(0..4)),
+            8 => Threat::LyingOwner,
+            _ => Threat::AllReplicasLie,
+        };
+        let owner_count = if threat == Threat::AllReplicasLie { 1 } else { choose_value(rng, [1, 1, 1, 2]) };
+        let count_nodes =
+            |lab| choose_value(rng, if lab < owner_count { [1, 2, 2, 3, 3] } else { [1, 1, 1, 1, 2] });
+        let node_counts = (0..lab_count).map(count_nodes).collect();
+        let fault_share = choose_value(rng, [0.25, 0.5, 1.0]);
+        let fault_phase_duration = choose_value(rng, [3, 8, 8, 20]) * SECOND;
+        Self {
+            seed,
+            node_counts,
+            owner_count,
+            key_count: choose_value(rng, [2, 6, 12]),
+            limits: Limits {
+                split_record_count: choose_value(rng, [2, 4, 1000]),
+                max_shards_per_owner: choose_value(rng, [2, 4, 6]),
+                repair_grace_ms: choose_value(rng, [500, 3000, 600_000]),
+                audit_interval_ms: choose_value(rng, [1000, 5000, 5000]),
+                ..Limits::default()
+            },
+            threat,
+            faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(fault_share)).collect(),
+            lie_probability: choose_value(rng, [0.1, 0.5, 0.9]),
+            client_reset_probability: choose_value(rng, [0.01, 0.2]),
+            network_latency: choose_value(rng, [200, 5 * MILLISECOND, 30 * MILLISECOND]),
+            fsync_latency: choose_value(rng, [200, 5 * MILLISECOND, 40 * MILLISECOND]),
+            mean_call_interval: fault_phase_duration / choose_value(rng, [60, 150]),
+            mean_fault_interval: choose_value(rng, [150, 400, 1000]) * MILLISECOND,
+            fault_phase_duration,
+        }
+    }
+}
+
+pub(crate) fn choose_value<T: Copy, const N: usize>(rng: &mut impl Rng, values: [T; N]) -> T {
+    values[rng.random_range(0..N)]
+}

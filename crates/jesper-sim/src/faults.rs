@@ -1,0 +1,308 @@
+//! Random faults, and the healing that ends them.
+//!
+//! Crashes, pauses and network faults are unlimited. Faults that destroy synced data stay within the
+//! trust model: together with the lying lab they affect at most [`MAX_FAULTY_LABS`] labs.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_store::MemoryDisk;
+use jesper_types::{NodeEntry, NodeList, NodeState, SecretKey, wire::Request};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{
+    checkers::CheckResult,
+    config::{Threat, choose_value},
+    network::{Endpoint, Payload},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// A saved value is on three replicas, so one copy survives this many faulty labs.
+const MAX_FAULTY_LABS: usize = 2;
+const MAX_ADDED_NODES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]
+#[strum(prefix = "fault: ")]
+pub enum Fault {
+    Crash,
+    PowerLoss,
+    PowerLossAfterSend,
+    PoolPowerLoss,
+    Shutdown,
+    Pause,
+    ClockJump,
+    Partition,
+    OneWayPartition,
+    IsolatedNode,
+    LossyNetwork,
+    DroppedMessageType,
+    StalledDisk,
+    FailingDisk,
+    FullDisk,
+    BitFlip,
+    EmptyDisk,
+    RetiredNode,
+    DrainedNode,
+    AddedNode,
+    Split,
+    ForgedCommit,
+}
+
+#[derive(Default)]
+pub struct FaultState {
+    /// The labs that have lost synced data.
+    damaged_labs: BTreeSet<usize>,
+    added_node_count: usize,
+}
+
+impl Simulation {
+    pub fn inject_random_fault(&mut self) -> CheckResult {
+        if self.rng.random_bool(0.3) {
+            self.heal_network();
+        }
+        match self.config.threat {
+            Threat::OldDisks(lab) if self.rng.random_bool(0.4) => {
+                let index = self.choose_node(|node_lab| node_lab == lab);
+                self.restore_or_create_backup(index);
+            }
+            Threat::LyingLab(_) if self.rng.random_bool(0.2) => {
+                self.nodes
+                    .iter_mut()
+                    .filter_map(|node| node.liar.as_mut())
+                    .for_each(|liar| liar.discards_commits ^= true);
+            }
+            Threat::LyingOwner if self.rng.random_bool(0.2) => self.inject_owner_fault()?,
+            _ => {}
+        }
+        let Some(&fault) = self.config.faults.choose(&mut self.rng) else { return Ok(()) };
+        let lab_limit = if self.rng.random_bool(0.3) { self.config.owner_count } else { usize::MAX };
+        let index = self.choose_node(|lab| lab < lab_limit);
+        if !self.reserve_fault(fault, index) {
+            return Ok(());
+        }
+        let duration = choose_value(&mut self.rng, [20, 300, 1500, 5000]) * MILLISECOND;
+        self.inject_fault(fault, index, duration)
+    }
+
+    /// Applies `fault` to node `index` or to the network. `duration` bounds a node's downtime.
+    pub fn inject_fault(&mut self, fault: Fault, index: usize, duration: u64) -> CheckResult {
+        self.trace_event(|| format!("fault {fault:?} on Node({index})"));
+        self.statistics.increment(fault.into());
+        let (now, node, rng) = (self.scheduler.now, &mut self.nodes[index], &mut self.rng);
+        match fault {
+            Fault::Crash | Fault::PowerLoss => self.restart_node(index, fault == Fault::PowerLoss, duration),
+            Fault::PowerLossAfterSend => node.sends_until_power_loss = Some(rng.random_range(0..12)),
+            Fault::PoolPowerLoss => {
+                (0..self.nodes.len()).for_each(|index| self.restart_node(index, true, duration.min(SECOND)))
+            }
+            Fault::Shutdown => self.shut_down_node(index, duration)?,
+            Fault::Pause => node.paused_until = now + duration,
+            Fault::ClockJump => {
+                node.clock_offset = choose_value(rng, [-3600, -20, -1, 0, 1, 20, 3600]) * SECOND as i64;
+                self.wake_node(index, now);
+            }
+            Fault::Partition | Fault::OneWayPartition | Fault::IsolatedNode => {
+                self.partition_network(fault, index)
+            }
+            Fault::LossyNetwork => self.network.fault_probability = choose_value(rng, [0.02, 0.2]),
+            Fault::DroppedMessageType => self.drop_message_type(),
+            Fault::StalledDisk => node.disk_stalled_until = now + duration,
+            Fault::FailingDisk => {
+                node.has_failing_disk = true;
+                node.disk.fail_after(rng.random_range(0..20));
+            }
+            Fault::FullDisk => {
+                node.disk.set_capacity(node.disk.get_used_bytes() + choose_value(rng, [0, 20_000, 1 << 40]))
+            }
+            Fault::BitFlip => {
+                (node.has_flipped_bits, node.has_lost_data) = (true, true);
+                node.disk.flip_random_bit();
+            }
+            Fault::EmptyDisk => {
+                let disk = MemoryDisk::new(rng.random());
+                self.replace_disk(index, disk, duration);
+            }
+            Fault::RetiredNode => self.replace_node(index, NodeState::Retired)?,
+            Fault::DrainedNode => self.replace_node(index, NodeState::Draining)?,
+            Fault::AddedNode => self.grow_lab(self.nodes[index].lab)?,
+            Fault::Split => self.request_random_split(),
+            Fault::ForgedCommit => self.inject_forged_commit()?,
+        }
+        Ok(())
+    }
+
+    /// Ends every fault. Lying nodes become honest, but keep the state that their lies produced.
+    pub fn heal_faults(&mut self) -> CheckResult {
+        self.heal_network();
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].has_failing_disk {
+                self.crash_node(index, true);
+            }
+            let node = &mut self.nodes[index];
+            (node.liar, node.sends_until_power_loss) = (None, None);
+            (node.clock_offset, node.paused_until, node.disk_stalled_until) = (0, 0, 0);
+            node.disk.set_capacity(u64::MAX);
+            self.start_node(index)?;
+            self.wake_node(index, self.scheduler.now);
+        }
+        let index = self.choose_node(|_| true);
+        self.publish_membership(index);
+        Ok(())
+    }
+
+    /// Destroys or drains node `index`, and adds a node to its lab.
+    pub fn replace_node(&mut self, index: usize, state: NodeState) -> CheckResult {
+        if state == NodeState::Retired {
+            self.crash_node(index, true);
+            (self.nodes[index].is_destroyed, self.nodes[index].has_lost_data) = (true, true);
+        }
+        let (lab, key) = (self.nodes[index].lab, self.nodes[index].id.key);
+        self.update_node_list(lab, |list| {
+            list.nodes.iter_mut().filter(|entry| entry.key == key).for_each(|entry| entry.state = state)
+        });
+        self.grow_lab(lab)
+    }
+
+    /// Restarts node `index` from its backup if it has one, and otherwise creates one.
+    pub fn restore_or_create_backup(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let Some(backup) = node.backup.take() else { return node.backup = Some(node.disk.copy_disk()) };
+        self.trace_event(|| format!("fault OldDisk on Node({index})"));
+        self.statistics.increment("fault: OldDisk");
+        self.replace_disk(index, backup, SECOND / 2);
+    }
+
+    /// Returns a random node that is not destroyed, from the labs that `is_eligible` accepts.
+    pub fn choose_node(&mut self, is_eligible: impl Fn(usize) -> bool) -> usize {
+        let indexes = (0..self.nodes.len())
+            .filter(|&index| !self.nodes[index].is_destroyed && is_eligible(self.nodes[index].lab));
+        *Vec::from_iter(indexes).choose(&mut self.rng).expect("a destroyed node is replaced in its lab")
+    }
+
+    /// Returns whether `fault` on node `index` stays within the limits, and if so counts it against them.
+    fn reserve_fault(&mut self, fault: Fault, index: usize) -> bool {
+        if matches!(fault, Fault::RetiredNode | Fault::DrainedNode | Fault::AddedNode)
+            && self.faults.added_node_count >= MAX_ADDED_NODES
+        {
+            return false;
+        }
+        if !matches!(fault, Fault::BitFlip | Fault::EmptyDisk | Fault::RetiredNode) {
+            return true;
+        }
+        let (labs, lab) = (&mut self.faults.damaged_labs, self.nodes[index].lab);
+        if let Threat::LyingLab(lying_lab) | Threat::OldDisks(lying_lab) = self.config.threat {
+            labs.insert(lying_lab);
+        }
+        if labs.len() < MAX_FAULTY_LABS {
+            labs.insert(lab);
+        }
+        // The only owner holds no values, so it can be a third gone member, which leads to forced seals.
+        labs.contains(&lab) || (lab, self.config.owner_count) == (0, 1)
+    }
+
+    fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {
+        self.crash_node(index, is_power_loss);
+        self.schedule_restart(index, max_delay);
+    }
+
+    fn shut_down_node(&mut self, index: usize, max_delay: u64) -> CheckResult {
+        let now = self.get_node_time(index);
+        let Some(process) = &mut self.nodes[index].process else { return Ok(()) };
+        process.core.begin_shutdown(now);
+        self.wake_node(index, self.scheduler.now);
+        self.run_for(50 * MILLISECOND)?;
+        self.restart_node(index, false, max_delay);
+        Ok(())
+    }
+
+    fn replace_disk(&mut self, index: usize, disk: MemoryDisk, max_delay: u64) {
+        self.restart_node(index, true, max_delay);
+        (self.nodes[index].disk, self.nodes[index].has_lost_data) = (disk, true);
+    }
+
+    fn partition_network(&mut self, fault: Fault, index: usize) {
+        let share = if fault == Fault::IsolatedNode { 0.0 } else { choose_value(&mut self.rng, [0.15, 0.5]) };
+        let (inside, outside): (Vec<_>, Vec<_>) = self
+            .list_endpoints()
+            .into_iter()
+            .partition(|&endpoint| endpoint == Endpoint::Node(index) || self.rng.random_bool(share));
+        // A liar that reaches both sides can vote for both.
+        let is_honest = |endpoint: &Endpoint| !matches!(endpoint, Endpoint::Node(index) if self.config.threat == Threat::LyingLab(self.nodes[*index].lab));
+        let mut sides = [inside, outside].map(|side| Vec::from_iter(side.into_iter().filter(is_honest)));
+        sides.rotate_left(self.rng.random_range(0..2));
+        self.network.buffers_blocked_packets = self.rng.random();
+        self.block_links(&sides[0], &sides[1]);
+        if fault != Fault::OneWayPartition {
+            self.block_links(&sides[1], &sides[0]);
+        }
+    }
+
+    /// Drops one step of the protocol on its way to about half of the nodes.
+    fn drop_message_type(&mut self) {
+        let (step, destinations) = (self.rng.random_range(0..6), self.rng.random::<u64>());
+        self.network.filter = Some(Box::new(move |packet| {
+            let (Endpoint::Node(destination), Payload::Peer(message)) = (packet.destination, &packet.payload)
+            else {
+                return false;
+            };
+            let message_step = match message {
+                PeerMessage::Shard(_, ShardMessage::Append { .. }) => 0,
+                PeerMessage::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::Report(_)) => 1,
+                PeerMessage::Shard(_, ShardMessage::Certificate(_)) => 2,
+                PeerMessage::Shard(_, ShardMessage::Prepare { .. } | ShardMessage::Promise(_)) => 3,
+                PeerMessage::Shard(_, ShardMessage::Fetched { .. }) => 4,
+                PeerMessage::Lineage(_) | PeerMessage::Gossip(_) => 5,
+                _ => return false,
+            };
+            message_step == step && destinations.rotate_right(destination as u32) & 1 == 1
+        }));
+    }
+
+    fn request_random_split(&mut self) {
+        let key = create_key(self.rng.random_range(0..self.config.key_count)).as_bytes().to_vec();
+        let owner_count = self.config.owner_count;
+        let index = self.choose_node(|lab| lab < owner_count);
+        if let Some(shard) =
+            self.get_core(index).and_then(|core| core.directory().find_shard(&self.nodes[index].id.lab, &key))
+        {
+            self.submit_request(index, Request::Split { shard: shard.id, key: Some(key) });
+        }
+    }
+
+    fn grow_lab(&mut self, lab: usize) -> CheckResult {
+        let (key, key_index) = (SecretKey::from_seed(self.rng.random()), self.pool.labs[lab].node_keys.len());
+        self.update_node_list(lab, |list| {
+            let name = format!("n{key_index:02}");
+            let address = format!("{name}.{}.invalid:7400", list.name);
+            list.nodes.push(NodeEntry {
+                name,
+                key: key.public_key(),
+                address,
+                weight: list.nodes[0].weight,
+                state: NodeState::Active,
+            });
+        });
+        self.pool.labs[lab].node_keys.push(key);
+        self.faults.added_node_count += 1;
+        self.add_node(lab, key_index)?;
+        let index = self.choose_node(|_| true);
+        self.publish_membership(index);
+        Ok(())
+    }
+
+    fn update_node_list(&mut self, lab: usize, edit: impl FnOnce(&mut NodeList)) {
+        let update = self.pool.labs[lab].update_list(self.verifier.pool(), edit);
+        Arc::make_mut(&mut self.membership)
+            .apply_updates(&[update], &self.verifier)
+            .expect("the edited node list is valid");
+    }
+
+    pub fn publish_membership(&mut self, index: usize) {
+        self.submit_request(
+            index,
+            Request::PublishMembership(self.membership.list_missing_updates(&Default::default())),
+        );
+    }
+}

@@ -1,0 +1,183 @@
+//! Commits that no honest writer signs: forgeries by outsiders, and a lying owner's forks and term starts.
+
+use std::sync::Arc;
+
+use jesper_types::{
+    Ancestor, Commit, CommitBody, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart, wire::Request,
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::{Action, Call},
+    config::Threat,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// A running replica of one of lab 0's shards.
+#[derive(Clone)]
+pub struct Target {
+    pub node: usize,
+    shard: ShardId,
+    last_head: Signed<Head>,
+}
+
+impl Simulation {
+    /// Delivers a commit that is correct except for its signature. The replica must not store it.
+    pub fn inject_forged_commit(&mut self) -> CheckResult {
+        let Some(target) = self.choose_target() else { return Ok(()) };
+        let Some(body) = self.create_write_body(&target, false) else { return Ok(()) };
+        let key = self.nodes[target.node].key.clone();
+        let is_stored = self.deliver_commit(&target, target.last_head.counter.term, body, &key);
+        ensure!(!is_stored, Authenticity, "Node({}) stored a commit with a forged signature", target.node);
+        Ok(())
+    }
+
+    pub fn inject_owner_fault(&mut self) -> CheckResult {
+        let Some(target) = self.choose_target() else { return Ok(()) };
+        match self.rng.random_range(0..6) {
+            0 => return self.inject_invalid_term_start(&target),
+            1 => self.fork_next_commit(&target),
+            2 => {
+                // The time limit for evidence applies only while honest nodes can reach each other.
+                self.heal_faults()?;
+                return self.fork_old_commit(&target);
+            }
+            _ => self.resume_forked_shards(),
+        }
+        Ok(())
+    }
+
+    /// Delivers an owner-signed term start without promises. The replica must not store it.
+    pub fn inject_invalid_term_start(&mut self, target: &Target) -> CheckResult {
+        self.statistics.increment("fault: InvalidTermStart");
+        let (head, counter) = (target.last_head.clone(), target.last_head.counter);
+        let ledger = self.get_core(target.node).expect("a target is running").ledger();
+        let path = ledger.prove_head(&target.shard, counter.sequence, counter.sequence + 1);
+        let adopted = Some(Box::new(Ancestor { head, path }));
+        let body = CommitBody::TermStart(TermStart {
+            adopted,
+            promises: Vec::new(),
+            cited_evidence: Vec::new(),
+            follows_seal: false,
+        });
+        let term = Term { number: counter.term.number + 1, nonce: self.rng.random() };
+        let is_stored = self.deliver_commit(target, term, body, &self.get_signer_key(&target.last_head));
+        ensure!(!is_stored, Authenticity, "Node({}) stored a term start without promises", target.node);
+        Ok(())
+    }
+
+    /// Gives the target a valid commit with the counter that the writer uses for its next one.
+    pub fn fork_next_commit(&mut self, target: &Target) {
+        if let Some(body) = self.create_write_body(target, true) {
+            self.statistics.increment("fault: ForkOfNextCommit");
+            self.deliver_commit(
+                target,
+                target.last_head.counter.term,
+                body,
+                &self.get_signer_key(&target.last_head),
+            );
+        }
+    }
+
+    /// Gives the target a second version of a commit in its log, and checks that the evidence spreads.
+    pub fn fork_old_commit(&mut self, target: &Target) -> CheckResult {
+        let is_in_log = |commit: &&Arc<Commit>| self.has_stored_head(target, &commit.head);
+        let commits = Vec::from_iter(self.statements.commits.values().filter(is_in_log).cloned());
+        let Some(Commit { head, body }) = commits.choose(&mut self.rng).map(|commit| Commit::clone(commit))
+        else {
+            return Ok(());
+        };
+        self.statistics.increment("fault: ForkOfOldCommit");
+        self.trace_event(|| format!("fault ForkOfOldCommit {:?} on Node({})", head.counter, target.node));
+        let head = self
+            .get_signer_key(&head)
+            .sign(self.verifier.pool(), Head { timestamp: head.timestamp + 1, ..head.payload });
+        self.submit_request(target.node, Request::Deliver(Arc::new(Commit { head, body })));
+        self.check_fork_evidence()
+    }
+
+    /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.
+    pub fn resume_forked_shards(&mut self) {
+        let is_lying_owner =
+            |(index, _): &(usize, _)| self.nodes[*index].lab == 0 && self.config.threat == Threat::LyingOwner;
+        let Some((index, core)) = self.list_cores().find(is_lying_owner) else { return };
+        for shard in core.directory().list_shards(&self.pool.labs[0].id, &jesper_types::KeyRange::full()) {
+            self.submit_request(index, Request::Resume { shard: shard.id });
+        }
+    }
+
+    pub fn list_targets(&self) -> Vec<Target> {
+        let mut targets = Vec::new();
+        for (node, core) in self.list_cores().filter(|(index, _)| !self.nodes[*index].has_flipped_bits) {
+            for shard in core.directory().list_shards(&self.pool.labs[0].id, &jesper_types::KeyRange::full())
+            {
+                let state = core
+                    .ledger()
+                    .get_shard(&shard.id)
+                    .filter(|_| shard.descriptor.has_replica_node(&self.nodes[node].id));
+                targets.extend(state.and_then(|state| state.last_head()).map(|head| Target {
+                    node,
+                    shard: shard.id,
+                    last_head: head.clone(),
+                }));
+            }
+        }
+        targets
+    }
+
+    fn choose_target(&mut self) -> Option<Target> {
+        self.list_targets().choose(&mut self.rng).cloned()
+    }
+
+    fn get_signer_key(&self, head: &Head) -> SecretKey {
+        self.pool.get_node_key(&head.signer.node).clone()
+    }
+
+    /// Returns a put in the target's shard. If the owner signs it, it enters the history without an outcome.
+    fn create_write_body(&mut self, target: &Target, is_from_owner: bool) -> Option<CommitBody> {
+        let range = &self.get_core(target.node)?.directory().get_shard(&target.shard)?.descriptor.range;
+        let key = (0..self.config.key_count).map(create_key).find(|key| range.contains(key.as_bytes()))?;
+        let write = self.create_put(key.clone());
+        let (owner, author) = (self.pool.labs[0].id, self.pool.labs[0].user_key.public_key());
+        let mutation =
+            Mutation { key, operation: write.operation.clone(), author, request_id: write.request_id };
+        if is_from_owner {
+            self.history.push(Call {
+                session: 0,
+                owner,
+                action: Action::Write(write),
+                outcome: None,
+                end_index: usize::MAX,
+            });
+        }
+        Some(CommitBody::Write(vec![mutation]))
+    }
+
+    /// Delivers `body` as the successor of the target's last head. Returns whether the target stored it.
+    fn deliver_commit(&mut self, target: &Target, term: Term, body: CommitBody, key: &SecretKey) -> bool {
+        let ledger = self.nodes[target.node].process.as_mut().expect("a target is running").core.ledger_mut();
+        let Ok(staged) =
+            ledger.stage_commit(&target.shard, term, target.last_head.signer, self.scheduler.now, &body)
+        else {
+            return false;
+        };
+        let commit = Arc::new(Commit { head: key.sign(self.verifier.pool(), staged.head.clone()), body });
+        ledger.discard_staged(staged);
+        self.trace_event(|| {
+            format!(
+                "fault: inject {:?} {:?} of {:?} on Node({})",
+                commit.head.kind, commit.head.counter, target.shard, target.node
+            )
+        });
+        self.submit_request(target.node, Request::Deliver(commit.clone()));
+        self.has_stored_head(target, &commit.head)
+    }
+
+    fn has_stored_head(&self, target: &Target, head: &Head) -> bool {
+        self.get_core(target.node)
+            .and_then(|core| core.ledger().get_head_hash(&target.shard, head.counter.sequence))
+            == Some(head.compute_hash())
+    }
+}

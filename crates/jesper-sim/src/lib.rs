@@ -1,0 +1,69 @@
+//! A deterministic simulator. It runs the production state machines, store and client library on a
+//! simulated network, disk and clock, injects faults, and checks each promise. See `docs/testing.md`.
+
+mod checkers;
+mod client;
+mod config;
+mod faults;
+mod forgery;
+mod liar;
+mod network;
+mod node;
+mod scale;
+mod scenarios;
+mod scheduler;
+mod simulation;
+mod statistics;
+mod trace;
+mod workload;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use jesper_types::sabotage::{DISABLED_RULE, Rule, SIMULATES_SIGNATURES};
+
+use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
+pub use crate::{
+    checkers::{Property, Violation},
+    scale::run_large_pool,
+    scenarios::{SCENARIOS, Scenario},
+    statistics::Statistics,
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A safety rule that the production code skips, to show that a checker then fails.
+    pub disabled_rule: Option<Rule>,
+    /// Prints every event to standard output.
+    pub is_tracing: bool,
+}
+
+/// Runs the pool, workload and faults that `seed` determines.
+pub fn run_seed(seed: u64, options: Options) -> Result<Statistics, Violation> {
+    run_simulation(Config::from_seed(seed), options, |simulation| {
+        simulation.run_fault_phase()?;
+        simulation.finish_run()
+    })
+}
+
+/// Runs `script` on a new pool. A panic in it is a violation.
+fn run_simulation(
+    config: Config,
+    options: Options,
+    script: impl FnOnce(&mut Simulation) -> CheckResult,
+) -> CheckResult<Statistics> {
+    DISABLED_RULE.set(options.disabled_rule);
+    SIMULATES_SIGNATURES.set(true);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        let mut simulation = Simulation::start(config, options.is_tracing)?;
+        let result = script(&mut simulation);
+        simulation.trace_shards();
+        result.map(|()| simulation.statistics)
+    }));
+    DISABLED_RULE.set(None);
+    SIMULATES_SIGNATURES.set(false);
+    result.unwrap_or_else(|panic| {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Property::Robustness.create_violation(format!("panic: {}", message.unwrap_or_default())))
+    })
+}

@@ -1,0 +1,63 @@
+//! The simulator's command line. Exits with 1 if any run violates a property.
+
+use std::{num::NonZeroUsize, process::ExitCode};
+
+use clap::{Parser, builder::PossibleValuesParser};
+use jesper_sim::{Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
+use jesper_types::sabotage::Rule;
+use rayon::prelude::*;
+
+/// Runs seeded simulations of a Jesper pool. RAYON_NUM_THREADS limits the number of threads.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: usize,
+    /// Prints every event of one run.
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+    /// Disables one safety rule, such as four-receipts. Some runs are then expected to fail.
+    #[arg(long, value_name = "RULE")]
+    disable: Option<Rule>,
+    /// Runs a scripted scenario instead of random faults.
+    #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| scenario.name).chain(["all"])))]
+    scenario: Option<String>,
+    /// Runs 60 labs of this size instead, and reports each node's messages and peers.
+    #[arg(long, conflicts_with_all = ["scenario", "count"])]
+    nodes_per_lab: Option<NonZeroUsize>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let seeds = (0..arguments.count)
+        .into_par_iter()
+        .with_max_len(1)
+        .map(|index| arguments.seed.wrapping_add(index as u64));
+    let results: Vec<_> = seeds.flat_map_iter(|seed| run_selection(&arguments, seed)).collect();
+    let mut totals = Statistics::default();
+    results.iter().flatten().for_each(|statistics| totals.merge_counts(statistics));
+    let passed_count = results.iter().flatten().count();
+    println!("{totals}{passed_count} of {} runs passed", results.len());
+    ExitCode::from(u8::from(passed_count != results.len()))
+}
+
+/// Performs the selected runs with `seed`. Prints each violation and returns `None` for it.
+fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
+    let options = Options { disabled_rule: arguments.disable, is_tracing: arguments.trace };
+    let report_result = |name: &str, result: Result<Statistics, Violation>| {
+        result.inspect_err(|violation| println!("{name} seed {seed}: {violation}")).ok()
+    };
+    match (&arguments.scenario, arguments.nodes_per_lab) {
+        (Some(name), _) => {
+            let scenarios = SCENARIOS.iter().filter(|scenario| name == "all" || name == scenario.name);
+            scenarios.map(|scenario| report_result(scenario.name, scenario.run(seed, options))).collect()
+        }
+        (None, Some(node_count)) => {
+            vec![report_result("large pool", run_large_pool(seed, node_count.get(), options))]
+        }
+        (None, None) => vec![report_result("random", run_seed(seed, options))],
+    }
+}

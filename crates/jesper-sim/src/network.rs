@@ -1,0 +1,140 @@
+//! The simulated network between nodes and clients.
+//!
+//! A healthy link is FIFO, like a connection. The sender of a lost packet learns of the loss later,
+//! through a link failure, as it would from a keepalive timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jesper_client::LinkError;
+use jesper_protocol::PeerMessage;
+use jesper_types::{
+    Timestamp,
+    wire::{Request, Response},
+};
+use rand::Rng;
+
+use crate::{
+    scheduler::{MILLISECOND, SECOND},
+    simulation::{Event, Simulation},
+};
+
+const MAX_FAILURE_DETECTION_TIME: u64 = 2 * SECOND;
+const MAX_REORDERING_DELAY: u64 = 500 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Endpoint {
+    Node(usize),
+    Client(usize),
+}
+
+#[derive(Clone, Debug)]
+pub enum Payload {
+    Peer(PeerMessage),
+    Request(u64, Request),
+    Response(u64, Result<Response, LinkError>),
+    LinkDown,
+}
+
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub source: Endpoint,
+    pub destination: Endpoint,
+    pub payload: Payload,
+}
+
+/// Selects packets to drop.
+pub type PacketFilter = Box<dyn Fn(&Packet) -> bool>;
+
+#[derive(Default)]
+pub struct Network {
+    /// Directed `(source, destination)` pairs that pass no packets.
+    pub blocked_links: BTreeSet<(Endpoint, Endpoint)>,
+    /// Whether a blocked link delivers its packets after healing, as a connection that survives does.
+    pub buffers_blocked_packets: bool,
+    pub filter: Option<PacketFilter>,
+    /// The probability of each of: losing a packet, reordering it, and duplicating a peer message.
+    pub fault_probability: f64,
+    /// The arrival time of the last packet on each link that was ever used.
+    pub last_arrivals: BTreeMap<(Endpoint, Endpoint), Timestamp>,
+    buffered_packets: Vec<Packet>,
+}
+
+impl Simulation {
+    pub fn send_packet(&mut self, packet: Packet) {
+        let link = (packet.source, packet.destination);
+        let is_blocked = self.network.blocked_links.contains(&link);
+        if is_blocked && self.network.buffers_blocked_packets {
+            return self.network.buffered_packets.push(packet);
+        }
+        let [is_lost, is_reordered, is_duplicated] =
+            [(); 3].map(|()| self.rng.random_bool(self.network.fault_probability));
+        if is_blocked || is_lost || self.network.filter.as_ref().is_some_and(|filter| filter(&packet)) {
+            self.trace_packet("drop", &packet);
+            let delay = self.rng.random_range(0..MAX_FAILURE_DETECTION_TIME);
+            return self.report_lost_packet(packet, delay, false);
+        }
+        let mut arrival = self.scheduler.now + self.sample_latency();
+        if is_duplicated && matches!(packet.payload, Payload::Peer(_)) {
+            let delay = self.rng.random_range(0..MAX_REORDERING_DELAY);
+            self.scheduler.schedule_at(arrival + delay, Event::Deliver(Box::new(packet.clone())));
+        }
+        if is_reordered {
+            arrival += self.rng.random_range(0..MAX_REORDERING_DELAY);
+        } else {
+            let last_arrival = self.network.last_arrivals.entry(link).or_default();
+            arrival = arrival.max(*last_arrival);
+            *last_arrival = arrival;
+        }
+        self.scheduler.schedule_at(arrival, Event::Deliver(Box::new(packet)));
+    }
+
+    /// Reports a link failure after `delay` to the node that sent `packet`, or to the client that awaits it.
+    pub fn report_lost_packet(&mut self, packet: Packet, delay: u64, is_unsent: bool) {
+        let Packet { source, destination, payload } = packet;
+        let create_failure = |token| Payload::Response(token, Err(create_link_error(is_unsent)));
+        let report = match payload {
+            Payload::Peer(_) => {
+                Packet { source: destination, destination: source, payload: Payload::LinkDown }
+            }
+            Payload::Request(token, _) => {
+                Packet { source: destination, destination: source, payload: create_failure(token) }
+            }
+            Payload::Response(token, _) => Packet { source, destination, payload: create_failure(token) },
+            Payload::LinkDown => return,
+        };
+        self.scheduler.schedule_at(self.scheduler.now + delay, Event::Deliver(Box::new(report)));
+    }
+
+    pub fn sample_latency(&mut self) -> u64 {
+        self.rng.random_range(self.config.network_latency / 2..=self.config.network_latency * 2)
+    }
+
+    pub fn list_endpoints(&self) -> Vec<Endpoint> {
+        (0..self.nodes.len())
+            .map(Endpoint::Node)
+            .chain((0..self.clients.len()).map(Endpoint::Client))
+            .collect()
+    }
+
+    /// Blocks every link from `sources` to `destinations`.
+    pub fn block_links(&mut self, sources: &[Endpoint], destinations: &[Endpoint]) {
+        self.trace_event(|| format!("block {sources:?} -> {destinations:?}"));
+        for &source in sources {
+            self.network.blocked_links.extend(destinations.iter().map(|&destination| (source, destination)));
+        }
+    }
+
+    pub fn heal_network(&mut self) {
+        self.trace_event(|| "heal the network".into());
+        self.network.blocked_links.clear();
+        self.network.filter = None;
+        self.network.fault_probability = 0.0;
+        for packet in std::mem::take(&mut self.network.buffered_packets) {
+            self.send_packet(packet);
+        }
+    }
+}
+
+pub fn create_link_error(is_unsent: bool) -> LinkError {
+    LinkError { cause: "simulated link failure".into(), is_unsent }
+}

@@ -1,0 +1,326 @@
+//! Drives one production [`Core`] per node, as the node process does, on a simulated disk and clock.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jesper_protocol::{Core, Output};
+use jesper_store::{Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
+use jesper_types::{NodeId, SecretKey, Timestamp, wire::Request};
+use rand::Rng;
+
+use crate::{
+    checkers::{CheckResult, ensure},
+    liar::{Liar, carries_commits},
+    network::{Endpoint, Packet, Payload, create_link_error},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::{Event, Simulation},
+};
+
+/// Input that arrives within this time is processed in one flush.
+const MAX_SCHEDULING_DELAY: u64 = 300;
+const MAX_RESTART_DELAY: u64 = SECOND / 2;
+/// A node that asks for an immediate flush this many times in a row is spinning.
+const MAX_IMMEDIATE_STEPS: u32 = 1000;
+
+pub struct Node {
+    pub id: NodeId,
+    pub lab: usize,
+    pub key: SecretKey,
+    pub disk: MemoryDisk,
+    pub backup: Option<MemoryDisk>,
+    pub process: Option<Box<Process>>,
+    pub liar: Option<Liar>,
+    pub clock_offset: i64,
+    pub wake_at: Option<Timestamp>,
+    pub paused_until: Timestamp,
+    pub disk_stalled_until: Timestamp,
+    /// The node loses power once it has sent this many more shard messages.
+    pub sends_until_power_loss: Option<u32>,
+    pub has_failing_disk: bool,
+    pub has_flipped_bits: bool,
+    /// Whether a fault has ever removed or changed synced data.
+    pub has_lost_data: bool,
+    pub is_destroyed: bool,
+    pub sent_message_count: u64,
+}
+
+pub struct Process {
+    pub core: Core,
+    inbox: Vec<Packet>,
+    /// The batch that the disk is writing, with the time at which its fsync ends.
+    pending_batch: Option<(Timestamp, WriteBatch)>,
+    /// Per unanswered request, the client and the client's token.
+    requests: BTreeMap<u64, (usize, u64)>,
+    last_token: u64,
+    immediate_step_count: u32,
+}
+
+impl Simulation {
+    /// Formats and starts the node with key `key_index` of lab `lab`.
+    pub fn add_node(&mut self, lab: usize, key_index: usize) -> CheckResult {
+        let (id, key) =
+            (self.pool.labs[lab].get_node(key_index), self.pool.labs[lab].node_keys[key_index].clone());
+        let (index, disk) = (self.nodes.len(), MemoryDisk::new(self.rng.random()));
+        Ledger::format(Arc::new(disk.clone()), StoreConfig::for_simulation(), 0)
+            .expect("a new disk has no faults");
+        self.node_indexes.insert(id, index);
+        self.nodes.push(Node {
+            id,
+            lab,
+            key,
+            disk,
+            backup: None,
+            process: None,
+            liar: Liar::for_lab(&self.config, lab),
+            clock_offset: 0,
+            wake_at: None,
+            paused_until: 0,
+            disk_stalled_until: 0,
+            sends_until_power_loss: None,
+            has_failing_disk: false,
+            has_flipped_bits: false,
+            has_lost_data: false,
+            is_destroyed: false,
+            sent_message_count: 0,
+        });
+        self.start_node(index)
+    }
+
+    /// Starts the node's process unless it is running or destroyed.
+    pub fn start_node(&mut self, index: usize) -> CheckResult {
+        let (node, now) = (&self.nodes[index], self.get_node_time(index));
+        if node.process.is_some() || node.is_destroyed {
+            return Ok(());
+        }
+        let result = match open_ledger(node.disk.clone()) {
+            Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
+                ensure!(
+                    node.has_lost_data,
+                    Robustness,
+                    "Node({index}) cannot recover its intact disk: {error}"
+                );
+                Ledger::format(Arc::new(node.disk.clone()), StoreConfig::for_simulation(), now)
+            }
+            result => result,
+        };
+        let ledger = match result {
+            Ok(ledger) => ledger,
+            Err(error) => return self.handle_store_error(index, &error),
+        };
+        self.trace_event(|| {
+            format!("start Node({index}) {:?} with incarnation {}", node.id, ledger.incarnation())
+        });
+        // A founding node has only the pool config and its disk. A later one is given the current updates.
+        let is_outdated = self.pool.membership.is_known_node(&node.id)
+            && self.membership.generation() != self.pool.membership.generation();
+        let membership =
+            if is_outdated { Arc::new(self.pool.membership.clone()) } else { self.membership.clone() };
+        let core = Core::new(node.id, node.key.clone(), membership, ledger, self.rng.random(), now);
+        let process = Process {
+            core,
+            inbox: Vec::new(),
+            pending_batch: None,
+            requests: BTreeMap::new(),
+            last_token: 0,
+            immediate_step_count: 0,
+        };
+        self.nodes[index].process = Some(Box::new(process));
+        self.wake_node(index, self.scheduler.now);
+        Ok(())
+    }
+
+    /// Kills the node's process. A power loss also tears the write in progress and closes no connection.
+    pub fn crash_node(&mut self, index: usize, is_power_loss: bool) {
+        self.trace_event(|| format!("crash Node({index}), power loss: {is_power_loss}"));
+        let node = &mut self.nodes[index];
+        let mut process = node.process.take();
+        if is_power_loss {
+            if let Some((_, batch)) = process.as_mut().and_then(|process| process.pending_batch.take()) {
+                node.disk.fail_after(self.rng.random_range(0..6));
+                drop(batch.execute());
+            }
+            node.disk.crash();
+            node.has_failing_disk = false;
+        }
+        (node.paused_until, node.sends_until_power_loss) = (0, None);
+        let Some(process) = process else { return };
+        self.statistics.add_node_counters(process.core.get_status().counters);
+        if is_power_loss {
+            return;
+        }
+        let source = Endpoint::Node(index);
+        for (client, token) in process.requests.into_values() {
+            let payload = Payload::Response(token, Err(create_link_error(false)));
+            self.send_packet(Packet { source, destination: Endpoint::Client(client), payload });
+        }
+        for destination in (0..self.nodes.len()).map(Endpoint::Node) {
+            if self.network.last_arrivals.contains_key(&(destination, source)) {
+                self.send_packet(Packet { source, destination, payload: Payload::LinkDown });
+            }
+        }
+    }
+
+    pub fn schedule_restart(&mut self, index: usize, max_delay: u64) {
+        self.scheduler
+            .schedule_at(self.scheduler.now + self.rng.random_range(0..max_delay), Event::RestartNode(index));
+    }
+
+    pub fn get_core(&self, index: usize) -> Option<&Core> {
+        self.nodes[index].process.as_ref().map(|process| &process.core)
+    }
+
+    /// Lists the running nodes by index.
+    pub fn list_cores(&self) -> impl Iterator<Item = (usize, &Core)> {
+        (0..self.nodes.len()).filter_map(|index| Some((index, self.get_core(index)?)))
+    }
+
+    pub fn receive_packet(&mut self, index: usize, packet: Packet) {
+        if self.nodes[index].process.is_none() {
+            let delay = self.sample_latency();
+            return self.report_lost_packet(packet, delay, true);
+        }
+        self.send_false_vote(index, &packet);
+        if self.nodes[index].liar.as_ref().is_some_and(|liar| liar.discards_commits)
+            && matches!(&packet.payload, Payload::Peer(message) if carries_commits(message))
+        {
+            return;
+        }
+        if let Some(process) = &mut self.nodes[index].process {
+            process.inbox.push(packet);
+        }
+        let time = self.scheduler.now + self.rng.random_range(0..MAX_SCHEDULING_DELAY);
+        self.wake_node(index, time);
+    }
+
+    /// Passes `request` from the node's own lab directly to the node, if it runs, and discards the reply.
+    pub fn submit_request(&mut self, index: usize, request: Request) {
+        let (now, principal) = (self.get_node_time(index), self.pool.labs[self.nodes[index].lab].get_user());
+        let Some(process) = &mut self.nodes[index].process else { return };
+        process.last_token += 1;
+        process.core.handle_request(now, process.last_token, &principal, request);
+        self.wake_node(index, self.scheduler.now);
+    }
+
+    pub fn wake_node(&mut self, index: usize, time: Timestamp) {
+        let node = &mut self.nodes[index];
+        let time = time.max(node.paused_until).max(self.scheduler.now);
+        if node.wake_at.is_none_or(|scheduled| time < scheduled) {
+            node.wake_at = Some(time);
+            self.scheduler.schedule_at(time, Event::StepNode(index));
+        }
+    }
+
+    /// Runs one iteration of the node's event loop.
+    pub fn step_node(&mut self, index: usize) -> CheckResult {
+        let (now, node_time) = (self.scheduler.now, self.get_node_time(index));
+        if self.nodes[index].paused_until > now {
+            self.wake_node(index, now);
+            return Ok(());
+        }
+        let Some(mut process) = self.nodes[index].process.take() else { return Ok(()) };
+        let result = self.feed_input(&mut process, node_time);
+        let node = &mut self.nodes[index];
+        let process = node.process.insert(process);
+        if let Err(error) = result {
+            return self.handle_store_error(index, &error);
+        }
+        process.core.flush(node_time);
+        if let Some(batch) = process.core.ledger_mut().take_write_batch() {
+            let latency =
+                self.rng.random_range(self.config.fsync_latency / 2..=2 * self.config.fsync_latency);
+            process.pending_batch = Some(((now + latency).max(node.disk_stalled_until), batch));
+        }
+        let delay = process.core.next_timeout().saturating_sub(node_time);
+        process.immediate_step_count = if delay == 0 { process.immediate_step_count + 1 } else { 0 };
+        ensure!(process.immediate_step_count < MAX_IMMEDIATE_STEPS, Robustness, "Node({index}) is spinning");
+        let synced_at = process.pending_batch.as_ref().map_or(Timestamp::MAX, |(time, _)| *time);
+        self.wake_node(index, synced_at.min(now + delay));
+        self.send_outputs(index)
+    }
+
+    pub fn get_node_time(&self, index: usize) -> Timestamp {
+        self.scheduler.now.saturating_add_signed(self.nodes[index].clock_offset)
+    }
+
+    fn feed_input(&self, process: &mut Process, node_time: Timestamp) -> Result<(), StoreError> {
+        if let Some((_, batch)) = process.pending_batch.take_if(|(time, _)| *time <= self.scheduler.now) {
+            process.core.ledger_mut().finish_write_batch(batch.execute())?;
+        }
+        for packet in process.inbox.drain(..) {
+            match (packet.source, packet.payload) {
+                (Endpoint::Node(peer), Payload::Peer(message)) => {
+                    process.core.handle_message(node_time, self.nodes[peer].id, message)
+                }
+                (Endpoint::Node(peer), Payload::LinkDown) => {
+                    process.core.handle_link_down(node_time, self.nodes[peer].id)
+                }
+                (Endpoint::Client(client), Payload::Request(token, request)) => {
+                    process.last_token += 1;
+                    process.requests.insert(process.last_token, (client, token));
+                    process.core.handle_request(
+                        node_time,
+                        process.last_token,
+                        &self.clients[client].principal,
+                        request,
+                    );
+                }
+                packet => unreachable!("a node cannot receive {packet:?}"),
+            }
+        }
+        Ok(())
+    }
+
+    fn send_outputs(&mut self, index: usize) -> CheckResult {
+        while let Some(process) = &mut self.nodes[index].process
+            && let Some(output) = process.core.poll_output()
+        {
+            let is_shard_message = matches!(output, Output::Send(_, jesper_protocol::PeerMessage::Shard(..)));
+            let (destination, payload) = match output {
+                Output::Send(peer, message) => {
+                    self.check_statement(index, &message)?;
+                    self.nodes[index].sent_message_count += 1;
+                    // A liar can make a node address a peer that does not exist.
+                    let Some(&peer) = self.node_indexes.get(&peer) else { continue };
+                    (Endpoint::Node(peer), Payload::Peer(message))
+                }
+                Output::Reply(token, response) => {
+                    let Some((client, token)) = process.requests.remove(&token) else { continue };
+                    (Endpoint::Client(client), Payload::Response(token, Ok(response)))
+                }
+            };
+            let payload = match &mut self.nodes[index].liar {
+                Some(liar) => liar.falsify_payload(&mut self.rng, payload),
+                None => Some(payload),
+            };
+            if let Some(payload) = payload {
+                self.send_packet(Packet { source: Endpoint::Node(index), destination, payload });
+            }
+            match &mut self.nodes[index].sends_until_power_loss {
+                Some(0) if is_shard_message => {
+                    self.crash_node(index, true);
+                    self.schedule_restart(index, 50 * MILLISECOND);
+                }
+                Some(count) if is_shard_message => *count -= 1,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_store_error(&mut self, index: usize, error: &StoreError) -> CheckResult {
+        let node = &self.nodes[index];
+        let is_injected = match error {
+            StoreError::Damaged(_) => node.has_flipped_bits,
+            StoreError::Io(error) => node.has_failing_disk || error.kind() == std::io::ErrorKind::StorageFull,
+            _ => false,
+        };
+        ensure!(is_injected, Robustness, "Node({index}) stopped: {error}");
+        self.trace_event(|| format!("Node({index}) stops: {error}"));
+        self.crash_node(index, node.has_failing_disk);
+        self.schedule_restart(index, MAX_RESTART_DELAY);
+        Ok(())
+    }
+}
+
+pub fn open_ledger(disk: MemoryDisk) -> Result<Ledger, StoreError> {
+    Ledger::open(Arc::new(disk), StoreConfig::for_simulation())
+}

@@ -1,0 +1,81 @@
+//! Scenarios for members that return with an intact, old or empty disk.
+
+use super::Roles;
+use crate::{
+    checkers::CheckResult, config::Threat, faults::Fault, scheduler::SECOND, simulation::Simulation,
+};
+
+/// A replica that forgot its receipt must not copy an old state from its peers and then vote with them.
+pub fn return_with_empty_disk(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    simulation.start_lying(roles.replicas[4]);
+    lose_receipted_write(simulation, roles, |simulation| {
+        simulation.inject_fault(Fault::EmptyDisk, roles.replicas[1], SECOND)
+    })
+}
+
+pub fn return_with_two_empty_disks(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    lose_receipted_write(simulation, roles, |simulation| {
+        simulation.inject_fault(Fault::EmptyDisk, roles.replicas[1], SECOND)?;
+        simulation.inject_fault(Fault::EmptyDisk, roles.replicas[4], SECOND)
+    })
+}
+
+pub fn return_with_old_disk(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    simulation.config.threat = Threat::OldDisks(simulation.nodes[roles.replicas[1]].lab);
+    simulation.restore_or_create_backup(roles.replicas[1]);
+    lose_receipted_write(simulation, roles, |simulation| {
+        simulation.restore_or_create_backup(roles.replicas[1]);
+        Ok(())
+    })
+}
+
+/// A restored writer and a liar can open one term number twice. The nonce keeps the counters distinct.
+pub fn restore_writer_from_backup(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.start_lying(replicas[4]);
+    for honest in replicas.chunks_exact(2) {
+        let restored = [writers[0], replicas[4]];
+        restored.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
+        simulation.connect_only(&[writers[0], honest[0], honest[1], replicas[4]]);
+        simulation.restart_immediately(writers[0])?;
+        simulation.try_put()?;
+        restored.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
+    }
+    simulation.heal_faults()?;
+    simulation.run_for(30 * SECOND)?;
+    simulation.check_convictions()
+}
+
+/// Every member recovers at once, so recovering members must answer each other.
+pub fn restart_whole_pool(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    simulation.require_put()?;
+    simulation.inject_fault(Fault::PoolPowerLoss, 0, SECOND)?;
+    simulation.finish_run()
+}
+
+pub fn lose_all_owner_disks(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    simulation.require_put()?;
+    roles
+        .writers
+        .into_iter()
+        .try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.finish_run()
+}
+
+/// Saves a write on replicas 0, 1 and 4, applies `damage_disks`, and then uses every replica but 0.
+fn lose_receipted_write(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+    damage_disks: impl FnOnce(&mut Simulation) -> CheckResult,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
+    simulation.require_put()?;
+    damage_disks(simulation)?;
+    simulation.connect_only(&[writers[1], replicas[1], replicas[2], replicas[3], replicas[4]]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
+    simulation.try_put()?;
+    simulation.finish_run()
+}

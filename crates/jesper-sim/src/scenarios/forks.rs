@@ -1,0 +1,61 @@
+//! Scenarios with a lying owner.
+
+use super::Roles;
+use crate::{checkers::CheckResult, config::Threat, forgery::Target, simulation::Simulation};
+
+/// One replica gets a longer branch than the saved one. Neither its length nor its counter may win.
+pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    simulation.require_put()?;
+    for _ in 0..3 {
+        let target = select_target(simulation, replicas[4]);
+        simulation.fork_next_commit(&target);
+    }
+    simulation.restart_immediately(writers[0])?;
+    detect_and_resume(simulation)
+}
+
+/// No branch has three holders, so resuming needs the promises of all five replicas.
+pub fn fork_into_five_branches(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    for index in replicas {
+        let target = select_target(simulation, index);
+        simulation.fork_next_commit(&target);
+    }
+    detect_and_resume(simulation)
+}
+
+/// The forked commit is overwritten and never read, and the owner and two replicas are down.
+pub fn fork_old_counter_during_outage(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let old_commits = simulation.statements.commits.clone();
+    simulation.require_put()?;
+    simulation.statements.commits = old_commits;
+    writers.iter().chain(&replicas[3..]).for_each(|&index| simulation.crash_node(index, true));
+    let target = select_target(simulation, replicas[0]);
+    simulation.fork_old_commit(&target)?;
+    detect_and_resume(simulation)
+}
+
+pub fn start_term_without_promises(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    for index in replicas {
+        let target = select_target(simulation, index);
+        simulation.inject_invalid_term_start(&target)?;
+    }
+    simulation.finish_run()
+}
+
+fn select_target(simulation: &mut Simulation, index: usize) -> Target {
+    simulation.config.threat = Threat::LyingOwner;
+    simulation.list_targets().into_iter().find(|target| target.node == index).expect("the replica is running")
+}
+
+fn detect_and_resume(simulation: &mut Simulation) -> CheckResult {
+    simulation.heal_faults()?;
+    simulation.check_fork_evidence()?;
+    simulation.finish_run()
+}

@@ -1,0 +1,150 @@
+//! Scripted runs. Each one follows a trace on which a simpler rule failed in a protocol model.
+//! The seed varies only keys, placement and timing.
+
+mod disks;
+mod forks;
+mod quorums;
+mod seals;
+
+use jesper_client::ReadOptions;
+use jesper_protocol::PeerMessage;
+use jesper_types::REPLICA_COUNT;
+
+use crate::{
+    Options, Statistics,
+    checkers::CheckResult,
+    client::{Action, Call, Read},
+    config::{Config, Threat},
+    liar::Liar,
+    network::{Endpoint, Payload},
+    run_simulation,
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+pub struct Scenario {
+    pub name: &'static str,
+    script: fn(&mut Simulation, Roles) -> CheckResult,
+}
+
+/// The node indexes of the members of lab 0's first shard.
+#[derive(Clone, Copy)]
+struct Roles {
+    /// The owner's nodes in failover order.
+    writers: [usize; 3],
+    replicas: [usize; REPLICA_COUNT],
+}
+
+macro_rules! list_scenarios {
+    ($($module:ident::$script:ident,)+) => { &[$(Scenario { name: stringify!($script), script: $module::$script }),+] };
+}
+
+pub const SCENARIOS: &[Scenario] = list_scenarios![
+    quorums::save_with_three_members,
+    quorums::hide_write_from_three_replicas,
+    quorums::use_deposed_writer,
+    quorums::interleave_unfinished_terms,
+    quorums::truncate_uncertified_commit,
+    quorums::restart_writer_with_three_replicas,
+    quorums::complete_unfinished_failover,
+    quorums::read_with_owner_offline,
+    quorums::diverge_with_two_liars,
+    disks::return_with_empty_disk,
+    disks::return_with_two_empty_disks,
+    disks::return_with_old_disk,
+    disks::restore_writer_from_backup,
+    disks::restart_whole_pool,
+    disks::lose_all_owner_disks,
+    seals::fail_over_after_uncertified_seal,
+    seals::restart_signer_in_successor,
+    seals::read_from_replaced_replicas,
+    seals::retire_three_replicas,
+    seals::retire_four_replicas,
+    forks::fork_saved_commit,
+    forks::fork_into_five_branches,
+    forks::fork_old_counter_during_outage,
+    forks::start_term_without_promises,
+];
+
+impl Scenario {
+    pub fn run(&self, seed: u64, options: Options) -> CheckResult<Statistics> {
+        run_simulation(Config::new_fault_free(seed), options, |simulation| {
+            let descriptor = &simulation
+                .membership
+                .get_lab(&simulation.pool.labs[0].id)
+                .expect("lab 0 is a founder")
+                .first_descriptor;
+            let writers = simulation.membership.list_writers(descriptor);
+            let roles = Roles {
+                writers: std::array::from_fn(|index| simulation.node_indexes[&writers[index]]),
+                replicas: descriptor.replicas.map(|replica| simulation.node_indexes[&replica.node]),
+            };
+            simulation.require_put()?;
+            simulation.run_for(4 * SECOND)?;
+            (self.script)(simulation, roles)
+        })
+    }
+}
+
+/// The steps of scenarios. They all use one key, and each call comes from a client without state.
+impl Simulation {
+    fn try_put(&mut self) -> CheckResult<&Call> {
+        self.reset_client(0);
+        let action = create_put_action(self);
+        self.run_call(0, self.pool.labs[0].id, action)
+    }
+
+    fn try_get(&mut self) -> CheckResult<&Call> {
+        self.reset_client(0);
+        self.run_call(0, self.pool.labs[0].id, create_get_action())
+    }
+
+    fn require_put(&mut self) -> CheckResult<&Call> {
+        self.reset_client(0);
+        self.retry_call(0, self.pool.labs[0].id, create_put_action)
+    }
+
+    fn require_get(&mut self) -> CheckResult<&Call> {
+        self.reset_client(0);
+        self.retry_call(0, self.pool.labs[0].id, |_| create_get_action())
+    }
+
+    /// Isolates every node except `connected`.
+    fn connect_only(&mut self, connected: &[usize]) {
+        self.heal_network();
+        let isolated = Vec::from_iter(
+            (0..self.nodes.len()).filter(|index| !connected.contains(index)).map(Endpoint::Node),
+        );
+        let endpoints = self.list_endpoints();
+        self.block_links(&isolated, &endpoints);
+        self.block_links(&endpoints, &isolated);
+    }
+
+    fn drop_messages_to(&mut self, nodes: &[usize], is_dropped: fn(&PeerMessage) -> bool) {
+        let destinations = Vec::from_iter(nodes.iter().copied().map(Endpoint::Node));
+        self.network.filter = Some(Box::new(move |packet| {
+            destinations.contains(&packet.destination)
+                && matches!(&packet.payload, Payload::Peer(message) if is_dropped(message))
+        }));
+    }
+
+    /// From now on node `index` signs every vote, stores no commit, and serves its present head as current.
+    fn start_lying(&mut self, index: usize) {
+        self.config.threat = Threat::LyingLab(self.nodes[index].lab);
+        self.nodes[index].liar = Some(Liar::new_stale());
+    }
+
+    fn restart_immediately(&mut self, index: usize) -> CheckResult {
+        self.crash_node(index, true);
+        self.start_node(index)
+    }
+}
+
+fn create_put_action(simulation: &mut Simulation) -> Action {
+    Action::Write(simulation.create_put(create_key(0)))
+}
+
+fn create_get_action() -> Action {
+    Action::Read(Read::Get(create_key(0)), ReadOptions::default())
+}

@@ -1,0 +1,114 @@
+//! Scenarios for splits, moves and forced seals.
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{NodeState, wire::Request};
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    liar::carries_commits,
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// The next term adopts the seal, and certifying its term start certifies the seal.
+pub fn fail_over_after_uncertified_seal(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.drop_messages_to(&replicas[2..], carries_commits);
+    split_first_shard(simulation, writers[0])?;
+    simulation.connect_only(&[writers[1], replicas[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.drop_messages_to(&replicas[3..], carries_commits);
+    let saved = simulation.require_put()?.get_saved_write().expect("the put succeeded");
+    ensure!(saved.shard.base().is_some(), Durability, "a write followed the seal in the parent");
+    simulation.finish_run()
+}
+
+/// A new process must not continue the seal's term, whose next counter is already signed.
+pub fn restart_signer_in_successor(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    split_first_shard(simulation, writers[0])?;
+    simulation.connect_only(&[writers[0], replicas[0]]);
+    simulation.nodes[writers[0]].disk_stalled_until = u64::MAX;
+    simulation.try_put()?;
+    simulation.nodes[writers[0]].disk_stalled_until = 0;
+    simulation.restart_immediately(writers[0])?;
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// Four old replicas hold the seal without its certificate while the successor overwrites the key.
+pub fn read_from_replaced_replicas(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    simulation.drop_messages_to(&replicas[1..], |message| {
+        !matches!(
+            message,
+            PeerMessage::Ping
+                | PeerMessage::Shard(
+                    _,
+                    ShardMessage::Append { .. } | ShardMessage::Propose(_) | ShardMessage::Fetch(_)
+                )
+        )
+    });
+    replicas[2..4].iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Draining))?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.wait_until(SECOND, 30 * SECOND, |simulation| {
+        let is_moved =
+            simulation.try_put()?.get_saved_write().is_some_and(|saved| saved.shard.base().is_some());
+        Ok((!is_moved).then_some("the shard has not moved"))
+    })?;
+    simulation.connect_only(&replicas[1..]);
+    simulation.drop_messages_to(&replicas, |_| true);
+    simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// Only one of the remaining replicas holds the last saved write.
+pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.require_put()?;
+    force_seal(simulation, &replicas[2..])?;
+    simulation.finish_run()
+}
+
+/// Every copy of the last saved write is destroyed, so it is lost. The shard must resume and report that.
+pub fn retire_four_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let call_count = simulation.history.len();
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.require_put()?;
+    simulation.history[call_count..].iter_mut().for_each(|call| call.outcome = None);
+    force_seal(simulation, &replicas[1..])?;
+    simulation.finish_run()
+}
+
+fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult {
+    let shard = simulation
+        .history
+        .iter()
+        .find_map(|call| call.get_saved_write())
+        .expect("a scenario starts with a put")
+        .shard
+        .id;
+    simulation.submit_request(writer, Request::Split { shard, key: Some(create_key(2).as_bytes().to_vec()) });
+    simulation.run_for(2 * SECOND)
+}
+
+fn force_seal(simulation: &mut Simulation, retired: &[usize]) -> CheckResult {
+    retired.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Retired))?;
+    simulation.heal_faults()?;
+    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.id;
+    let is_reported = simulation
+        .merge_directories()?
+        .get_lineage(&shard)
+        .iter()
+        .any(|succession| succession.seal.forced.is_some());
+    ensure!(is_reported, Durability, "the lineage does not report the possible loss");
+    Ok(())
+}
