@@ -163,7 +163,7 @@ struct NodeAddress {
 
 /// Linux routes all of 127.0.0.0/8 to loopback. A random address there keeps concurrent pools from taking
 /// each other's ports, also while nodes are stopped.
-fn find_free_loopback_ports(node_count: usize) -> Result<DevHosts, AdminError> {
+pub fn find_free_loopback_ports(node_count: usize) -> Result<DevHosts, AdminError> {
     let port_count = node_count * PORTS_PER_NODE;
     for _ in 0..MAX_PORT_ATTEMPTS {
         let random_ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);

@@ -4,6 +4,6 @@ mod layout;
 mod pool;
 mod process;
 
-pub use layout::{DevHosts, DevLayout, compute_uneven_node_counts};
+pub use layout::{DevHosts, DevLayout, compute_uneven_node_counts, find_free_loopback_ports};
 pub use pool::DevPool;
 pub use process::DevNode;

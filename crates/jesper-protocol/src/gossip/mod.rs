@@ -11,6 +11,8 @@ mod message;
 mod overlay;
 mod routes;
 mod sizes;
+#[cfg(test)]
+mod tests;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

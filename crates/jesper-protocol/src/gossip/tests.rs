@@ -1,0 +1,274 @@
+//! Runs the gossip of a whole pool over an in-memory network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jesper_store::{Ledger, MemoryDisk, StoreConfig};
+use jesper_tree::{Forest, Leaf, Root};
+use jesper_types::*;
+
+use super::evidence_set::MAX_EVIDENCE_PER_SHARD;
+use super::sizes::build_size_query;
+use super::{Gossip, GossipMessage, ShardSize};
+use crate::context::Context;
+use crate::{Output, PeerMessage, SECOND};
+
+/// Both the tick interval and the one-way message delay.
+const STEP: u64 = SECOND / 10;
+
+struct Network {
+    pool: GeneratedPool,
+    nodes: BTreeMap<NodeId, (Gossip, Context)>,
+    /// These nodes neither send nor receive.
+    isolated: BTreeSet<NodeId>,
+    message_count: usize,
+}
+
+impl Network {
+    fn new(node_counts: &[usize]) -> Self {
+        let pool = GeneratedPool::new(1, node_counts, PoolSettings::default());
+        let mut network = Self { pool, nodes: BTreeMap::new(), isolated: BTreeSet::new(), message_count: 0 };
+        for node in network.pool.membership.clone().list_nodes() {
+            network.start_node(
+                node,
+                Ledger::format(Arc::new(MemoryDisk::new(1)), StoreConfig::default(), 0).unwrap(),
+            );
+        }
+        network
+    }
+
+    fn start_node(&mut self, node: NodeId, ledger: Ledger) {
+        let (key, membership) =
+            (self.pool.get_node_key(&node).clone(), Arc::new(self.pool.membership.clone()));
+        let mut context = Context::new(node, key, membership, ledger, [0; 32], 0);
+        self.nodes.insert(node, (Gossip::new(&mut context), context));
+    }
+
+    fn run_for(&mut self, duration: u64) {
+        for _ in 0..duration / STEP {
+            let mut messages = Vec::new();
+            for (&from, (gossip, context)) in &mut self.nodes {
+                context.now += STEP;
+                gossip.handle_tick(context);
+                messages.extend(context.outputs.drain(..).map(|output| (from, output)));
+            }
+            self.message_count += messages.len();
+            for (from, output) in messages {
+                let Output::Send(to, PeerMessage::Gossip(message)) = output else {
+                    panic!("unexpected {output:?}")
+                };
+                if !self.isolated.contains(&from) && !self.isolated.contains(&to) {
+                    self.deliver_message(from, to, message);
+                }
+            }
+        }
+    }
+
+    fn deliver_message(&mut self, from: NodeId, to: NodeId, message: GossipMessage) {
+        let (gossip, context) = self.nodes.get_mut(&to).unwrap();
+        gossip.handle_message(context, from, message);
+    }
+
+    /// Delivers `message` to the first directory node of lab 0.
+    fn inject_message(&mut self, message: GossipMessage) {
+        let node = self.pool.labs[0].get_node(0);
+        self.deliver_message(node, node, message);
+    }
+
+    fn count_nodes(&self, predicate: impl Fn(&Gossip, &Context) -> bool) -> usize {
+        self.nodes.values().filter(|(gossip, context)| predicate(gossip, context)).count()
+    }
+
+    fn get_first_descriptor(&self) -> Descriptor {
+        self.pool.membership.get_lab(&self.pool.labs[0].id).unwrap().first_descriptor.clone()
+    }
+
+    /// Signs and receipts a head of a shard of lab 0, after `edit` has set its fields.
+    fn certify_head(
+        &self,
+        descriptor: &Descriptor,
+        sequence: u64,
+        edit: impl FnOnce(&mut Head),
+    ) -> CertifiedHead {
+        let signer = Member { node: self.pool.labs[0].get_node(0), incarnation: 0 };
+        let mut head = Head {
+            shard: descriptor.compute_id(),
+            counter: Counter { term: Term::default(), sequence },
+            kind: HeadKind::Write,
+            signer,
+            timestamp: 0,
+            tree_root: [0; 32],
+            batch_root: [0; 32],
+            log_root: [0; 32],
+        };
+        edit(&mut head);
+        let sign_receipt = |member_index: u8| {
+            let member = descriptor.replicas[usize::from(member_index)];
+            let payload = ReceiptPayload { head_hash: head.compute_hash(), member };
+            Receipt {
+                member_index,
+                signature: self.pool.get_node_key(&member.node).sign(&self.pool.config.id, payload).signature,
+            }
+        };
+        let receipts = (0..QUORUM_SIZE as u8).map(sign_receipt).collect();
+        CertifiedHead {
+            head: self.pool.get_node_key(&signer.node).sign(&self.pool.config.id, head),
+            receipts,
+        }
+    }
+
+    fn create_fork(&self, sequence: u64, root_bytes: [u8; 2]) -> Evidence {
+        let descriptor = self.get_first_descriptor();
+        let branches = root_bytes.map(|byte| Branch {
+            head: self.certify_head(&descriptor, sequence, |head| head.tree_root = [byte; 32]).head,
+            descriptor: descriptor.clone(),
+        });
+        Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+    }
+
+    fn create_split(&self, parent: &Descriptor, sequence: u64, key: u8) -> Arc<Succession> {
+        let origin = Origin {
+            parent: parent.compute_id(),
+            counter: Counter { term: Term::default(), sequence },
+            tree_root: [0; 32],
+        };
+        let ranges = [
+            KeyRange { end: Some(vec![key]), ..parent.range.clone() },
+            KeyRange { start: vec![key], ..parent.range.clone() },
+        ];
+        let halves = ranges.into_iter().zip(parent.slot.split());
+        let successors =
+            halves.map(|(range, slot)| Descriptor { range, slot, origin: Some(origin), ..parent.clone() });
+        let seal = Seal {
+            successors: successors.collect(),
+            forced: None,
+            approvals: Vec::new(),
+            excluded: Vec::new(),
+        };
+        let certified = self.certify_head(parent, sequence, |head| {
+            (head.kind, head.batch_root) = (HeadKind::Seal, seal.compute_hash())
+        });
+        Arc::new(Succession { seal, certificate: Certificate { certified, ancestor: None } })
+    }
+
+    fn create_size(&self, descriptor: &Descriptor, sequence: u64, byte_count: u64) -> ShardSize {
+        let mut forest = Forest::new();
+        let root = forest
+            .update(
+                Root::EMPTY,
+                &[(b"key", Leaf { digest: [0; 32], is_live: true, byte_count, sequence, ..Leaf::default() })],
+            )
+            .unwrap();
+        let head =
+            self.certify_head(descriptor, sequence, |head| head.tree_root = forest.get_root_hash(root));
+        ShardSize {
+            shard: descriptor.compute_id(),
+            head: head.into(),
+            proof: forest.prove(root, &build_size_query()),
+        }
+    }
+}
+
+#[test]
+fn evidence_and_membership_reach_running_nodes_at_once_and_isolated_nodes_after_healing() {
+    let mut network = Network::new(&[5; 20]);
+    network.isolated =
+        network.pool.labs[14..].iter().flat_map(|lab| (0..5).map(|index| lab.get_node(index))).collect();
+    let drained_node = network.pool.labs[1].get_node(4);
+    let update = network.pool.labs[1]
+        .update_list(&network.pool.config.id, |list| list.nodes[4].state = NodeState::Draining);
+    network.inject_message(GossipMessage::Membership(vec![update]));
+    network.inject_message(GossipMessage::Evidence(vec![network.create_fork(1, [1, 2])]));
+    let has_both = |gossip: &Gossip, context: &Context| {
+        gossip.list_evidence().count() == 1 && !context.membership.is_active(&drained_node)
+    };
+    network.run_for(SECOND * 9 / 10);
+    assert_eq!(network.count_nodes(has_both), 70);
+
+    network.run_for(5 * SECOND);
+    network.isolated.clear();
+    network.run_for(3 * SECOND);
+    assert_eq!(network.count_nodes(has_both), 100);
+
+    let (_, context) = network.nodes.remove(&drained_node).unwrap();
+    network.start_node(drained_node, context.ledger);
+    assert_eq!(network.count_nodes(has_both), 100);
+}
+
+#[test]
+fn node_with_an_empty_disk_announces_its_incarnation() {
+    let mut network = Network::new(&[2; 6]);
+    let node = network.pool.labs[3].get_node(1);
+    network
+        .start_node(node, Ledger::format(Arc::new(MemoryDisk::new(1)), StoreConfig::default(), 9).unwrap());
+    network.run_for(SECOND);
+    assert_eq!(network.count_nodes(|_, context| context.membership.get_member(&node).incarnation == 9), 12);
+}
+
+#[test]
+fn evidence_is_verified_and_converges_on_the_newest_forks_at_the_bound() {
+    let mut network = Network::new(&[1; 6]);
+    let forks: Vec<_> = (0..100).map(|sequence| network.create_fork(sequence, [1, 2])).collect();
+    let other_node = network.pool.labs[5].get_node(0);
+    network.inject_message(GossipMessage::Evidence(vec![network.create_fork(1000, [1, 1])]));
+    network.inject_message(GossipMessage::Evidence(forks[..70].to_vec()));
+    network.deliver_message(other_node, other_node, GossipMessage::Evidence(forks[70..].to_vec()));
+    network.run_for(2 * SECOND);
+    let mut expected: Vec<_> =
+        forks[100 - MAX_EVIDENCE_PER_SHARD..].iter().map(Evidence::compute_id).collect();
+    expected.sort_unstable();
+    assert_eq!(network.count_nodes(|gossip, _| gossip.evidence.list_ids() == expected), 6);
+}
+
+#[test]
+fn successions_reach_exactly_the_owner_and_directory_nodes() {
+    let mut network = Network::new(&[6; 8]);
+    let owner = network.pool.labs[0].id;
+    network.isolated = [network.pool.labs[0].get_node(5), network.pool.labs[4].get_node(1)].into();
+    let first = network.create_split(&network.get_first_descriptor(), 1, 100);
+    let second = network.create_split(&first.seal.successors[1], 2, 200);
+    network.inject_message(GossipMessage::Successions(vec![first, second]));
+    let knows_all = |_: &Gossip, context: &Context| context.directory.count_shards(&owner) == 3;
+    network.run_for(2 * SECOND);
+    assert_eq!(network.count_nodes(knows_all), 6 + 7 * DIRECTORY_NODE_COUNT - 2);
+    network.isolated.clear();
+    network.run_for(15 * SECOND);
+    assert_eq!(network.count_nodes(knows_all), 6 + 7 * DIRECTORY_NODE_COUNT);
+}
+
+#[test]
+fn usage_counts_only_the_newest_certified_sizes_of_current_shards() {
+    let mut network = Network::new(&[5; 6]);
+    let parent = network.get_first_descriptor();
+    let assert_usage_after = |network: &mut Network, sizes: Vec<ShardSize>, expected: u64| {
+        sizes.into_iter().for_each(|size| network.inject_message(GossipMessage::Sizes(vec![size.into()])));
+        network.run_for(4 * SECOND);
+        assert_eq!(network.count_nodes(|gossip, _| gossip.get_usage(&parent.owner) == expected), 30);
+    };
+    let (older, newer) = (network.create_size(&parent, 1, 50), network.create_size(&parent, 2, 1000));
+    let wrong_proof = ShardSize { proof: older.proof.clone(), ..network.create_size(&parent, 3, 1000) };
+    let mut uncertified = network.create_size(&parent, 4, 1);
+    Arc::make_mut(&mut uncertified.head).receipts.pop();
+    assert_usage_after(&mut network, vec![newer, older, wrong_proof, uncertified], 1000);
+
+    let split = network.create_split(&parent, 5, 100);
+    let early_sizes = split.seal.successors.iter().map(|half| network.create_size(half, 6, 600)).collect();
+    assert_usage_after(&mut network, early_sizes, 1000);
+    network.inject_message(GossipMessage::Successions(vec![split]));
+    assert_usage_after(&mut network, Vec::new(), 1200);
+}
+
+#[test]
+fn idle_node_sends_at_most_three_messages_a_second_at_any_pool_size() {
+    for node_counts in [[2; 6].as_slice(), &[10; 12]] {
+        let mut network = Network::new(node_counts);
+        network.run_for(2 * SECOND);
+        network.message_count = 0;
+        network.run_for(10 * SECOND);
+        assert!(
+            (10..=30).contains(&(network.message_count / network.nodes.len())),
+            "{} messages",
+            network.message_count
+        );
+    }
+}

@@ -1,0 +1,187 @@
+//! Labs that share only public files found a pool, admit and remove a lab, and drain a node.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use jesper_admin::DevPool;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{EXECUTABLE, Output, run_jesper, wait_until};
+
+const FOUNDERS: [&str; 6] = ["ada", "bohr", "curie", "dirac", "euler", "fermi"];
+
+/// Holds each lab's directory, and under `machines` the node directories that the labs have moved away.
+struct Workspace {
+    directory: TempDir,
+    host: String,
+    next_port: u16,
+    running_pools: Vec<DevPool>,
+}
+
+impl Workspace {
+    fn new() -> Self {
+        let ports = jesper_admin::find_free_loopback_ports(10).unwrap();
+        Self {
+            directory: TempDir::new().unwrap(),
+            host: ports.names[0].clone(),
+            next_port: ports.base_port,
+            running_pools: Vec::new(),
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn run(&self, command_line: &str) -> Output {
+        run_jesper(self.directory.path(), &command_line.split(' ').collect::<Vec<_>>())
+    }
+
+    fn create_lab(&mut self, lab: &str) {
+        self.run(&format!("lab create {lab} --lab-dir {lab}")).assert_success();
+        self.add_node(lab, "n1");
+    }
+
+    fn add_node(&mut self, lab: &str, node: &str) {
+        self.run(&format!("node add {node} --lab-dir {lab} --address {}:{}", self.host, self.next_port))
+            .assert_success();
+        self.next_port += 2;
+    }
+
+    fn found_pool(&self, labs: &[&str], flags: &str) -> Output {
+        self.run(&format!("pool found {}/lab.toml {flags}", labs.join("/lab.toml ")))
+    }
+
+    /// Moves the node's directory away from its lab, as to another machine, and starts the node.
+    fn deploy_node(&mut self, lab: &str, node: &str) {
+        fs::create_dir_all(self.get_path(&format!("machines/{lab}/nodes"))).unwrap();
+        fs::copy(self.get_path("pool.toml"), self.get_path("machines/pool.toml")).unwrap();
+        let node_directory = format!("{lab}/nodes/{node}");
+        fs::rename(self.get_path(&node_directory), self.get_path("machines").join(&node_directory)).unwrap();
+        let pool = DevPool::open(&self.get_path("machines"), Path::new(EXECUTABLE)).unwrap();
+        pool.start_nodes([pool.find_node(&format!("{lab}.{node}")).unwrap()]).unwrap();
+        self.running_pools.push(pool);
+    }
+
+    fn sign_certificate(&self, file: &str, sponsors: &[&str]) -> Value {
+        let results = sponsors
+            .iter()
+            .map(|lab| self.run(&format!("pool sign {file} --lab-dir {lab} --json")).parse_json());
+        results.reduce(|_, last| last).unwrap()
+    }
+
+    fn count_shards_on(&self, node: &str) -> usize {
+        let locate =
+            |lab| self.run(&format!("--config ada/client.toml locate {lab}:raw/key --json")).parse_json();
+        FOUNDERS
+            .into_iter()
+            .filter(|lab| locate(*lab)["replicas"].as_array().unwrap().contains(&node.into()))
+            .count()
+    }
+
+    fn put_value(&self, lab: &str) {
+        fs::write(self.get_path("value"), lab).unwrap();
+        self.run(&format!("--config {lab}/client.toml namespace create raw --shared")).assert_success();
+        self.run(&format!("--config {lab}/client.toml put value {lab}:raw/key")).assert_success();
+    }
+
+    fn assert_values(&self, reader: &str, owners: &[&str]) {
+        for owner in owners {
+            assert_eq!(
+                self.run(&format!("--config {reader}/client.toml get {owner}:raw/key")).into_text(),
+                *owner
+            );
+        }
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        self.running_pools.clear();
+    }
+}
+
+#[test]
+fn six_labs_found_a_pool_then_admit_a_seventh_drain_a_node_and_remove_the_seventh() {
+    let mut workspace = Workspace::new();
+    FOUNDERS.into_iter().for_each(|lab| workspace.create_lab(lab));
+    workspace.found_pool(&FOUNDERS, "-o pool.toml").assert_success();
+    for lab in FOUNDERS {
+        workspace.run(&format!("lab join --pool pool.toml --lab-dir {lab}")).assert_success();
+        workspace.deploy_node(lab, "n1");
+    }
+    FOUNDERS.into_iter().for_each(|lab| workspace.put_value(lab));
+    workspace.run("pool remove fermi -o early.toml --lab-dir ada").assert_failure(1, "admit another lab");
+    workspace.run("node drain n1 --lab-dir bohr").assert_failure(1, "add one first");
+
+    workspace.create_lab("gauss");
+    workspace.run("node set n1 --weight 1000 --lab-dir gauss").assert_success();
+    workspace.run("pool admit gauss/lab.toml -o admission.toml --lab-dir ada").assert_success();
+    assert_eq!(workspace.sign_certificate("admission.toml", &["bohr", "curie", "ada"])["signature_count"], 3);
+    workspace
+        .run("--config ada/client.toml pool publish admission.toml")
+        .assert_failure(1, "3 sponsors' signatures, but 4");
+    workspace.run("lab join --pool pool.toml --lab-dir gauss").assert_failure(8, "neither a founder");
+    assert_eq!(workspace.sign_certificate("admission.toml", &["dirac"])["published"], true);
+    workspace.run("lab join --pool pool.toml --lab-dir gauss").assert_success();
+    workspace.deploy_node("gauss", "n1");
+    workspace.put_value("gauss");
+    workspace.assert_values("fermi", &["gauss"]);
+    wait_until("the new lab receives a shard", || workspace.count_shards_on("gauss.n1") > 0);
+
+    workspace.add_node("bohr", "n2");
+    workspace.run("node retire n1 --lab-dir bohr").assert_failure(1, "is still a replica");
+    workspace.deploy_node("bohr", "n2");
+    workspace.run("node drain n1 --lab-dir bohr").assert_success();
+    wait_until("the node is drained", || workspace.count_shards_on("bohr.n1") == 0);
+    workspace.run("node drain n1 --wait --lab-dir bohr").assert_success();
+    workspace.run("node retire n1 --lab-dir bohr").assert_success();
+    workspace.run("node set n1 --active --lab-dir bohr").assert_failure(1, "irreversible");
+    workspace.assert_values("gauss", &FOUNDERS);
+
+    workspace.run("pool remove gauss -o removal.toml --lab-dir ada").assert_success();
+    workspace.sign_certificate("removal.toml", &FOUNDERS[1..4]);
+    wait_until("the removed lab is replaced", || workspace.count_shards_on("gauss.n1") == 0);
+    workspace.run("--config gauss/client.toml get ada:raw/key").assert_failure(8, "not a member");
+    workspace.assert_values("bohr", &FOUNDERS);
+}
+
+#[test]
+fn founding_checks_its_inputs_and_keeps_secrets_private() {
+    let mut workspace = Workspace::new();
+    FOUNDERS.into_iter().for_each(|lab| workspace.create_lab(lab));
+    let root_text = fs::read_to_string(workspace.get_path("ada/root.toml")).unwrap();
+    workspace.run("lab create ada --lab-dir ada").assert_failure(1, "already exists");
+    assert_eq!(fs::read_to_string(workspace.get_path("ada/root.toml")).unwrap(), root_text);
+    workspace.run("lab create Ada_Lab --lab-dir other").assert_failure(1, "lowercase ASCII letters");
+    workspace.run("node add n1 --lab-dir ada --address a.invalid:1").assert_failure(1, "already in use");
+    workspace
+        .run("node add ../n2 --lab-dir ada --address a.invalid:1")
+        .assert_failure(1, "lowercase ASCII letters");
+    workspace.run("node add n2 --lab-dir ada --address 0.0.0.0:7400").assert_failure(1, "HOST:PORT");
+    assert!(!workspace.get_path("ada/nodes/n2").exists());
+
+    workspace.found_pool(&FOUNDERS[..5], "-o pool.toml").assert_failure(1, "at least 6 labs");
+    workspace.found_pool(&FOUNDERS[..5], "ada/lab.toml").assert_failure(1, "already in use");
+    let lab_text = fs::read_to_string(workspace.get_path("fermi/lab.toml")).unwrap();
+    fs::write(workspace.get_path("edited.toml"), lab_text.replace("weight = 100", "weight = 900")).unwrap();
+    workspace.found_pool(&FOUNDERS[..5], "edited.toml").assert_failure(1, "signature");
+
+    fs::write(workspace.get_path("windows.toml"), format!("\u{feff}{}", lab_text.replace('\n', "\r\n")))
+        .unwrap();
+    let first = workspace.found_pool(&FOUNDERS[..5], "windows.toml -o first.toml --json").parse_json();
+    let second = workspace.found_pool(&FOUNDERS[1..], "ada/lab.toml -o pool.toml --json").parse_json();
+    assert_eq!(first["pool"], second["pool"]);
+    workspace.found_pool(&FOUNDERS, "--sponsor-count 2").assert_failure(1, "already exists");
+    workspace.found_pool(&FOUNDERS, "--sponsor-count 2 -o other.toml").assert_success();
+    workspace.run("lab join --pool pool.toml --lab-dir ada").assert_success();
+    workspace.run("lab join --pool other.toml --lab-dir ada").assert_failure(1, "another pool");
+
+    workspace.run("user add alice --lab-dir ada --offline").assert_success();
+    for secret in ["root.toml", "client.toml", "nodes/n1/node.toml", "users/alice/client.toml"] {
+        let mode = fs::metadata(workspace.get_path("ada").join(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{secret}");
+    }
+}

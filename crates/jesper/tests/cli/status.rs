@@ -1,0 +1,92 @@
+//! `jesper status`, and what it shows while nodes stop, restart and are destroyed.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use jesper_admin::DevLayout;
+use serde_json::{Value, json};
+
+use crate::harness::{TestPool, wait_until};
+
+const ADDRESS: &str = "lab-00:raw/key";
+
+fn start_pool_with_value(layout: &DevLayout) -> TestPool {
+    let pool = TestPool::start_with(layout);
+    pool.run(0, &["namespace", "create", "raw", "--shared"]).assert_success();
+    pool.run_with_stdin(0, &["put", "-", ADDRESS], &[1; 5000]).assert_success();
+    pool
+}
+
+fn get_status(pool: &TestPool) -> Value {
+    pool.run(0, &["status", "--lab", "lab-00", "--json"]).parse_json()
+}
+
+fn find_problem<'a>(status: &'a Value, kind: &str) -> Option<&'a Value> {
+    status["problems"].as_array().unwrap().iter().find(|problem| problem["kind"] == kind)
+}
+
+#[test]
+fn status_names_stopped_replicas_and_the_loss_of_a_quorum() {
+    let pool = start_pool_with_value(&DevLayout::new(6, 1));
+    wait_until("the pool is healthy", || {
+        pool.run(1, &["status", "--json"]).parse_json()["copy_counts"] == json!({ "5": 6 })
+    });
+    let status = get_status(&pool);
+    assert_eq!((&status["health"], &status["problems"]), (&json!("healthy"), &json!([])));
+    assert!((5000..6000).contains(&status["quota"]["used_bytes"].as_u64().unwrap()));
+    assert_eq!(status["quota"]["limit_bytes"], 10_000_000_000_000u64);
+
+    let replicas = pool.locate_replicas(ADDRESS);
+    replicas[0].kill().unwrap();
+    let status = get_status(&pool);
+    assert_eq!((&status["health"], &status["copy_counts"]), (&json!("degraded"), &json!({ "4": 1 })));
+    assert_eq!(find_problem(&status, "unreachable_node").unwrap()["node"], *replicas[0].name);
+
+    replicas[1..3].iter().for_each(|replica| replica.kill().unwrap());
+    let text = pool.run(0, &["status"]).into_text();
+    assert!(
+        text.contains("critical")
+            && text.contains("2 of 5 copies and no quorum")
+            && text.contains("Next step:"),
+        "{text}"
+    );
+    pool.start_all().unwrap();
+    wait_until("the pool has recovered", || get_status(&pool)["health"] == "healthy");
+}
+
+#[test]
+fn status_reports_possible_loss_by_key_range_after_three_replicas_are_destroyed() {
+    let pool = start_pool_with_value(&DevLayout::new(9, 1));
+    let destroyed = &pool.locate_replicas(ADDRESS)[..3];
+    destroyed.iter().for_each(|node| node.kill().unwrap());
+    for node in destroyed {
+        let lab_directory = format!("pool/{}", node.lab_name);
+        pool.run(0, &["node", "retire", &node.name, "--force", "--lab-dir", &lab_directory]).assert_success();
+    }
+    wait_until("the shard has five copies again", || get_status(&pool)["copy_counts"] == json!({ "5": 1 }));
+    let status = get_status(&pool);
+    let loss = find_problem(&status, "possible_loss").unwrap();
+    assert_eq!((&loss["owner"], &loss["start"], &loss["end"]), (&json!("lab-00"), &json!(""), &Value::Null));
+    assert_eq!(pool.run(0, &["get", ADDRESS]).assert_success().stdout, [1; 5000]);
+}
+
+#[test]
+fn rolling_restart_that_waits_for_health_fails_no_request() {
+    let pool =
+        start_pool_with_value(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
+    let has_started_requests = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| {
+            wait_until("requests have started", || has_started_requests.load(Ordering::Relaxed));
+            for node in pool.nodes() {
+                node.stop().unwrap();
+                pool.start_nodes([node]).unwrap();
+                wait_until("the node has caught up", || get_status(&pool)["health"] == "healthy");
+            }
+        });
+        for index in (0..).take_while(|_| !restarts.is_finished()) {
+            pool.run_with_stdin(0, &["put", "-", ADDRESS], format!("{index}").as_bytes()).assert_success();
+            assert_eq!(pool.run(3, &["get", ADDRESS]).into_text(), format!("{index}"));
+            has_started_requests.store(true, Ordering::Relaxed);
+        }
+    });
+}
