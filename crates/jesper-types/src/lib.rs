@@ -36,3 +36,4 @@ pub use pool::*;
 pub use record::*;
 pub use signing::*;
 pub use verifier::*;
+pub use work::{Acceptance, JobId, TaskId, WorkReceipt, WorkReceiptError, WorkResult, WorkerSettings};

@@ -57,5 +57,6 @@ fn classify_error(error: &(dyn Error + 'static)) -> Option<u8> {
     (error.downcast_ref::<ExitError>().map(|error| error.code as u8))
         .or_else(|| error.downcast_ref().map(jesper_client::Error::get_exit_code))
         .or_else(|| error.downcast_ref().map(jesper_client::ObjectError::get_exit_code))
+        .or_else(|| error.downcast_ref().map(jesper_jobs::JobError::get_exit_code))
         .or_else(|| error.is::<jesper_client::Violation>().then_some(ExitCode::VerificationFailed as u8))
 }

@@ -10,6 +10,7 @@ mod evidence;
 mod gc;
 mod get;
 mod history;
+mod job;
 mod locate;
 mod ls;
 mod namespace;
@@ -18,6 +19,7 @@ mod rm;
 mod snapshot;
 mod stat;
 mod sync;
+mod tier;
 mod verify;
 mod pool_settings;
 mod dev;
@@ -52,6 +54,10 @@ pub enum Command {
     Verify(verify::Arguments),
     /// List and export evidence of forks, and resume a forked shard
     Evidence(evidence::Arguments),
+    /// Run batch jobs on other labs' nodes
+    Job(job::Arguments),
+    /// Show each lab's accepted work and tier, or export a tier claim
+    Tier(tier::Arguments),
     /// Run a pool for development on this machine
     Dev(dev::Arguments),
     /// Create a lab, join a pool and manage the root key
@@ -82,6 +88,8 @@ impl Command {
             Self::Locate(arguments) => locate::run(arguments, context),
             Self::Verify(arguments) => verify::run(arguments, context),
             Self::Evidence(arguments) => evidence::run(arguments, context),
+            Self::Job(arguments) => job::run(arguments, context),
+            Self::Tier(arguments) => tier::run(arguments, context),
             Self::Dev(arguments) => dev::run(arguments, context),
             Self::Lab(arguments) => lab::run(arguments, context),
             Self::Pool(arguments) => pool::run(arguments, context),

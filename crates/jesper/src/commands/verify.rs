@@ -68,6 +68,9 @@ fn verify_file(bytes: &[u8], membership: Membership) -> Result<Statement> {
                 format!("{} {}\nEvidence id: {}", summary.offender, summary.description, summary.id),
             )
         }
+        ProofClaim::Extension { kind, payload } if kind == jesper_jobs::TIER_CLAIM_KIND => {
+            super::tier::describe_claim(&jesper_jobs::verify_tier_claim(&verifier, &payload)?, membership)
+        }
         ProofClaim::Extension { kind, .. } => {
             return Err(Violation::Malformed(format!("unknown claim kind {kind:?}")).into());
         }

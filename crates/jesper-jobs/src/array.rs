@@ -1,0 +1,95 @@
+//! The set of a job's task indexes, in Slurm's `--array` syntax: `0-99`, `1,5,7` or `0-99:10`.
+
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const MAX_RANGES: usize = 1024;
+
+/// Ascending task indexes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaskArray(Vec<IndexRange>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct IndexRange {
+    first: u32,
+    last: u32,
+    step: std::num::NonZeroU32,
+}
+
+impl TaskArray {
+    /// Returns the indexes from 0 to `last` inclusive.
+    pub fn from_last_index(last: u32) -> Self {
+        Self(vec![IndexRange { first: 0, last, step: std::num::NonZeroU32::MIN }])
+    }
+
+    pub fn count_tasks(&self) -> u64 {
+        self.0.iter().map(|range| u64::from(range.last.saturating_sub(range.first) / range.step) + 1).sum()
+    }
+
+    pub fn contains(&self, index: u32) -> bool {
+        self.0.iter().any(|range| {
+            (range.first..=range.last).contains(&index) && (index - range.first) % range.step == 0
+        })
+    }
+
+    pub fn list_indexes(&self) -> impl Iterator<Item = u32> + Send + use<> {
+        self.0
+            .clone()
+            .into_iter()
+            .flat_map(|range| (range.first..=range.last).step_by(range.step.get() as usize))
+    }
+}
+
+impl FromStr for TaskArray {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_part = |part| {
+            parse_range(part)
+                .ok_or_else(|| format!("array range {part:?} is not INDEX, FIRST-LAST or FIRST-LAST:STEP"))
+        };
+        let mut ranges = text.split(',').map(parse_part).collect::<Result<Vec<_>, _>>()?;
+        ranges.sort_by_key(|range| range.first);
+        if ranges.len() > MAX_RANGES {
+            return Err(format!("the array has {} ranges, but the limit is {MAX_RANGES}", ranges.len()));
+        }
+        if !ranges.is_sorted_by(|lower, higher| lower.last < higher.first) {
+            return Err(format!("the ranges of array {text:?} overlap"));
+        }
+        Ok(Self(ranges))
+    }
+}
+
+fn parse_range(text: &str) -> Option<IndexRange> {
+    let (bounds, step) = text.split_once(':').unwrap_or((text, "1"));
+    let (first, last) = bounds.split_once('-').unwrap_or((bounds, bounds));
+    let range = IndexRange {
+        first: first.trim().parse().ok()?,
+        last: last.trim().parse().ok()?,
+        step: step.trim().parse().ok()?,
+    };
+    (range.first <= range.last).then_some(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_and_membership_match_the_listed_indexes() {
+        let array: TaskArray = "20-29:4, 1,5-7".parse().unwrap();
+        let expected = [1, 5, 6, 7, 20, 24, 28];
+        assert_eq!(Vec::from_iter(array.list_indexes()), expected);
+        assert_eq!(Vec::from_iter((0..40).filter(|&index| array.contains(index))), expected);
+        assert_eq!(array.count_tasks(), 7);
+        assert_eq!(TaskArray::from_last_index(u32::MAX).count_tasks(), 1 << 32);
+    }
+
+    #[test]
+    fn invalid_arrays_are_rejected() {
+        for text in ["", "a", "5-1", "-1", "0-9:0", "0-5,5", "1,", "0-4294967296"] {
+            assert!(text.parse::<TaskArray>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! The user's side of jobs: submit, inspect, cancel and fetch results. It keeps no state, so a job
+//! does not depend on the process that submitted it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::join_all,
+    stream::{self, BoxStream},
+};
+use jesper_client::{Address, Client};
+use jesper_types::{JobId, LabId, NodeId, Timestamp, WorkReceipt, get_system_time, wire::Condition};
+
+use crate::{
+    JobError, JobProgress, JobRequest, Result, TaskFailure,
+    protocol::{ServiceRequest, call_node},
+    scheduler::find_scheduler,
+    store::{JobOutcome, JobRecord, JobStore, JobSummary},
+    submit::build_spec,
+};
+
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// The jobs of the client's own lab.
+#[derive(Clone)]
+pub struct JobClient {
+    store: JobStore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum JobState {
+    /// No task is on a worker at the moment.
+    Queued,
+    Running,
+    Completed,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct JobStatus {
+    pub id: JobId,
+    pub name: String,
+    pub state: JobState,
+    pub task_count: u64,
+    pub progress: JobProgress,
+    pub submitted_at: Timestamp,
+    pub scheduler: Option<NodeId>,
+    /// Why the job failed. [`JobClient::get_first_failure`] has the task's own error.
+    pub error: Option<String>,
+}
+
+/// A lab that returned a wrong output in a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExcludedLab {
+    pub lab: LabId,
+    /// The number of its results that were accepted without a rerun before it was caught.
+    pub unconfirmed_count: u64,
+}
+
+impl JobState {
+    pub fn is_terminal(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running)
+    }
+}
+
+impl JobClient {
+    pub fn new(client: Client) -> Self {
+        Self { store: JobStore { client } }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.store.client
+    }
+
+    /// Saves the job and queues it. The same request gives the same id: a failed or cancelled job
+    /// then continues with its unfinished tasks, and any other is left as it is.
+    pub async fn submit_job(&self, request: &JobRequest) -> Result<JobId> {
+        let spec = build_spec(&self.store, request).await?;
+        let header = spec.create_header(&self.store.get_namespace_key()?);
+        let id = header.compute_job_id();
+        match self.get_status(id).await {
+            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {}
+            Ok(_) => return Ok(id),
+            Err(JobError::NotFound(_)) => {
+                self.store.write_record(JobRecord::Spec(id), &spec, Condition::Always).await?
+            }
+            Err(error) => return Err(error),
+        }
+        let summary = JobSummary {
+            name: spec.name,
+            header,
+            options: request.options,
+            submitted_at: get_system_time(),
+            outcome: None,
+        };
+        self.store.write_record(JobRecord::Summary(id), &summary, Condition::Always).await?;
+        self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
+        self.notify_schedulers().await;
+        Ok(id)
+    }
+
+    /// Removes the job from the queue. Its accepted results stay.
+    pub async fn cancel_job(&self, id: JobId) -> Result<()> {
+        if self.is_queued(id).await? {
+            self.client().delete(&JobRecord::Queue(id).to_key()).await?;
+            self.notify_schedulers().await;
+        }
+        Ok(())
+    }
+
+    /// Returns the latest job with the name `reference`, or else the job whose id starts with it.
+    pub async fn resolve_job(&self, reference: &str) -> Result<JobId> {
+        if let Ok(Ok(hash)) = hex::decode(reference).map(TryInto::try_into) {
+            return Ok(JobId(hash));
+        }
+        let summaries = self.read_summaries().await?;
+        if let Some(summary) = summaries.iter().rfind(|summary| summary.name == reference) {
+            return Ok(summary.header.compute_job_id());
+        }
+        let ids = summaries.iter().map(|summary| summary.header.compute_job_id());
+        match Vec::from_iter(ids.filter(|id| !reference.is_empty() && id.to_string().starts_with(reference)))
+            [..]
+        {
+            [id] => Ok(id),
+            [] => Err(JobError::NotFound(format!("no job has the name or id {reference:?}"))),
+            _ => Err(JobError::Invalid(format!("several job ids start with {reference:?}"))),
+        }
+    }
+
+    pub async fn get_status(&self, id: JobId) -> Result<JobStatus> {
+        // A scheduler saves the outcome before it dequeues the job, so the queue is read first.
+        let is_queued = self.is_queued(id).await?;
+        let summary = self.store.read_record(JobRecord::Summary(id)).await?;
+        self.describe_job(
+            summary.ok_or_else(|| JobError::NotFound(format!("no job has the id {id}")))?.0,
+            is_queued,
+        )
+        .await
+    }
+
+    /// Returns all jobs, oldest first.
+    pub async fn list_jobs(&self) -> Result<Vec<JobStatus>> {
+        let queue = self.store.list_job_ids(JobRecord::Queue).await?;
+        let statuses = stream::iter(self.read_summaries().await?).map(|summary| {
+            let is_queued =
+                queue.binary_search_by_key(&summary.header.compute_job_id(), |&(id, _)| id).is_ok();
+            self.describe_job(summary, is_queued)
+        });
+        statuses.buffered(MAX_CONCURRENT_READS).try_collect().await
+    }
+
+    /// Returns the failed task with the lowest index.
+    pub async fn get_first_failure(&self, status: &JobStatus) -> Result<Option<TaskFailure>> {
+        let range = JobRecord::Failure { job: status.id, submitted_at: status.submitted_at, index: 0 }
+            .get_sibling_range();
+        Ok(self.store.read_records(range, 1).await?.pop())
+    }
+
+    pub async fn list_excluded_labs(&self, id: JobId) -> Result<Vec<ExcludedLab>> {
+        let labs = self.store.list_excluded_labs(id).await?;
+        let mut excluded: Vec<_> =
+            labs.into_iter().map(|lab| ExcludedLab { lab, unconfirmed_count: 0 }).collect();
+        let mut receipts = self.list_receipts(id);
+        while !excluded.is_empty()
+            && let Some(receipt) = receipts.try_next().await?
+        {
+            if let Some(entry) = excluded.iter_mut().find(|entry| entry.lab == receipt.result().worker.lab) {
+                entry.unconfirmed_count += u64::from(!receipt.acceptance.is_confirmed);
+            }
+        }
+        Ok(excluded)
+    }
+
+    /// Returns the receipts of the accepted tasks by ascending index.
+    pub fn list_receipts(&self, id: JobId) -> BoxStream<'static, Result<WorkReceipt>> {
+        self.store.list_receipts(id)
+    }
+
+    /// Returns the record that holds the output that `receipt` accepted. An empty output has none.
+    pub fn get_output_address(&self, receipt: &WorkReceipt) -> Option<Address> {
+        let owner = self.client().records().get_membership().get_lab_name(&self.client().lab());
+        (receipt.result().output_size > 0)
+            .then(|| Address { owner, key: JobRecord::Output(*receipt.result()).to_key() })
+    }
+
+    /// Returns the pieces of the output that `receipt` accepted.
+    pub async fn open_output(&self, receipt: &WorkReceipt) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let Some(address) = self.get_output_address(receipt) else { return Ok(stream::empty().boxed()) };
+        let object = self.client().get(self.client().lab(), &address.key).await?;
+        Ok(object.stream_all().map_err(JobError::from).boxed())
+    }
+
+    /// Returns the ascending indexes of the finished tasks that have a log.
+    pub async fn list_logs(&self, id: JobId) -> Result<Vec<u32>> {
+        self.store.list_indexes(JobRecord::Log(id, 0)).await
+    }
+
+    pub async fn read_log(&self, id: JobId, index: u32) -> Result<Bytes> {
+        Ok(self
+            .client()
+            .get(self.client().lab(), &JobRecord::Log(id, index).to_key())
+            .await?
+            .read_all()
+            .await?)
+    }
+
+    async fn is_queued(&self, id: JobId) -> Result<bool> {
+        Ok(self.store.read_record::<()>(JobRecord::Queue(id)).await?.is_some())
+    }
+
+    async fn read_summaries(&self) -> Result<Vec<JobSummary>> {
+        let range = JobRecord::Summary(JobId([0; 32])).get_sibling_range();
+        let mut summaries: Vec<JobSummary> = self.store.read_records(range, u64::MAX).await?;
+        summaries.sort_by_key(|summary| summary.submitted_at);
+        Ok(summaries)
+    }
+
+    async fn describe_job(&self, summary: JobSummary, is_queued: bool) -> Result<JobStatus> {
+        let JobSummary { name, header, submitted_at, outcome, .. } = summary;
+        let (id, task_count) = (header.compute_job_id(), header.array.count_tasks());
+        let state = if is_queued { JobState::Queued } else { JobState::Cancelled };
+        let mut status = JobStatus {
+            id,
+            name,
+            state,
+            task_count,
+            progress: JobProgress::default(),
+            submitted_at,
+            scheduler: None,
+            error: None,
+        };
+        if let Some(JobOutcome { progress, error }) = outcome {
+            let state = if error.is_some() { JobState::Failed } else { JobState::Completed };
+            return Ok(JobStatus { state, progress, error, ..status });
+        }
+        if is_queued
+            && let Some((node, progress)) =
+                find_scheduler(self.client().records(), &self.list_directory_nodes(), id).await
+        {
+            let is_waiting = progress.running_count == 0 && progress.waiting_reason.is_some();
+            let state = if is_waiting { JobState::Queued } else { JobState::Running };
+            return Ok(JobStatus { state, progress, scheduler: Some(node), ..status });
+        }
+        status.progress.accepted_count =
+            self.list_receipts(id).try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?;
+        status.progress.failed_count =
+            self.store.list_indexes(JobRecord::Failure { job: id, submitted_at, index: 0 }).await?.len()
+                as u64;
+        Ok(status)
+    }
+
+    fn list_directory_nodes(&self) -> Vec<NodeId> {
+        self.client().records().get_membership().list_directory_nodes(&self.client().lab())
+    }
+
+    /// A node that misses the notification finds the change when it next reads the queue.
+    async fn notify_schedulers(&self) {
+        let (client, request) =
+            (self.client().records().clone().with_timeout(NOTIFICATION_TIMEOUT), ServiceRequest::ReloadQueue);
+        join_all(
+            self.list_directory_nodes().into_iter().map(|node| call_node::<()>(&client, node, &request)),
+        )
+        .await;
+    }
+}

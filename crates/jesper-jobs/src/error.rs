@@ -1,0 +1,67 @@
+//! Errors of jobs and tallies.
+
+use std::io;
+
+use jesper_client::{Error, ObjectError};
+use jesper_types::wire::Refusal;
+
+pub type Result<T, E = JobError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    #[error(transparent)]
+    Pool(#[from] ObjectError),
+    /// The caller's mistake.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Unavailable(String),
+    /// A tier limit, a missing permission or missing consent.
+    #[error("{0}")]
+    Denied(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl JobError {
+    /// Returns the exit code that the `jesper` command uses for this error.
+    pub fn get_exit_code(&self) -> u8 {
+        match self {
+            Self::Pool(error) => error.get_exit_code(),
+            Self::Io(_) => 1,
+            Self::Invalid(_) => 2,
+            Self::NotFound(_) => 3,
+            Self::Unavailable(_) => 4,
+            Self::Denied(_) => 8,
+        }
+    }
+
+    /// Returns whether the same call can succeed later or on another node.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Unavailable(_)
+                | Self::Pool(ObjectError::Record(
+                    Error::Unavailable(_) | Error::OutcomeUnknown(_) | Error::Verification(_)
+                ))
+        )
+    }
+}
+
+impl From<Error> for JobError {
+    fn from(error: Error) -> Self {
+        Self::Pool(error.into())
+    }
+}
+
+impl From<JobError> for Refusal {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Invalid(message) => Self::Invalid(message),
+            JobError::Denied(message) => Self::PermissionDenied(message),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Batch jobs and work accounting.
+//!
+//! [`JobClient`] submits and inspects jobs. [`JobService`] runs in every node: it executes other
+//! labs' tasks, schedules its own lab's jobs and keeps the lab's tally. [`recount_receipts`] counts
+//! all work from the signed bytes.
+
+mod acceptor;
+mod archive;
+mod array;
+mod attempt;
+mod backoff;
+mod client;
+mod dispatch;
+mod error;
+pub mod protocol;
+pub mod sandbox;
+mod scheduler;
+mod service;
+mod spec;
+mod store;
+mod submit;
+mod tally;
+mod worker;
+
+pub use array::TaskArray;
+pub use attempt::{Attempt, AttemptOutcome, run_attempt};
+pub use client::{ExcludedLab, JobClient, JobState, JobStatus};
+pub use error::{JobError, Result};
+pub use protocol::SERVICE_NAME;
+pub use service::{JobService, ServiceContext};
+pub use spec::{JobHeader, PinnedArchive, PinnedFile, Program, Runtime, TaskDefinition};
+pub use store::{JobProgress, SchedulingOptions, TaskFailure};
+pub use submit::{JobRequest, ProgramSource, Verification};
+pub use tally::*;
+
+/// Runs `function` on a blocking thread and propagates its panic.
+async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(function).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down and is about to drop the caller.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,116 @@
+//! The messages of the `jobs` service. They travel in `Request::Service` on authenticated connections.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use jesper_client::RecordClient;
+use jesper_types::{JobId, LabId, NodeId, Signed, TaskId, WorkResult, decode, encode};
+
+use crate::{Attempt, JobError, JobHeader, PinnedFile, Result, TaskDefinition, sandbox::TaskError};
+
+/// The `name` of this crate's `Request::Service`.
+pub const SERVICE_NAME: &str = "jobs";
+/// Output travels in pages of this size.
+pub const OUTPUT_PAGE_BYTES: usize = 256 << 10;
+/// A worker answers a lease after at most this time, with `Running` if the task has not ended.
+pub(crate) const LEASE_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// A worker stops a task whose lease has not been renewed for this time.
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ServiceRequest {
+    /// From a node of another lab. It returns a [`LeaseReply`].
+    StartLease(Box<Lease>),
+    /// Extends a lease. It returns a [`LeaseReply`].
+    RenewLease {
+        lease_id: u64,
+    },
+    /// Returns the page of a finished task's output at `offset`. The last page ends the lease.
+    ReadOutput {
+        lease_id: u64,
+        offset: u64,
+    },
+    CancelLease {
+        lease_id: u64,
+    },
+    /// This request and the following ones are only for the node's own lab.
+    RunAttempt(Attempt),
+    /// Tells a directory node that the job queue has changed.
+    ReloadQueue,
+    /// Returns the job's progress if this node schedules it.
+    GetProgress(JobId),
+    GetTally,
+    GetTiers,
+    ListPenalizedLabs,
+}
+
+/// A requester's request to run one task. It is soft state on both sides.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Lease {
+    pub lease_id: u64,
+    pub job: JobHeader,
+    pub index: u32,
+    pub definition: TaskDefinition,
+    /// Mounted at `/task`.
+    pub task_input: Option<PinnedFile>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LeaseReply {
+    /// The number of tasks that the worker runs at once.
+    pub slot_count: u32,
+    pub state: LeaseState,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LeaseState {
+    /// No slot became free.
+    Busy,
+    /// The worker does not run this task, for the given reason.
+    Declined(String),
+    Running,
+    Failed {
+        error: TaskError,
+        log: Bytes,
+    },
+    /// `output` is the first page.
+    Succeeded {
+        result: Box<Signed<WorkResult>>,
+        output: Bytes,
+        log: Bytes,
+    },
+}
+
+impl Lease {
+    pub fn get_task_id(&self, requester: LabId) -> TaskId {
+        TaskId { requester, job: self.job.compute_job_id(), index: self.index }
+    }
+}
+
+/// Sends `request` to `node` once.
+pub async fn call_node<T: BorshDeserialize>(
+    client: &RecordClient,
+    node: NodeId,
+    request: &ServiceRequest,
+) -> Result<T> {
+    let reply = client.call_service(node, SERVICE_NAME, encode(request)).await?;
+    decode(&reply)
+        .map_err(|error| JobError::Unavailable(format!("node {node:?} sent a malformed reply: {error}")))
+}
+
+/// Sends `request` to each of `nodes` in turn until one is available.
+pub(crate) async fn call_any_node<T: BorshDeserialize>(
+    client: &RecordClient,
+    nodes: Vec<NodeId>,
+    request: &ServiceRequest,
+) -> Result<T> {
+    let mut last_error = None;
+    for node in nodes {
+        match call_node(client, node, request).await {
+            Err(error) if error.is_transient() => last_error = Some(error),
+            result => return result,
+        }
+    }
+    Err(last_error.unwrap_or_else(|| JobError::Unavailable("the lab has no node".into())))
+}

@@ -1,0 +1,120 @@
+//! The two sandboxes. A task sees its read-only mounts and nothing else of the node: no network,
+//! no keys and no data. Its standard output is the result and its standard error is the log.
+
+mod native;
+mod process_tree;
+mod wasi;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+pub use native::NativeSandbox;
+pub use wasi::WasiSandbox;
+
+/// A log keeps this many of its last bytes.
+pub const MAX_LOG_BYTES: usize = 32 << 10;
+
+/// The limits of one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaskLimits {
+    pub time_ms: u64,
+    pub memory_bytes: u64,
+    pub output_bytes: u64,
+    /// About one unit per WebAssembly instruction. Native commands ignore it.
+    pub fuel: u64,
+}
+
+/// Everything that a run can observe.
+#[derive(Clone, Debug, Default)]
+pub struct Invocation {
+    /// The program's name, then its arguments.
+    pub arguments: Vec<String>,
+    pub variables: Vec<(String, String)>,
+    /// Read-only directories: the host path and the path in the sandbox.
+    pub mounts: Vec<(PathBuf, &'static str)>,
+    pub stdin: Bytes,
+    pub limits: TaskLimits,
+}
+
+#[derive(Debug)]
+pub struct Execution {
+    pub output: Result<Bytes, TaskError>,
+    pub log: Bytes,
+}
+
+/// Why a run produced no output.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum TaskError {
+    #[error("the program exited with status {0}")]
+    Exit(i32),
+    #[error("the program trapped: {0}")]
+    Trap(String),
+    #[error("the program could not start: {0}")]
+    Start(String),
+    #[error("the time limit (--time) was exceeded")]
+    TimeLimit,
+    #[error("the memory limit (--mem) was exceeded")]
+    MemoryLimit,
+    #[error("the output limit (--max-output) was exceeded")]
+    OutputLimit,
+    #[error("the fuel limit (--fuel) was exceeded")]
+    FuelLimit,
+    #[error("the limit of {} processes and threads was exceeded", native::MAX_THREADS)]
+    ThreadLimit,
+}
+
+impl TaskLimits {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.time_ms)
+    }
+}
+
+impl Default for TaskLimits {
+    fn default() -> Self {
+        Self { time_ms: 600_000, memory_bytes: 512 << 20, output_bytes: 16 << 20, fuel: u64::MAX }
+    }
+}
+
+/// Collects a run's standard output and standard error in bounded memory.
+struct Capture {
+    output_limit: u64,
+    /// `None` once `output_limit` has been exceeded.
+    output: Mutex<Option<Vec<u8>>>,
+    log: Mutex<Vec<u8>>,
+}
+
+/// Either [`Capture::append_output`] or [`Capture::append_log`].
+type AppendFunction = fn(&Capture, &[u8]) -> Result<(), TaskError>;
+
+impl Capture {
+    fn new(limits: &TaskLimits) -> Arc<Self> {
+        Arc::new(Self {
+            output_limit: limits.output_bytes,
+            output: Mutex::new(Some(Vec::new())),
+            log: Mutex::default(),
+        })
+    }
+
+    fn append_output(&self, bytes: &[u8]) -> Result<(), TaskError> {
+        let mut output = self.output.lock();
+        output.take_if(|output| (output.len() + bytes.len()) as u64 > self.output_limit);
+        output.as_mut().map(|output| output.extend_from_slice(bytes)).ok_or(TaskError::OutputLimit)
+    }
+
+    fn append_log(&self, bytes: &[u8]) -> Result<(), TaskError> {
+        let mut log = self.log.lock();
+        log.extend_from_slice(bytes);
+        let excess = log.len().saturating_sub(MAX_LOG_BYTES);
+        log.drain(..excess);
+        Ok(())
+    }
+
+    fn finish_execution(&self, status: Result<(), TaskError>) -> Execution {
+        let output = self.output.lock().take().ok_or(TaskError::OutputLimit);
+        let log = std::mem::take(&mut *self.log.lock());
+        Execution { output: output.and_then(|output| status.map(|()| output.into())), log: log.into() }
+    }
+}

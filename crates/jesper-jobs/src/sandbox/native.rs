@@ -1,0 +1,191 @@
+//! The bubblewrap sandbox for native commands. A task gets new user, network, process, IPC and
+//! mount namespaces, the host's system programs read-only, and an empty `/tmp`.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    process::Command,
+};
+
+use super::{
+    AppendFunction, Capture, Execution, Invocation, TaskError, TaskLimits, process_tree::measure_process_tree,
+};
+
+pub(super) const MAX_THREADS: usize = 128;
+const MAX_OPEN_FILES: usize = 256;
+const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT_MS: u64 = 30_000;
+
+/// `/usr/local` and most of `/etc` are omitted, because operators keep configuration there.
+const SYSTEM_PATHS: [&str; 12] = [
+    "/usr/bin",
+    "/usr/sbin",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/libexec",
+    "/usr/share",
+    "/bin",
+    "/sbin",
+    "/lib",
+    "/lib64",
+    "/etc/alternatives",
+    "/etc/ld.so.cache",
+];
+
+const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
+    --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev";
+
+/// The hash seed and the thread count are fixed so that two labs compute the same output.
+const DEFAULT_VARIABLES: [(&str, &str); 6] = [
+    ("PATH", "/env/bin:/usr/bin:/bin"),
+    ("HOME", "/tmp"),
+    ("LANG", "C.UTF-8"),
+    ("PYTHONPATH", "/env"),
+    ("PYTHONHASHSEED", "0"),
+    ("OMP_NUM_THREADS", "1"),
+];
+
+/// Exists only on a machine where bubblewrap has isolated a trial command.
+#[derive(Clone, Debug)]
+pub struct NativeSandbox {
+    bubblewrap_path: PathBuf,
+}
+
+impl NativeSandbox {
+    /// Checks that the sandbox works and that it exposes none of `protected_paths`.
+    pub async fn probe_host(protected_paths: &[PathBuf]) -> Result<Self, String> {
+        let system_paths: Vec<_> =
+            SYSTEM_PATHS.iter().filter_map(|path| Path::new(path).canonicalize().ok()).collect();
+        for path in protected_paths {
+            let path = path.canonicalize().unwrap_or_else(|_| path.clone());
+            if system_paths.iter().any(|system_path| path.starts_with(system_path)) {
+                return Err(format!("{} lies in a system directory that tasks can read", path.display()));
+            }
+        }
+        let bubblewrap_path = std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())
+            .map(|directory| directory.join("bwrap"))
+            .find(|path| path.is_file())
+            .ok_or("bubblewrap (bwrap) is not on PATH")?;
+        let sandbox = Self { bubblewrap_path };
+        let limits = TaskLimits { time_ms: PROBE_TIMEOUT_MS, ..TaskLimits::default() };
+        let trial = sandbox
+            .run_command(Invocation { arguments: vec!["true".into()], limits, ..Invocation::default() })
+            .await;
+        match trial.output {
+            Ok(_) => Ok(sandbox),
+            Err(error) => Err(format!(
+                "bubblewrap does not work ({error}): {}",
+                String::from_utf8_lossy(&trial.log).trim()
+            )),
+        }
+    }
+
+    /// Runs `invocation.arguments`. Dropping the future kills all processes of the task.
+    pub async fn run_command(&self, invocation: Invocation) -> Execution {
+        let capture = Capture::new(&invocation.limits);
+        capture.finish_execution(self.supervise_command(&invocation, &capture).await)
+    }
+
+    async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
+        let mut child =
+            self.build_command(invocation).spawn().map_err(|error| TaskError::Start(error.to_string()))?;
+        let (Some(pid), Some(mut stdin), Some(stdout), Some(stderr)) =
+            (child.id(), child.stdin.take(), child.stdout.take(), child.stderr.take())
+        else {
+            unreachable!("a new child has an id and three pipes");
+        };
+        let write_stdin = async move {
+            // A program may exit without reading its input.
+            stdin.write_all(&invocation.stdin).await.or(Ok(()))
+        };
+        let run = async {
+            tokio::try_join!(
+                write_stdin,
+                copy_pipe(stdout, capture, Capture::append_output),
+                copy_pipe(stderr, capture, Capture::append_log)
+            )?;
+            match child.wait().await.ok().and_then(|status| status.code()) {
+                Some(0) => Ok(()),
+                status => Err(TaskError::Exit(status.unwrap_or(-1))),
+            }
+        };
+        tokio::select! {
+            status = run => status,
+            error = wait_for_excess_usage(pid, invocation.limits.memory_bytes) => Err(error),
+            () = tokio::time::sleep(invocation.limits.get_timeout()) => Err(TaskError::TimeLimit),
+        }
+    }
+
+    fn build_command(&self, invocation: &Invocation) -> Command {
+        let memory_bytes = invocation.limits.memory_bytes.to_string();
+        let mut command = Command::new(&self.bubblewrap_path);
+        // Process 1 of the sandbox is a fork of bubblewrap, so it must not inherit the node's variables.
+        command.env_clear().args(ISOLATION_ARGUMENTS.split_whitespace());
+        for path in SYSTEM_PATHS {
+            command.args(["--ro-bind-try", path, path]);
+        }
+        for (host_path, guest_path) in &invocation.mounts {
+            command.arg("--ro-bind").arg(host_path).arg(guest_path);
+        }
+        for path in ["/tmp", "/dev/shm"] {
+            command.args(["--size", &memory_bytes, "--tmpfs", path]);
+        }
+        command.args([
+            "--remount-ro",
+            "/dev",
+            "--remount-ro",
+            "/",
+            "--chdir",
+            "/tmp",
+            "--",
+            "/usr/bin/prlimit",
+            "--core=0",
+        ]);
+        command.args([
+            format!("--data={memory_bytes}"),
+            format!("--fsize={memory_bytes}"),
+            format!("--nproc={MAX_THREADS}"),
+            format!("--nofile={MAX_OPEN_FILES}"),
+        ]);
+        // The task's variables are set after the limits, or LD_PRELOAD would run code before them.
+        command.args(["--", "/usr/bin/env", "--"]);
+        command.args(DEFAULT_VARIABLES.map(|(name, value)| format!("{name}={value}")));
+        command.args(invocation.variables.iter().map(|(name, value)| format!("{name}={value}")));
+        command.arg("/usr/bin/nice").args(&invocation.arguments);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        command
+    }
+}
+
+async fn copy_pipe(
+    mut pipe: impl AsyncRead + Unpin,
+    capture: &Capture,
+    append: AppendFunction,
+) -> Result<(), TaskError> {
+    let mut buffer = Vec::with_capacity(64 << 10);
+    while pipe.read_buf(&mut buffer).await.map_err(|error| TaskError::Start(error.to_string()))? > 0 {
+        append(capture, &buffer)?;
+        buffer.clear();
+    }
+    Ok(())
+}
+
+async fn wait_for_excess_usage(pid: u32, memory_limit: u64) -> TaskError {
+    loop {
+        tokio::time::sleep(USAGE_POLL_INTERVAL).await;
+        let usage = tokio::task::spawn_blocking(move || measure_process_tree(pid, MAX_THREADS))
+            .await
+            .unwrap_or_default();
+        if usage.thread_count > MAX_THREADS {
+            return TaskError::ThreadLimit;
+        }
+        if usage.memory_bytes > memory_limit {
+            return TaskError::MemoryLimit;
+        }
+    }
+}

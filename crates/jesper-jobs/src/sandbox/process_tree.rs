@@ -1,0 +1,44 @@
+//! Measures a process and its descendants through procfs. Resource limits apply per process, and
+//! an unprivileged node has no control group, so the totals of a task are polled.
+
+use std::fs;
+
+#[derive(Default)]
+pub(super) struct TreeUsage {
+    /// Anonymous and shared memory, with each page counted once.
+    pub memory_bytes: u64,
+    pub thread_count: usize,
+}
+
+/// Stops early once `thread_count` exceeds `max_threads`.
+pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsage {
+    let mut usage = TreeUsage::default();
+    let mut pending = vec![root_pid];
+    while let Some(pid) = pending.pop().filter(|_| usage.thread_count <= max_threads) {
+        let mut memory_bytes = 0;
+        // A process can exit at any moment, so a missing file means no usage.
+        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            let read_file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            usage.thread_count += 1;
+            pending.extend(
+                read_file("children").split_whitespace().filter_map(|child| child.parse::<u32>().ok()),
+            );
+            if memory_bytes == 0 {
+                memory_bytes = sum_fields(&read_file("smaps_rollup"), &["Pss_Anon", "Pss_Shmem", "SwapPss"]);
+            }
+            // A process can hide `smaps_rollup` by making itself undumpable, but not `status`.
+            if memory_bytes == 0 {
+                memory_bytes = sum_fields(&read_file("status"), &["RssAnon", "RssShmem", "VmSwap"]);
+            }
+        }
+        usage.memory_bytes += memory_bytes;
+    }
+    usage
+}
+
+/// Returns the total bytes of the `NAME: VALUE kB` lines of `text` whose name is in `names`.
+fn sum_fields(text: &str, names: &[&str]) -> u64 {
+    let fields =
+        text.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| names.contains(name));
+    fields.filter_map(|(_, value)| value.split_whitespace().next()?.parse::<u64>().ok()).sum::<u64>() << 10
+}

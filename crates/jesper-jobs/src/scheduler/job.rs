@@ -1,0 +1,140 @@
+//! Runs one job to its outcome. It starts from the saved receipts and failures, so any directory
+//! node can take over at any time.
+
+use std::{collections::HashSet, sync::Arc};
+
+use futures::TryStreamExt;
+use jesper_types::{JobId, wire::Condition};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use super::{Scheduler, workers::WorkerPool};
+use crate::{
+    JobProgress, Result,
+    backoff::compute_backoff,
+    spec::JobSpec,
+    store::{JobOutcome, JobRecord, JobSummary},
+};
+
+/// The state that a job's tasks share.
+pub(super) struct JobRun {
+    pub scheduler: Arc<Scheduler>,
+    pub id: JobId,
+    pub summary: JobSummary,
+    pub spec: JobSpec,
+    pub workers: WorkerPool,
+    pub progress: Arc<Mutex<JobProgress>>,
+}
+
+/// Stops the whole job, with the given reason.
+pub(super) struct JobAbort(pub String);
+
+/// Returns once the job has left the queue. The scheduler drops this future if that happens elsewhere.
+pub(super) async fn run_job(
+    scheduler: Arc<Scheduler>,
+    id: JobId,
+    queue_version: u64,
+    progress: Arc<Mutex<JobProgress>>,
+) {
+    retry_until_success(&progress, || async {
+        complete_job(&scheduler, id, &progress).await?;
+        Ok(scheduler
+            .store
+            .client
+            .delete_if(&JobRecord::Queue(id).to_key(), Condition::Version(queue_version))
+            .await?)
+    })
+    .await;
+    scheduler.reload_queue();
+}
+
+/// Retries `operation` with backoff, and shows its last error as the job's waiting reason.
+pub(super) async fn retry_until_success<T, F: Future<Output = Result<T>>>(
+    progress: &Mutex<JobProgress>,
+    operation: impl Fn() -> F,
+) -> T {
+    let mut failure_count = 0u32;
+    loop {
+        match operation().await {
+            Ok(value) => return value,
+            Err(error) => progress.lock().waiting_reason = Some(error.to_string()),
+        }
+        tokio::time::sleep(compute_backoff(failure_count)).await;
+        failure_count = failure_count.saturating_add(1);
+    }
+}
+
+async fn complete_job(
+    scheduler: &Arc<Scheduler>,
+    id: JobId,
+    progress: &Arc<Mutex<JobProgress>>,
+) -> Result<()> {
+    let store = &scheduler.store;
+    let summary = store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
+    let Some((summary, summary_version)) = summary.filter(|(summary, _)| summary.outcome.is_none()) else {
+        return Ok(());
+    };
+    let Some((spec, _)) = store.read_record(JobRecord::Spec(id)).await? else { return Ok(()) };
+    let mut finished: HashSet<u32> =
+        store.list_receipts(id).map_ok(|receipt| receipt.result().task.index).try_collect().await?;
+    let accepted_count = finished.len() as u64;
+    finished.extend(
+        store
+            .list_indexes(JobRecord::Failure { job: id, submitted_at: summary.submitted_at, index: 0 })
+            .await?,
+    );
+    *progress.lock() = JobProgress {
+        accepted_count,
+        failed_count: finished.len() as u64 - accepted_count,
+        ..Default::default()
+    };
+
+    let workers = WorkerPool::new(
+        store.client.records().clone(),
+        summary.options.max_parallel,
+        store.list_excluded_labs(id).await?,
+    );
+    let run = Arc::new(JobRun {
+        scheduler: scheduler.clone(),
+        id,
+        summary,
+        spec,
+        workers,
+        progress: progress.clone(),
+    });
+    let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
+    let final_progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };
+    let summary =
+        JobSummary { outcome: Some(JobOutcome { progress: final_progress, error }), ..run.summary.clone() };
+    store.write_record(JobRecord::Summary(id), &summary, Condition::Version(summary_version)).await
+}
+
+async fn run_tasks(run: &Arc<JobRun>, finished: HashSet<u32>) -> Result<(), JobAbort> {
+    let options = run.summary.options;
+    let mut pending = run.spec.array.list_indexes().filter(move |index| !finished.contains(index));
+    let mut tasks = JoinSet::new();
+    loop {
+        let failed_count = run.progress.lock().failed_count;
+        if failed_count >= options.max_failures {
+            return Err(JobAbort(format!(
+                "the job stopped after {failed_count} failed tasks (--max-failures)"
+            )));
+        }
+        for index in pending.by_ref().take(options.max_parallel as usize - tasks.len()) {
+            tasks.spawn(run.clone().run_task(index));
+        }
+        match tasks.join_next().await {
+            Some(Ok(result)) => result?,
+            // The runtime is shutting down, which is no outcome of the job.
+            Some(Err(error)) if error.is_cancelled() => std::future::pending().await,
+            Some(Err(error)) => return Err(JobAbort(error.to_string())),
+            None if failed_count == 0 => return Ok(()),
+            None => {
+                return Err(JobAbort(format!(
+                    "{failed_count} of {} tasks failed",
+                    run.spec.array.count_tasks()
+                )));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The job queue of a lab. Each directory node reads the queue and runs a job unless a directory
+//! node that ranks higher for it does. Two schedulers of one job waste work but are safe, because
+//! a task has one receipt key.
+
+mod job;
+mod task;
+mod workers;
+
+use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{RemoteHandle, join_all},
+    stream,
+};
+use jesper_client::RecordClient;
+use jesper_types::{JobId, NodeId, hash_object};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::{
+    JobProgress, Result,
+    acceptor::Acceptor,
+    protocol::{ServiceRequest, call_node},
+    store::{JobRecord, JobStore},
+    worker::Executor,
+};
+
+/// The queue is read this often while it holds a job. This bounds the time of a failover.
+const ACTIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// An empty queue is read this often, in case a submitter's notification was lost.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Later jobs wait in the queue.
+const MAX_RUNNING_JOBS: usize = 32;
+const MAX_CONCURRENT_VALIDATORS: usize = 4;
+
+pub(crate) struct Scheduler {
+    pub store: JobStore,
+    pub acceptor: Acceptor,
+    pub scratch_directory: PathBuf,
+    node: NodeId,
+    executor: Arc<Executor>,
+    validator_slots: Semaphore,
+    running_jobs: Mutex<HashMap<JobId, RunningJob>>,
+    queue_changed: Notify,
+}
+
+struct RunningJob {
+    queue_version: u64,
+    progress: Arc<Mutex<JobProgress>>,
+    /// Dropping it stops the job and cancels its leases.
+    _task: RemoteHandle<()>,
+}
+
+/// Returns the first of `nodes` that schedules `job`, with its progress.
+pub(crate) async fn find_scheduler(
+    client: &RecordClient,
+    nodes: &[NodeId],
+    job: JobId,
+) -> Option<(NodeId, JobProgress)> {
+    let (client, request) = (client.clone().with_timeout(PROGRESS_TIMEOUT), ServiceRequest::GetProgress(job));
+    let replies =
+        join_all(nodes.iter().map(|&node| call_node::<Option<JobProgress>>(&client, node, &request))).await;
+    nodes.iter().zip(replies).find_map(|(&node, reply)| Some((node, reply.ok()??)))
+}
+
+impl Scheduler {
+    pub fn new(
+        store: JobStore,
+        acceptor: Acceptor,
+        node: NodeId,
+        executor: Arc<Executor>,
+        scratch_directory: PathBuf,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store,
+            acceptor,
+            scratch_directory,
+            node,
+            executor,
+            validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),
+            running_jobs: Mutex::default(),
+            queue_changed: Notify::new(),
+        })
+    }
+
+    pub async fn watch_queue(self: &Arc<Self>) {
+        let mut queue = Vec::new();
+        loop {
+            let is_idle = self.reconcile_jobs(&mut queue).await.is_ok() && queue.is_empty();
+            let interval = if is_idle { IDLE_POLL_INTERVAL } else { ACTIVE_POLL_INTERVAL };
+            tokio::select! {
+                () = self.queue_changed.notified() => {}
+                () = tokio::time::sleep(interval) => {}
+            }
+        }
+    }
+
+    pub fn reload_queue(&self) {
+        self.queue_changed.notify_one();
+    }
+
+    pub fn get_progress(&self, job: JobId) -> Option<JobProgress> {
+        self.running_jobs.lock().get(&job).map(|running| running.progress.lock().clone())
+    }
+
+    /// Starts and stops jobs to match the queue, which replaces `queue`.
+    async fn reconcile_jobs(self: &Arc<Self>, queue: &mut Vec<(JobId, u64)>) -> Result<()> {
+        let nodes = self.store.client.records().get_membership().list_directory_nodes(&self.node.lab);
+        let current = if nodes.contains(&self.node) {
+            self.store.list_job_ids(JobRecord::Queue).await?
+        } else {
+            Vec::new()
+        };
+        let previous = std::mem::replace(queue, current.clone());
+        self.running_jobs.lock().retain(|&job, running| current.contains(&(job, running.queue_version)));
+        let reconcile =
+            |entry| self.reconcile_job(entry, nodes.clone(), previous.binary_search(&entry).is_err());
+        stream::iter(current).for_each_concurrent(MAX_RUNNING_JOBS, reconcile).await;
+        Ok(())
+    }
+
+    async fn reconcile_job(
+        self: &Arc<Self>,
+        (job, queue_version): (JobId, u64),
+        mut nodes: Vec<NodeId>,
+        is_new: bool,
+    ) {
+        let compute_rank = |node: &NodeId| hash_object("jesper.scheduler", &(job, node));
+        nodes.retain(|node| compute_rank(node) > compute_rank(&self.node));
+        // The higher nodes get one poll interval to start a new job.
+        if (is_new && !nodes.is_empty())
+            || find_scheduler(self.store.client.records(), &nodes, job).await.is_some()
+        {
+            self.running_jobs.lock().remove(&job);
+            return;
+        }
+        let mut running_jobs = self.running_jobs.lock();
+        if running_jobs.len() < MAX_RUNNING_JOBS && !running_jobs.contains_key(&job) {
+            let progress = Arc::<Mutex<JobProgress>>::default();
+            let (task, handle) =
+                job::run_job(self.clone(), job, queue_version, progress.clone()).remote_handle();
+            tokio::spawn(task);
+            running_jobs.insert(job, RunningJob { queue_version, progress, _task: handle });
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Runs one task until a result passes the job's acceptance policy or its attempts are used up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jesper_types::{LabId, NodeId, wire::Condition};
+use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
+
+use super::job::{JobAbort, JobRun, retry_until_success};
+use crate::{
+    JobProgress, Program, TaskFailure,
+    backoff::compute_backoff,
+    dispatch::{LeaseError, VerifiedResult, run_lease},
+    protocol::{Lease, LeaseReply, LeaseState},
+    spec::AcceptancePolicy,
+    store::JobRecord,
+};
+
+/// This many lost leases count as one failed attempt, so a task that crashes its workers ends too.
+const MAX_LOST_LEASES: u32 = 8;
+/// An attempt fails when this many labs have all returned different outputs.
+const MAX_DISAGREEING_LABS: usize = 3;
+const NONDETERMINISM_ADVICE: &str = "labs return different outputs, so the program is probably not deterministic; \
+    fix its random seeds, or submit with --validator or --verify none";
+
+/// The result of leasing a task once.
+enum Run {
+    Succeeded(Box<VerifiedResult>),
+    Failed(FailedRun),
+    AlreadyAccepted,
+}
+
+struct FailedRun {
+    worker: NodeId,
+    cause: String,
+    log: Bytes,
+    is_disagreement: bool,
+}
+
+enum Verdict {
+    Accept { run: Box<VerifiedResult>, is_confirmed: bool },
+    NeedsAnotherLab,
+    Reject(FailedRun),
+}
+
+/// Counts one task in `running_count` while it exists.
+struct RunningTask<'a>(&'a Mutex<JobProgress>);
+
+impl<'a> RunningTask<'a> {
+    fn register(progress: &'a Mutex<JobProgress>) -> Self {
+        progress.lock().running_count += 1;
+        Self(progress)
+    }
+}
+
+impl Drop for RunningTask<'_> {
+    fn drop(&mut self) {
+        let mut progress = self.0.lock();
+        progress.running_count = progress.running_count.saturating_sub(1);
+    }
+}
+
+impl JobRun {
+    pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
+        let (mut candidates, mut failed_labs) = (Vec::<VerifiedResult>::new(), Vec::new());
+        loop {
+            let candidate_labs: Vec<_> =
+                candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
+            let verdict =
+                match (self.lease_task(index, &candidate_labs, &failed_labs).await, &self.spec.policy) {
+                    (Run::AlreadyAccepted, _) => break,
+                    (Run::Failed(failure), _) => Verdict::Reject(failure),
+                    (Run::Succeeded(run), AcceptancePolicy::Rerun { percent }) => {
+                        self.compare_outputs(run, &mut candidates, *percent).await?
+                    }
+                    (Run::Succeeded(run), AcceptancePolicy::Validator(validator)) => {
+                        self.validate_output(run, validator).await?
+                    }
+                };
+            match verdict {
+                Verdict::NeedsAnotherLab => {}
+                Verdict::Accept { run, is_confirmed } => {
+                    retry_until_success(&self.progress, || self.scheduler.acceptor.save_output(&run)).await;
+                    retry_until_success(&self.progress, || {
+                        self.scheduler.acceptor.save_receipt(&run, is_confirmed)
+                    })
+                    .await;
+                    break;
+                }
+                Verdict::Reject(failure) => {
+                    failed_labs.push(failure.worker.lab);
+                    let attempt_count = failed_labs.len() as u32;
+                    if attempt_count >= self.summary.options.attempt_limit {
+                        return self.record_failure(index, failure, attempt_count).await;
+                    }
+                    tokio::time::sleep(compute_backoff(attempt_count)).await;
+                }
+            }
+        }
+        let mut progress = self.progress.lock();
+        progress.accepted_count += 1;
+        progress.waiting_reason = None;
+        Ok(())
+    }
+
+    fn create_lease(&self, index: u32) -> Lease {
+        let task_input = self.spec.task_inputs.get(index as usize).cloned();
+        Lease {
+            lease_id: rand::random(),
+            job: self.summary.header.clone(),
+            index,
+            definition: self.spec.definition.clone(),
+            task_input,
+        }
+    }
+
+    /// Runs the task once, outside `forbidden_labs` and if possible outside `avoided_labs`.
+    async fn lease_task(&self, index: u32, forbidden_labs: &[LabId], avoided_labs: &[LabId]) -> Run {
+        let client = self.scheduler.store.client.records();
+        let (mut lost_lease_count, mut was_refused) = (0, false);
+        loop {
+            let slot = self.workers.acquire_slot(forbidden_labs, avoided_labs).await;
+            let (worker, lease) = (slot.node, self.create_lease(index));
+            // After a refusal, the task counts as running only once a worker says so.
+            let mut running = (!was_refused).then(|| RunningTask::register(&self.progress));
+            let on_first_reply = |reply: &LeaseReply| {
+                slot.set_slot_count(reply.slot_count);
+                if matches!(reply.state, LeaseState::Running) {
+                    running.get_or_insert_with(|| RunningTask::register(&self.progress));
+                }
+            };
+            let result =
+                run_lease(client, worker, &lease, &self.scheduler.scratch_directory, on_first_reply).await;
+            drop(running);
+            slot.release(matches!(result, Err(LeaseError::NotStarted(_) | LeaseError::Lost(_))));
+            if let Ok(delivered) = &result
+                && self.scheduler.acceptor.find_receipt(delivered.result.task).await.is_some()
+            {
+                return Run::AlreadyAccepted;
+            }
+            let error = match result.and_then(|delivered| delivered.verify_signature(client)) {
+                Ok(run) => return Run::Succeeded(Box::new(run)),
+                Err(error) => error,
+            };
+            let failure =
+                FailedRun { worker, cause: error.to_string(), log: Bytes::new(), is_disagreement: false };
+            lost_lease_count += u32::from(matches!(error, LeaseError::Lost(_)));
+            was_refused = true;
+            match error {
+                LeaseError::TaskFailed { log, .. } => return Run::Failed(FailedRun { log, ..failure }),
+                _ if lost_lease_count >= MAX_LOST_LEASES => return Run::Failed(failure),
+                _ => {
+                    self.progress.lock().waiting_reason =
+                        Some(format!("{}: {error}", client.get_membership().get_node_name(&worker)))
+                }
+            }
+        }
+    }
+
+    /// Accepts the first of two equal outputs. `candidates` holds the unconfirmed results of other labs.
+    async fn compare_outputs(
+        &self,
+        run: Box<VerifiedResult>,
+        candidates: &mut Vec<VerifiedResult>,
+        percent: u8,
+    ) -> Result<Verdict, JobAbort> {
+        let worker = run.result.worker;
+        let is_sampled =
+            percent > 0 && (!self.workers.is_confirmed(worker) || rand::random_range(0..100) < percent);
+        if candidates.is_empty() && !is_sampled {
+            return Ok(Verdict::Accept { run, is_confirmed: false });
+        }
+        let Some(position) =
+            candidates.iter().position(|other| other.result.output_digest == run.result.output_digest)
+        else {
+            if candidates.len() + 1 < MAX_DISAGREEING_LABS {
+                candidates.push(*run);
+                return Ok(Verdict::NeedsAnotherLab);
+            }
+            candidates.clear();
+            let cause = format!("{MAX_DISAGREEING_LABS} labs returned different outputs");
+            return Ok(Verdict::Reject(FailedRun {
+                worker,
+                cause,
+                log: run.log.clone(),
+                is_disagreement: true,
+            }));
+        };
+        let first = candidates.remove(position);
+        self.workers.confirm_nodes([first.result.worker, worker]);
+        if let Some(outvoted) = candidates.pop() {
+            let lab = outvoted.result.worker.lab;
+            if !self.workers.exclude_lab(lab) {
+                return Err(JobAbort(NONDETERMINISM_ADVICE.into()));
+            }
+            let store = &self.scheduler.store;
+            retry_until_success(&self.progress, || {
+                store.write_record(JobRecord::Exclusion(self.id, lab), &outvoted.result, Condition::Always)
+            })
+            .await;
+        }
+        Ok(Verdict::Accept { run: Box::new(first), is_confirmed: true })
+    }
+
+    /// Runs `validator` on this node, with the task's mounts and with the output as its standard input.
+    async fn validate_output(
+        &self,
+        run: Box<VerifiedResult>,
+        validator: &Program,
+    ) -> Result<Verdict, JobAbort> {
+        let executor = &self.scheduler.executor;
+        let mut lease = self.create_lease(run.result.task.index);
+        lease.definition.program = validator.clone();
+        let support = executor.check_support(&lease.definition).await;
+        support.map_err(|error| {
+            JobAbort(format!("the requester's own node cannot run the validator: {error}"))
+        })?;
+        let _slot = self.scheduler.validator_slots.acquire().await;
+        let execution = retry_until_success(&self.progress, || async {
+            let mut output = Vec::new();
+            run.output.open_reader().await?.read_to_end(&mut output).await?;
+            executor.execute_task(&lease, output.into()).await
+        })
+        .await;
+        let Err(error) = execution.output else { return Ok(Verdict::Accept { run, is_confirmed: true }) };
+        let cause = format!("the validator rejected the output: {error}");
+        Ok(Verdict::Reject(FailedRun {
+            worker: run.result.worker,
+            cause,
+            log: execution.log,
+            is_disagreement: false,
+        }))
+    }
+
+    async fn record_failure(&self, index: u32, run: FailedRun, attempt_count: u32) -> Result<(), JobAbort> {
+        let (store, job, submitted_at) = (&self.scheduler.store, self.id, self.summary.submitted_at);
+        let failure = TaskFailure { index, worker: run.worker, cause: run.cause, attempt_count };
+        retry_until_success(&self.progress, || async {
+            store.client.put(&JobRecord::Log(job, index).to_key(), run.log.clone()).await?;
+            store
+                .write_record(JobRecord::Failure { job, submitted_at, index }, &failure, Condition::Always)
+                .await
+        })
+        .await;
+        self.progress.lock().failed_count += 1;
+        if run.is_disagreement { Err(JobAbort(NONDETERMINISM_ADVICE.into())) } else { Ok(()) }
+    }
+}

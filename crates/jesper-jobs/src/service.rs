@@ -1,0 +1,140 @@
+//! The entry point for a node process: it starts the worker, scheduler and tally, and authorizes
+//! and routes their requests.
+
+use std::{fs, io, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use jesper_client::Client;
+use jesper_types::{NodeId, Permission, Principal, SecretKey, WorkerSettings, decode, encode, wire::Refusal};
+
+use crate::{
+    JobError, Result, Tiers,
+    acceptor::Acceptor,
+    attempt::handle_attempt,
+    protocol::ServiceRequest,
+    scheduler::Scheduler,
+    store::JobStore,
+    tally::TallyService,
+    worker::{Executor, Worker},
+};
+
+/// The mean time between two polls of the lab's tiers.
+const TICK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct ServiceContext {
+    /// Authenticates with `key` and has the lab's data key.
+    pub client: Client,
+    /// The node key.
+    pub key: SecretKey,
+    /// A directory that only this service uses. Everything in it can be recomputed.
+    pub state_directory: PathBuf,
+    pub settings: WorkerSettings,
+    /// The node's key and data paths. Native tasks are refused if the sandbox would expose one.
+    pub protected_paths: Vec<PathBuf>,
+    /// Receives all earned tiers at the start and after each change. It must not block.
+    pub on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+}
+
+#[derive(Clone)]
+pub struct JobService {
+    worker: Arc<Worker>,
+    scheduler: Arc<Scheduler>,
+    tally: Arc<TallyService>,
+    /// Present if the node offers native commands.
+    native_executor: Option<Arc<Executor>>,
+}
+
+impl JobService {
+    pub fn new(context: ServiceContext) -> io::Result<Self> {
+        let ServiceContext { client, key, state_directory, settings, protected_paths, on_tiers } = context;
+        let scratch_directory = std::path::absolute(state_directory.join("scratch"))?;
+        if scratch_directory.exists() {
+            fs::remove_dir_all(&scratch_directory)?;
+        }
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory)?;
+        let node = NodeId { lab: client.lab(), key: key.public_key() };
+        let tally = TallyService::new(client.records(), node, state_directory, on_tiers);
+        let executor = Arc::new(Executor::new(
+            client.clone(),
+            settings.clone(),
+            scratch_directory.clone(),
+            protected_paths,
+        ));
+        let worker =
+            Worker::new(client.records().clone(), key.clone(), &settings, executor.clone(), tally.clone());
+        let store = JobStore { client };
+        let scheduler = Scheduler::new(
+            store.clone(),
+            Acceptor::new(store, key),
+            node,
+            executor.clone(),
+            scratch_directory,
+        );
+        Ok(Self { worker, scheduler, tally, native_executor: settings.allow_native.then_some(executor) })
+    }
+
+    /// Does the background work. It never returns.
+    pub async fn run(self) {
+        if let Some(executor) = &self.native_executor
+            && let Err(error) = executor.get_native_sandbox().await
+        {
+            tracing::warn!("allow_native is set, but {error}");
+        }
+        let run_ticks = async {
+            loop {
+                self.worker.remove_expired_state();
+                self.tally.poll_tiers().await;
+                tokio::time::sleep(TICK_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
+            }
+        };
+        tokio::join!(self.scheduler.watch_queue(), run_ticks);
+    }
+
+    /// Answers a `Request::Service` whose name is [`crate::SERVICE_NAME`].
+    pub async fn handle_call(&self, principal: Principal, payload: Bytes) -> Result<Bytes, Refusal> {
+        let request =
+            decode(&payload).map_err(|error| Refusal::Invalid(format!("malformed jobs request: {error}")))?;
+        Ok(self.route_request(&principal, request).await?.into())
+    }
+
+    async fn route_request(&self, principal: &Principal, request: ServiceRequest) -> Result<Vec<u8>> {
+        let Scheduler { store, acceptor, scratch_directory, .. } = &*self.scheduler;
+        let membership = store.client.records().get_membership();
+        let require_node = || {
+            let node = principal.node().filter(|node| !membership.is_retired(node));
+            node.ok_or_else(|| JobError::Denied("only a node of the pool may lease tasks".into()))
+        };
+        Ok(match request {
+            ServiceRequest::StartLease(lease) => {
+                encode(&Box::pin(self.worker.start_lease(require_node()?, *lease)).await?)
+            }
+            ServiceRequest::RenewLease { lease_id } => {
+                encode(&self.worker.renew_lease((require_node()?, lease_id)).await?)
+            }
+            ServiceRequest::ReadOutput { lease_id, offset } => {
+                encode(&self.worker.read_output((require_node()?, lease_id), offset)?)
+            }
+            ServiceRequest::CancelLease { lease_id } => {
+                self.worker.cancel_lease((require_node()?, lease_id));
+                Vec::new()
+            }
+            _ if principal.lab() != store.client.lab() => {
+                return Err(JobError::Denied("the request is only for the node's own lab".into()));
+            }
+            ServiceRequest::RunAttempt(attempt) => {
+                membership
+                    .authorize_permission(principal, Permission::Jobs)
+                    .map_err(|error| JobError::Denied(error.to_string()))?;
+                encode(&Box::pin(handle_attempt(store, acceptor, scratch_directory, attempt)).await?)
+            }
+            ServiceRequest::ReloadQueue => {
+                self.scheduler.reload_queue();
+                Vec::new()
+            }
+            ServiceRequest::GetProgress(job) => encode(&self.scheduler.get_progress(job)),
+            ServiceRequest::GetTally => encode(&self.tally.create_current_report().await?),
+            ServiceRequest::GetTiers => encode(&self.tally.handle_poll()),
+            ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
+        })
+    }
+}

@@ -1,0 +1,230 @@
+//! The durable state of a lab's jobs: encrypted records in its `_jobs` namespace, and its receipts.
+//! A scheduler can rebuild everything else from them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use jesper_client::{Client, ObjectError, PutOptions, ReadOptions};
+use jesper_types::{
+    DataKey, JOBS_NAMESPACE, JobId, Key, KeyRange, LabId, NodeId, RECEIPTS_NAMESPACE, Timestamp, WorkReceipt,
+    WorkResult, decode, encode, wire::Condition,
+};
+
+use crate::{JobError, JobHeader, Result};
+
+const MAX_CONCURRENT_READS: usize = 32;
+
+/// Settings that do not affect results. They are not part of the job id, so a resubmission can change them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SchedulingOptions {
+    /// The number of tasks in progress at once.
+    pub max_parallel: u32,
+    /// A task fails after this many failed runs.
+    pub attempt_limit: u32,
+    /// The job stops after this many failed tasks.
+    pub max_failures: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct JobProgress {
+    pub accepted_count: u64,
+    pub failed_count: u64,
+    pub running_count: u64,
+    /// Why the job has made no progress since its last accepted task.
+    pub waiting_reason: Option<String>,
+}
+
+/// The last failed run of a task that has used up its attempts.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TaskFailure {
+    pub index: u32,
+    pub worker: NodeId,
+    pub cause: String,
+    pub attempt_count: u32,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct JobSummary {
+    pub name: String,
+    pub header: JobHeader,
+    pub options: SchedulingOptions,
+    /// Also separates the failures of this submission from those of earlier ones.
+    pub submitted_at: Timestamp,
+    /// `None` while the job is in the queue, and after it is cancelled.
+    pub outcome: Option<JobOutcome>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct JobOutcome {
+    pub progress: JobProgress,
+    /// `None` if every task was accepted.
+    pub error: Option<String>,
+}
+
+/// The records of the `_jobs` namespace.
+pub(crate) enum JobRecord {
+    /// Exists while the job is to be scheduled.
+    Queue(JobId),
+    Summary(JobId),
+    Spec(JobId),
+    /// A program, file or environment, named by its keyed hash.
+    File(blake3::Hash),
+    /// The digest in the key keeps a losing attempt from replacing the accepted output.
+    Output(WorkResult),
+    Log(JobId, u32),
+    Failure {
+        job: JobId,
+        submitted_at: Timestamp,
+        index: u32,
+    },
+    /// A lab that returned a wrong output for the job.
+    Exclusion(JobId, LabId),
+}
+
+#[derive(Clone)]
+pub(crate) struct JobStore {
+    pub client: Client,
+}
+
+impl Default for SchedulingOptions {
+    fn default() -> Self {
+        Self { max_parallel: 256, attempt_limit: 3, max_failures: 100 }
+    }
+}
+
+impl JobRecord {
+    pub fn to_key(&self) -> Key {
+        build_key(match self {
+            Self::Queue(job) => format!("queue/{job}"),
+            Self::Summary(job) => format!("summary/{job}"),
+            Self::Spec(job) => format!("spec/{job}"),
+            Self::File(hash) => format!("file/{hash}"),
+            Self::Output(WorkResult { task, output_digest, .. }) => {
+                format!("output/{}/{:010}/{}", task.job, task.index, hex::encode(output_digest))
+            }
+            Self::Log(job, index) => format!("log/{job}/{index:010}"),
+            Self::Failure { job, submitted_at, index } => format!("failure/{job}/{submitted_at}/{index:010}"),
+            Self::Exclusion(job, lab) => format!("exclusion/{job}/{lab}"),
+        })
+    }
+
+    /// Returns the range of all records whose keys differ from this one's only in the last segment.
+    pub fn get_sibling_range(&self) -> KeyRange {
+        let key = self.to_key();
+        KeyRange::prefix(&key.as_bytes()[..key.as_bytes().len() - get_last_segment(&key).len()])
+    }
+}
+
+/// Returns the text after the last `/` of `key`.
+pub(crate) fn get_last_segment(key: &Key) -> &str {
+    std::str::from_utf8(key.name()).unwrap_or_default().rsplit('/').next().unwrap_or_default()
+}
+
+impl JobStore {
+    pub fn get_namespace_key(&self) -> Result<DataKey> {
+        let key = self.client.data_keys().get_namespace_key(JOBS_NAMESPACE);
+        key.ok_or_else(|| {
+            JobError::Denied("this key has no data key for jobs; it needs the `jobs` permission".into())
+        })
+    }
+
+    /// Returns the decoded value and the version of `record`, or `None` if it is proved absent.
+    pub async fn read_record<T: BorshDeserialize>(&self, record: JobRecord) -> Result<Option<(T, u64)>> {
+        let key = record.to_key();
+        match self.client.get(self.client.lab(), &key).await {
+            Ok(object) => {
+                Ok(Some((decode_value(&key, &object.read_all().await?)?, object.info.header.version)))
+            }
+            Err(ObjectError::Missing { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub async fn write_record(
+        &self,
+        record: JobRecord,
+        value: &(impl BorshSerialize + Sync),
+        condition: Condition,
+    ) -> Result<()> {
+        self.client
+            .put_with(&record.to_key(), encode(value), PutOptions { condition, ..Default::default() })
+            .await?;
+        Ok(())
+    }
+
+    /// Reads the values of the first `limit` records of `range`.
+    pub async fn read_records<T: BorshDeserialize + Send>(
+        &self,
+        range: KeyRange,
+        limit: u64,
+    ) -> Result<Vec<T>> {
+        let reads = self.client.list(self.client.lab(), range, limit).map(|info| async move {
+            let object = self.client.open_object(info?).await?;
+            decode_value(object.info.key(), &object.read_all().await?)
+        });
+        reads.buffered(MAX_CONCURRENT_READS).try_collect().await
+    }
+
+    /// Returns each job that has a `create_record` record, with that record's version.
+    pub async fn list_job_ids(&self, create_record: fn(JobId) -> JobRecord) -> Result<Vec<(JobId, u64)>> {
+        let parse_id = |text: &str| Some(JobId(hex::decode(text).ok()?.try_into().ok()?));
+        self.list_siblings(create_record(JobId([0; 32])), parse_id).await
+    }
+
+    /// Returns the ascending task indexes of the siblings of `record`.
+    pub async fn list_indexes(&self, record: JobRecord) -> Result<Vec<u32>> {
+        Ok(self
+            .list_siblings(record, |text| text.parse().ok())
+            .await?
+            .into_iter()
+            .map(|(index, _)| index)
+            .collect())
+    }
+
+    pub async fn list_excluded_labs(&self, job: JobId) -> Result<Vec<LabId>> {
+        let labs =
+            self.list_siblings(JobRecord::Exclusion(job, LabId::default()), |text| text.parse().ok()).await?;
+        Ok(labs.into_iter().map(|(lab, _)| lab).collect())
+    }
+
+    /// Returns the saved receipts of `job` by ascending index.
+    pub fn list_receipts(&self, job: JobId) -> BoxStream<'static, Result<WorkReceipt>> {
+        let prefix = Key::new(RECEIPTS_NAMESPACE, job.to_string()).expect("a job id is a valid key");
+        let range = KeyRange::prefix(prefix.as_bytes());
+        let pages =
+            self.client.records().scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
+        let records =
+            pages.map_ok(|page| stream::iter(page.into_inner().records).map(Ok::<_, JobError>)).try_flatten();
+        records
+            .map(|record| {
+                record.and_then(|record| decode_value(&record.header.key, &record.value.unwrap_or_default()))
+            })
+            .boxed()
+    }
+
+    async fn list_siblings<T: Send>(
+        &self,
+        record: JobRecord,
+        parse_segment: fn(&str) -> Option<T>,
+    ) -> Result<Vec<(T, u64)>> {
+        let mut headers =
+            self.client.list_headers(self.client.lab(), record.get_sibling_range(), u64::MAX, false);
+        let mut siblings = Vec::new();
+        while let Some(header) = headers.try_next().await? {
+            siblings
+                .extend(parse_segment(get_last_segment(&header.key)).map(|value| (value, header.version)));
+        }
+        Ok(siblings)
+    }
+}
+
+fn build_key(name: String) -> Key {
+    Key::new(JOBS_NAMESPACE, name).expect("job record keys are short")
+}
+
+fn decode_value<T: BorshDeserialize>(key: &Key, value: &[u8]) -> Result<T> {
+    decode(value)
+        .map_err(|_| ObjectError::Malformed { key: key.clone(), reason: "it is not a job record" }.into())
+}

@@ -1,0 +1,109 @@
+//! Tier claims: a proof file with one inclusion proof per work receipt that a lab's tier needs.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_client::{
+    ChangeCursor, Consistency, Error, PageProof, ProofClaim, ProofFile, ProofVerifier, ReadOptions,
+    RecordClient, Violation,
+};
+use jesper_types::{Key, LabId, RECEIPTS_NAMESPACE, ShardId, Succession, WorkReceipt, decode, encode};
+
+use super::{TallyReport, scan::read_receipt_page, verify_receipt_records};
+use crate::Result;
+
+/// The `kind` of a [`ProofClaim::Extension`] that holds a tier claim.
+pub const TIER_CLAIM_KIND: &str = "tier-claim";
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// What a tier claim proves. It says nothing about a fork penalty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VerifiedTierClaim {
+    pub lab: LabId,
+    pub accepted_count: u64,
+    pub tier: usize,
+}
+
+/// Exports the receipts behind the tier that `report` gives `lab`. For the base tier it exports
+/// the progress towards tier 1.
+pub async fn export_tier_claim(client: &RecordClient, report: &TallyReport, lab: LabId) -> Result<ProofFile> {
+    let membership = client.get_membership();
+    let table = membership.tier_table();
+    let cap = table.get_requester_cap(table.compute_tier(&report.list_requester_counts(lab)).max(1));
+    let mut claim = TierClaim { lab, lineages: BTreeMap::new(), receipts: Vec::new() };
+    // The scan has raised the session's watermarks, so a stale read cannot miss these receipts.
+    let options = ReadOptions { consistency: Consistency::AllowStale, ..Default::default() };
+    for (&requester, &count) in report.counts.get(&lab).into_iter().flatten() {
+        let keys = find_receipt_keys(client, requester, lab, count.min(cap) as usize).await?;
+        let reads = stream::iter(keys).map(|key| async move { client.get(requester, &key, options).await });
+        let mut pages = reads.buffered(MAX_CONCURRENT_READS);
+        while let Some(page) = pages.try_next().await? {
+            let mut proof = client.export_page(&page);
+            claim.lineages.insert(proof.shard, std::mem::take(&mut proof.lineage));
+            claim.receipts.push(proof);
+        }
+    }
+    Ok(client
+        .create_proof_file(ProofClaim::Extension { kind: TIER_CLAIM_KIND.into(), payload: encode(&claim) }))
+}
+
+/// Verifies the payload of a tier claim offline, and computes the tier from its receipts.
+pub fn verify_tier_claim(verifier: &ProofVerifier, payload: &[u8]) -> Result<VerifiedTierClaim, Error> {
+    let reject = |cause: &dyn std::fmt::Display| Violation::Malformed(format!("invalid tier claim: {cause}"));
+    let TierClaim { lab, lineages, receipts } = decode(payload).map_err(|error| reject(&error))?;
+    let (mut tasks, mut counts) = (HashSet::new(), BTreeMap::<LabId, u64>::new());
+    for mut proof in receipts {
+        proof.lineage = lineages.get(&proof.shard).ok_or_else(|| reject(&"a shard has no lineage"))?.clone();
+        let page = verifier.verify_record(proof)?;
+        let receipt =
+            verify_receipt_records(page.owner(), &page.records, verifier.membership(), verifier.verifier())
+                .pop();
+        let receipt =
+            receipt.ok_or_else(|| reject(&"a receipt is absent"))?.map_err(|error| reject(&error))?;
+        if receipt.result().worker.lab != lab {
+            return Err(reject(&"a receipt credits another lab").into());
+        }
+        if !tasks.insert(receipt.result().task) {
+            return Err(reject(&"a task is repeated").into());
+        }
+        *counts.entry(page.owner()).or_default() += 1;
+    }
+    let tier = verifier.membership().tier_table().compute_tier(&Vec::from_iter(counts.into_values()));
+    Ok(VerifiedTierClaim { lab, accepted_count: tasks.len() as u64, tier })
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct TierClaim {
+    lab: LabId,
+    /// Stored once per shard; the `lineage` of each receipt's proof is empty.
+    lineages: BTreeMap<ShardId, Vec<Arc<Succession>>>,
+    receipts: Vec<PageProof>,
+}
+
+/// Returns the keys of the first `limit` receipts of `requester` that credit `lab`.
+async fn find_receipt_keys(
+    client: &RecordClient,
+    requester: LabId,
+    lab: LabId,
+    limit: usize,
+) -> Result<Vec<Key>> {
+    let (mut range, mut keys) = (Key::get_namespace_range(RECEIPTS_NAMESPACE), Vec::new());
+    while keys.len() < limit {
+        let page = read_receipt_page(client, requester, &range, &ChangeCursor::default()).await?.into_inner();
+        let credits_lab = |value: &[u8]| {
+            decode::<WorkReceipt>(value).is_ok_and(|receipt| receipt.result().worker.lab == lab)
+        };
+        let records =
+            page.records.into_iter().filter(|record| record.value.as_deref().is_some_and(credits_lab));
+        keys.extend(records.map(|record| record.header.key));
+        let Some(next_start) = page.next_start else { break };
+        range.start = next_start;
+    }
+    keys.truncate(limit);
+    Ok(keys)
+}

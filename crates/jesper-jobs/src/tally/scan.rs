@@ -1,0 +1,245 @@
+//! The proved scan of `_receipts` namespaces. A receipt is written once, so its sequence never
+//! changes, and a cursor of sequences per key range counts it exactly once.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZero,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{FutureExt, StreamExt, stream};
+use jesper_client::{ChangeCursor, Consistency, Error, ProvedPage, ReadOptions, RecordClient, Verified};
+use jesper_types::{
+    Key, KeyRange, LabId, Membership, RECEIPTS_NAMESPACE, ShardId, Verifier, WorkReceipt, WorkReceiptError,
+    wire::{MAX_PAGE_ENTRIES, Record},
+};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{TallyReport, UnreadShard};
+use crate::Result;
+
+const MAX_CONCURRENT_OWNERS: usize = 32;
+const MAX_CONCURRENT_SHARDS: usize = 4;
+
+/// The counts of every requester with the cursors at which they hold.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct TallyState(BTreeMap<LabId, RequesterTally>);
+
+/// One pass over all labs' receipts that advances `state`.
+pub(super) struct Scan<'a> {
+    client: &'a RecordClient,
+    state: &'a Mutex<TallyState>,
+    thread_count: usize,
+    threads: Arc<Semaphore>,
+}
+
+/// Reads every lab's receipts with proofs and verifies both signatures of each, on all cores.
+pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
+    client.refresh_membership().await?;
+    let state = Mutex::default();
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    Scan::new(client, &state, thread_count).scan_pool().await;
+    Ok(state.into_inner().create_report())
+}
+
+/// Verifies records of the `_receipts` namespace of `owner`, with one batch for all signatures.
+pub fn verify_receipt_records(
+    owner: LabId,
+    records: &[Record],
+    membership: &Membership,
+    verifier: &Verifier,
+) -> Vec<Result<WorkReceipt, WorkReceiptError>> {
+    let parse_record = |record: &Record| {
+        WorkReceipt::parse_record(
+            &owner,
+            &record.header.key,
+            record.value.as_deref().unwrap_or_default(),
+            membership,
+        )
+    };
+    let receipts: Vec<_> = records.iter().map(parse_record).collect();
+    if verifier
+        .verify_batch(receipts.iter().flatten().flat_map(|receipt| receipt.create_claims(verifier)).collect())
+    {
+        return receipts;
+    }
+    let verify_singly = |receipt: WorkReceipt| receipt.verify_signatures(verifier).map(|()| receipt);
+    receipts.into_iter().map(|receipt| receipt.and_then(verify_singly)).collect()
+}
+
+/// Reads the next page of unseen receipts. A fork stops fresh reads, but its saved receipts still count.
+pub(super) async fn read_receipt_page(
+    client: &RecordClient,
+    owner: LabId,
+    range: &KeyRange,
+    cursor: &ChangeCursor,
+) -> Result<Verified<ProvedPage>, Error> {
+    let read_page = |consistency| {
+        client.read_changes(
+            owner,
+            range,
+            cursor,
+            MAX_PAGE_ENTRIES,
+            ReadOptions { consistency, ..Default::default() },
+        )
+    };
+    match read_page(Consistency::Fresh).await {
+        Err(Error::Forked(_)) => read_page(Consistency::AllowStale).await,
+        result => result,
+    }
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct RequesterTally {
+    cursor: ChangeCursor,
+    counts_by_worker: BTreeMap<LabId, u64>,
+    invalid_count: u64,
+    /// The shards with a forced seal that were known when `cursor` was last reset.
+    forced_shards: BTreeSet<ShardId>,
+    /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
+    needs_reset: bool,
+    unread_shards: Vec<UnreadShard>,
+}
+
+impl TallyState {
+    pub fn create_report(&self) -> TallyReport {
+        let mut report = TallyReport::default();
+        for (&requester, tally) in &self.0 {
+            for (&worker, &count) in &tally.counts_by_worker {
+                report.counts.entry(worker).or_default().insert(requester, count);
+            }
+            report.invalid_count += tally.invalid_count;
+            report.unread_shards.extend_from_slice(&tally.unread_shards);
+        }
+        report
+    }
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(client: &'a RecordClient, state: &'a Mutex<TallyState>, thread_count: usize) -> Self {
+        Self { client, state, thread_count, threads: Arc::new(Semaphore::new(thread_count)) }
+    }
+
+    pub async fn scan_pool(&self) {
+        let owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
+        stream::iter(owners).for_each_concurrent(MAX_CONCURRENT_OWNERS, |owner| self.scan_owner(owner)).await;
+    }
+
+    async fn scan_owner(&self, owner: LabId) {
+        loop {
+            let scans =
+                stream::iter(self.partition_receipts(owner).await).map(|range| self.scan_range(owner, range));
+            let unread_shards =
+                scans.buffer_unordered(MAX_CONCURRENT_SHARDS.min(self.thread_count)).concat().boxed().await;
+            let mut state = self.state.lock();
+            let tally = state.0.entry(owner).or_default();
+            if !tally.needs_reset {
+                tally.unread_shards = unread_shards;
+                return;
+            }
+            *tally = RequesterTally {
+                forced_shards: std::mem::take(&mut tally.forced_shards),
+                ..Default::default()
+            };
+        }
+    }
+
+    /// Returns ranges that tile the namespace: one per shard if several threads can use them.
+    async fn partition_receipts(&self, owner: LabId) -> Vec<KeyRange> {
+        let range = Key::get_namespace_range(RECEIPTS_NAMESPACE);
+        if self.thread_count > 1
+            && let Ok(shards) = self.client.list_shards(owner, &range).await
+        {
+            return shards.iter().map(|shard| shard.descriptor.range.intersect(&range)).collect();
+        }
+        vec![range]
+    }
+
+    /// Reads the pages of `range` in order while earlier ones are verified.
+    async fn scan_range(&self, owner: LabId, range: KeyRange) -> Vec<UnreadShard> {
+        let cursor = &self.state.lock().0.entry(owner).or_default().cursor.clone();
+        let pages = stream::unfold(Some(range), |range| async move {
+            let range = range.filter(|range| !range.is_empty())?;
+            let (next_start, page) = match read_receipt_page(self.client, owner, &range, cursor).await {
+                Ok(page) => (page.next_start.clone(), Ok(page)),
+                Err(error) => {
+                    let shard = self
+                        .client
+                        .list_shards(owner, &KeyRange::point(&range.start))
+                        .await
+                        .unwrap_or_default()
+                        .pop();
+                    let unread = UnreadShard {
+                        owner,
+                        shard: shard.as_ref().map(|shard| shard.id),
+                        cause: error.to_string(),
+                    };
+                    (shard.and_then(|shard| shard.descriptor.range.end.clone()), Err(unread))
+                }
+            };
+            // Waiting here, before the next read, bounds the number of pages in memory.
+            let thread = self.threads.clone().acquire_owned().await;
+            Some(((page, thread), next_start.map(|start| KeyRange { start, end: range.end })))
+        });
+        let counted_pages = pages.map(|(page, thread)| async move {
+            let _thread = thread;
+            self.count_page(page?).await
+        });
+        counted_pages
+            .buffer_unordered(self.thread_count + 1)
+            .filter_map(|result| std::future::ready(result.err()))
+            .boxed()
+            .collect()
+            .await
+    }
+
+    async fn count_page(&self, page: Verified<ProvedPage>) -> Result<(), UnreadShard> {
+        let (owner, shard) = (page.owner(), page.shard.id);
+        let (mut page, mut workers) = self.verify_page(page).await;
+        if workers.iter().any(|worker| matches!(worker, Err(WorkReceiptError::UnknownSigner(_)))) {
+            let refresh = self.client.refresh_membership().await;
+            refresh.map_err(|error| UnreadShard { owner, shard: Some(shard), cause: error.to_string() })?;
+            (page, workers) = self.verify_page(page).await;
+        }
+        let mut state = self.state.lock();
+        let tally = state.0.entry(owner).or_default();
+        for succession in
+            self.client.get_lineage(&shard).iter().filter(|succession| succession.seal.forced.is_some())
+        {
+            tally.needs_reset |= tally.forced_shards.insert(succession.certificate.certified.head.shard);
+        }
+        if tally.needs_reset {
+            return Ok(());
+        }
+        for record in tally.cursor.advance(&page) {
+            match &workers[page.records.partition_point(|other| other.header.key < record.header.key)] {
+                Ok(worker) => *tally.counts_by_worker.entry(*worker).or_default() += 1,
+                Err(_) => tally.invalid_count += 1,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `page` with the lab that each of its records credits.
+    async fn verify_page(
+        &self,
+        page: Verified<ProvedPage>,
+    ) -> (Verified<ProvedPage>, Vec<Result<LabId, WorkReceiptError>>) {
+        if page.records.is_empty() {
+            return (page, Vec::new());
+        }
+        let client = self.client.clone();
+        crate::run_blocking(move || {
+            let receipts = verify_receipt_records(
+                page.owner(),
+                &page.records,
+                &client.get_membership(),
+                client.verifier(),
+            );
+            (page, receipts.into_iter().map(|receipt| Ok(receipt?.result().worker.lab)).collect())
+        })
+        .await
+    }
+}

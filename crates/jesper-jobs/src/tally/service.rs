@@ -1,0 +1,159 @@
+//! A lab's tally. Every node polls its lab's first reachable directory node for the tiers, and a
+//! directory node scans when it is polled, so normally one node per lab verifies receipts.
+//! Both files are caches: without them the next scan starts from the beginning.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_client::RecordClient;
+use jesper_types::{FileMode, Hash, LabId, NodeId, decode, encode, hash_object, write_file};
+use parking_lot::Mutex;
+
+use super::{
+    TallyReport, Tiers, check_job_size,
+    scan::{Scan, TallyState},
+};
+use crate::{
+    JobError, Result,
+    protocol::{ServiceRequest, call_any_node},
+};
+
+/// A poll starts a scan if the last one started longer ago than this.
+const SCAN_INTERVAL: Duration = Duration::from_secs(12);
+/// A directory node that nobody polls still scans this often, which bounds its work after a failover.
+const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+/// An unavailable shard delays a scan by this much.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const STATE_FILE_NAME: &str = "tally";
+const TIERS_FILE_NAME: &str = "tiers";
+const CHECKSUM_DOMAIN: &str = "jesper.tally-cache";
+
+pub(crate) struct TallyService {
+    client: RecordClient,
+    node: NodeId,
+    state_directory: PathBuf,
+    state: Mutex<TallyState>,
+    /// Held during a scan.
+    last_scan_start: Arc<tokio::sync::Mutex<Instant>>,
+    earned_tiers: Mutex<Tiers>,
+    on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+}
+
+impl TallyService {
+    pub fn new(
+        client: &RecordClient,
+        node: NodeId,
+        state_directory: PathBuf,
+        on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+    ) -> Arc<Self> {
+        let earned_tiers: Tiers = load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default();
+        on_tiers(earned_tiers.clone());
+        Arc::new(Self {
+            client: client.clone().with_timeout(READ_TIMEOUT),
+            node,
+            state: Mutex::new(load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default()),
+            state_directory,
+            last_scan_start: Arc::new(Instant::now().into()),
+            earned_tiers: Mutex::new(earned_tiers),
+            on_tiers,
+        })
+    }
+
+    /// Adopts the lab's current tiers. It keeps the old ones if no directory node answers.
+    pub async fn poll_tiers(self: &Arc<Self>) {
+        let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
+        if nodes.contains(&self.node) {
+            self.start_scan_if_older(STANDBY_SCAN_INTERVAL);
+        }
+        if let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await {
+            self.raise_tiers(tiers).await;
+        }
+    }
+
+    /// Answers a poll without waiting for the scan that it may start.
+    pub fn handle_poll(self: &Arc<Self>) -> Tiers {
+        self.start_scan_if_older(SCAN_INTERVAL);
+        self.earned_tiers.lock().clone()
+    }
+
+    /// Returns the result of a scan that started after this call. Concurrent calls share one scan.
+    pub async fn create_current_report(self: &Arc<Self>) -> Result<TallyReport> {
+        let (requested_at, service) = (Instant::now(), self.clone());
+        let scan = tokio::spawn(async move {
+            let mut last_scan_start = service.last_scan_start.lock().await;
+            if *last_scan_start < requested_at {
+                service.scan_receipts(&mut last_scan_start).await;
+            }
+            service.state.lock().create_report()
+        });
+        scan.await.map_err(|error| JobError::Unavailable(error.to_string()))
+    }
+
+    /// Checks `task_count` against the job limit of `requester` as this lab has counted it.
+    pub async fn check_job_size(&self, requester: LabId, task_count: u64) -> Result<()> {
+        let membership = self.client.get_membership();
+        let base_result = check_job_size(&membership, requester, 0, task_count);
+        let tier = self.earned_tiers.lock().get(&requester).copied().unwrap_or(0);
+        if base_result.is_ok() || tier == 0 || self.list_penalized_labs().await?.contains(&requester) {
+            return base_result;
+        }
+        check_job_size(&membership, requester, tier, task_count)
+    }
+
+    pub async fn list_penalized_labs(&self) -> Result<BTreeSet<LabId>> {
+        Ok(self.client.get_node_status(self.node).await?.penalized_labs.into_iter().collect())
+    }
+
+    fn start_scan_if_older(self: &Arc<Self>, max_age: Duration) {
+        if let Ok(mut last_scan_start) = self.last_scan_start.clone().try_lock_owned()
+            && last_scan_start.elapsed() > max_age
+        {
+            let service = self.clone();
+            tokio::spawn(async move { service.scan_receipts(&mut last_scan_start).await });
+        }
+    }
+
+    async fn scan_receipts(&self, last_scan_start: &mut Instant) {
+        *last_scan_start = Instant::now();
+        let previous_counts = self.state.lock().create_report().counts;
+        Scan::new(&self.client, &self.state, 1).scan_pool().await;
+        let report = self.state.lock().create_report();
+        self.raise_tiers(report.compute_tiers(self.client.get_membership().tier_table())).await;
+        if report.counts != previous_counts {
+            let state = self.state.lock().clone();
+            save_cache(self.state_directory.join(STATE_FILE_NAME), state).await;
+        }
+    }
+
+    /// Earned tiers never fall, so a directory node that is still catching up cannot lower them.
+    async fn raise_tiers(&self, mut tiers: Tiers) {
+        {
+            let mut earned_tiers = self.earned_tiers.lock();
+            tiers.retain(|lab, tier| Some(&*tier) > earned_tiers.get(lab));
+            if tiers.is_empty() {
+                return;
+            }
+            earned_tiers.append(&mut tiers);
+            tiers.clone_from(&earned_tiers);
+            (self.on_tiers)(tiers.clone());
+        }
+        save_cache(self.state_directory.join(TIERS_FILE_NAME), tiers).await;
+    }
+}
+
+fn load_cache<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Option<T> {
+    let (checksum, value): (Hash, T) = decode(&std::fs::read(path).ok()?).ok()?;
+    (checksum == hash_object(CHECKSUM_DOMAIN, &value)).then_some(value)
+}
+
+async fn save_cache(path: PathBuf, value: impl BorshSerialize) {
+    let contents = encode(&(hash_object(CHECKSUM_DOMAIN, &value), value));
+    if let Err(error) = crate::run_blocking(move || write_file(&path, &contents, FileMode::Public)).await {
+        tracing::warn!("cannot save the tally cache: {error}");
+    }
+}

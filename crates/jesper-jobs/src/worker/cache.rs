@@ -1,0 +1,163 @@
+//! The directories that tasks mount: pinned records, read with proofs and shared between tasks.
+//! The cache is bounded in size and starts empty with each node process.
+
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use borsh::BorshSerialize;
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_client::{Client, GetOptions};
+use jesper_types::{Hash, encode, hash_value};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::{fs, io::AsyncWriteExt, sync::OnceCell};
+
+use crate::{
+    JobError, PinnedArchive, PinnedFile, Result, archive::unpack_archive, run_blocking, spec::validate_paths,
+};
+
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+/// Unused inputs, which can be private, are removed after this time.
+const FILE_RETENTION: Duration = Duration::from_secs(60);
+const ENVIRONMENT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+/// The contents of one mount. The cache key covers the record keys, so a lab that lacks them
+/// cannot obtain another lab's cached plaintext.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(super) enum Content<'a> {
+    Files(&'a [PinnedFile]),
+    Archive(&'a PinnedArchive),
+}
+
+pub(super) struct MountCache {
+    client: Client,
+    directory: PathBuf,
+    max_bytes: u64,
+    /// Each mount with the time at which it expires.
+    entries: Mutex<HashMap<Hash, (Arc<Mount>, Instant)>>,
+}
+
+/// A cached directory. It is not removed while a task holds it.
+pub(super) struct Mount {
+    directory: OnceCell<TempDir>,
+    byte_count: u64,
+}
+
+impl MountCache {
+    /// `directory` must be empty.
+    pub fn new(client: Client, directory: PathBuf, max_bytes: u64) -> Self {
+        Self { client, directory, max_bytes, entries: Mutex::default() }
+    }
+
+    /// Returns the path of a directory that holds `content`, and the handle that keeps it.
+    pub async fn prepare_mount(&self, content: Content<'_>) -> Result<(PathBuf, Arc<Mount>)> {
+        let mount = self.reserve_mount(content)?;
+        let path =
+            mount.directory.get_or_try_init(|| self.download_content(content)).await?.path().to_owned();
+        Ok((path, mount))
+    }
+
+    pub fn remove_expired(&self) {
+        let now = Instant::now();
+        self.entries
+            .lock()
+            .retain(|_, (mount, expires_at)| *expires_at > now || Arc::strong_count(mount) > 1);
+    }
+
+    fn reserve_mount(&self, content: Content) -> Result<Arc<Mount>> {
+        let (byte_count, retention) = match content {
+            Content::Files(files) => {
+                (files.iter().map(|file| file.size).fold(0, u64::saturating_add), FILE_RETENTION)
+            }
+            Content::Archive(archive) => {
+                (archive.file.size.saturating_add(archive.unpacked_bytes), ENVIRONMENT_RETENTION)
+            }
+        };
+        let (cache_key, new_expiry) = (hash_value(&encode(&content)), Instant::now() + retention);
+        let mut entries = self.entries.lock();
+        if let Some((mount, expires_at)) = entries.get_mut(&cache_key) {
+            *expires_at = new_expiry;
+            return Ok(mount.clone());
+        }
+        let create_error = || {
+            JobError::Unavailable(format!(
+                "{byte_count} bytes of inputs do not fit in max_cache_bytes = {}",
+                self.max_bytes
+            ))
+        };
+        let max_other_bytes = self.max_bytes.checked_sub(byte_count).ok_or_else(create_error)?;
+        while entries.values().map(|(mount, _)| mount.byte_count).sum::<u64>() > max_other_bytes {
+            let unused = entries.iter().filter(|(_, (mount, _))| Arc::strong_count(mount) == 1);
+            let evicted_key =
+                *unused.min_by_key(|(_, (_, expires_at))| expires_at).ok_or_else(create_error)?.0;
+            entries.remove(&evicted_key);
+        }
+        let mount = Arc::new(Mount { directory: OnceCell::new(), byte_count });
+        entries.insert(cache_key, (mount.clone(), new_expiry));
+        Ok(mount)
+    }
+
+    async fn download_content(&self, content: Content<'_>) -> Result<TempDir> {
+        let archive = match content {
+            Content::Files(files) => return self.download_files(files).await,
+            Content::Archive(archive) => archive.clone(),
+        };
+        let download = self.download_files(std::slice::from_ref(&archive.file)).await?;
+        let unpacked = TempDir::new_in(&self.directory)?;
+        run_blocking(move || {
+            unpack_archive(&download.path().join(archive.file.path), unpacked.path(), archive.unpacked_bytes)
+                .map_err(|error| JobError::Invalid(format!("cannot unpack the environment: {error}")))?;
+            Ok(unpacked)
+        })
+        .await
+    }
+
+    async fn download_files(&self, files: &[PinnedFile]) -> Result<TempDir> {
+        validate_paths(files)?;
+        let directory = TempDir::new_in(&self.directory)?;
+        let download = |index: usize| self.download_file(&files[index], directory.path());
+        stream::iter(0..files.len())
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_DOWNLOADS, download)
+            .await?;
+        Ok(directory)
+    }
+
+    async fn download_file(&self, file: &PinnedFile, directory: &Path) -> Result<()> {
+        let options = GetOptions {
+            version: Some(file.version),
+            record_key: file.record_key.clone(),
+            ..Default::default()
+        };
+        let object = self.client.get_with(file.owner, &file.key, options).await?;
+        if (object.info.header.value_hash, object.info.size) != (file.value_hash, file.size) {
+            return Err(JobError::Invalid(format!(
+                "version {} of {:?} is not the pinned value",
+                file.version, file.key
+            )));
+        }
+        let path = directory.join(&file.path);
+        fs::create_dir_all(path.parent().unwrap_or(directory)).await?;
+        let mut destination =
+            fs::OpenOptions::new().write(true).create_new(true).mode(0o555).open(&path).await?;
+        let mut pieces = object.stream_all();
+        while let Some(piece) = pieces.try_next().await? {
+            destination.write_all(&piece).await?;
+        }
+        Ok(destination.flush().await?)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        // Removing a large environment takes seconds.
+        if let (Some(directory), Ok(runtime)) = (self.directory.take(), tokio::runtime::Handle::try_current())
+        {
+            runtime.spawn_blocking(|| drop(directory));
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! The worker: it admits other labs' leases, runs their tasks and signs the results. All of its
+//! state is soft. A task stops when its lease is cancelled or is not renewed.
+
+mod cache;
+mod credit;
+mod executor;
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{RemoteHandle, Shared},
+};
+use jesper_client::{Consistency, ReadOptions, RecordClient};
+use jesper_types::{LabId, NodeId, SecretKey, TaskId, WorkResult, WorkerSettings};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+pub(crate) use executor::Executor;
+
+use self::credit::CreditAccount;
+use crate::{
+    JobError, Result,
+    protocol::{LEASE_DURATION, LEASE_POLL_INTERVAL, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES},
+    sandbox::Execution,
+    tally::TallyService,
+};
+
+/// A lease waits this long for a free slot, in arrival order.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Worker {
+    client: RecordClient,
+    key: SecretKey,
+    executor: Arc<Executor>,
+    tally: Arc<TallyService>,
+    slot_count: u32,
+    slots: Arc<Semaphore>,
+    max_unaccepted_results: u32,
+    accounts: Mutex<HashMap<LabId, CreditAccount>>,
+    leases: Mutex<HashMap<LeaseKey, ActiveLease>>,
+}
+
+/// The requesting node and its lease id.
+type LeaseKey = (NodeId, u64);
+
+struct ActiveLease {
+    /// Dropping the last clone stops the task.
+    run: Shared<RemoteHandle<Arc<FinishedRun>>>,
+    expires_at: Instant,
+}
+
+struct FinishedRun {
+    state: LeaseState,
+    output: Bytes,
+    /// The slot stays taken while the output is in memory.
+    _slot: OwnedSemaphorePermit,
+}
+
+impl Worker {
+    pub fn new(
+        client: RecordClient,
+        key: SecretKey,
+        settings: &WorkerSettings,
+        executor: Arc<Executor>,
+        tally: Arc<TallyService>,
+    ) -> Arc<Self> {
+        let count_default_slots =
+            || std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2) as u32);
+        let slot_count = settings.slots.unwrap_or_else(count_default_slots);
+        Arc::new(Self {
+            client,
+            key,
+            executor,
+            tally,
+            slot_count,
+            slots: Arc::new(Semaphore::new(slot_count as usize)),
+            max_unaccepted_results: settings.max_unaccepted_results,
+            accounts: Mutex::default(),
+            leases: Mutex::default(),
+        })
+    }
+
+    pub async fn start_lease(self: &Arc<Self>, requester: NodeId, lease: Lease) -> Result<LeaseReply> {
+        if let Err(error) = self.check_admission(requester.lab, &lease).await {
+            return Ok(self.create_reply(LeaseState::Declined(error.to_string())));
+        }
+        let Ok(Ok(slot)) = timeout(SLOT_TIMEOUT, self.slots.clone().acquire_owned()).await else {
+            return Ok(self.create_reply(LeaseState::Busy));
+        };
+        let lease_key = (requester, lease.lease_id);
+        let (task, run) = self.clone().run_task(requester.lab, lease, slot).remote_handle();
+        tokio::spawn(task);
+        self.leases.lock().insert(
+            lease_key,
+            ActiveLease { run: run.shared(), expires_at: Instant::now() + LEASE_DURATION },
+        );
+        self.renew_lease(lease_key).await
+    }
+
+    /// Extends the lease, and waits briefly for its task to end.
+    pub async fn renew_lease(&self, lease_key: LeaseKey) -> Result<LeaseReply> {
+        let Ok(finished) = timeout(LEASE_POLL_INTERVAL, self.extend_lease(lease_key)?).await else {
+            return Ok(self.create_reply(LeaseState::Running));
+        };
+        if finished.output.len() <= OUTPUT_PAGE_BYTES {
+            self.cancel_lease(lease_key);
+        }
+        Ok(self.create_reply(finished.state.clone()))
+    }
+
+    pub fn read_output(&self, lease_key: LeaseKey, offset: u64) -> Result<Bytes> {
+        let run = self.extend_lease(lease_key)?;
+        let finished = run.peek().filter(|finished| offset < finished.output.len() as u64);
+        let finished = finished
+            .ok_or_else(|| JobError::Invalid(format!("the task has no output at offset {offset}")))?;
+        let mut page = finished.output.slice(offset as usize..);
+        if page.len() <= OUTPUT_PAGE_BYTES {
+            self.cancel_lease(lease_key);
+        }
+        page.truncate(OUTPUT_PAGE_BYTES);
+        Ok(page)
+    }
+
+    pub fn cancel_lease(&self, lease_key: LeaseKey) {
+        self.leases.lock().remove(&lease_key);
+    }
+
+    pub fn remove_expired_state(&self) {
+        let now = Instant::now();
+        self.leases.lock().retain(|_, lease| lease.expires_at > now);
+        self.executor.remove_expired_mounts();
+    }
+
+    fn create_reply(&self, state: LeaseState) -> LeaseReply {
+        LeaseReply { slot_count: self.slot_count, state }
+    }
+
+    fn extend_lease(&self, lease_key: LeaseKey) -> Result<Shared<RemoteHandle<Arc<FinishedRun>>>> {
+        let mut leases = self.leases.lock();
+        let lease = leases
+            .get_mut(&lease_key)
+            .ok_or_else(|| JobError::NotFound("the worker does not hold the lease".into()))?;
+        lease.expires_at = Instant::now() + LEASE_DURATION;
+        Ok(lease.run.clone())
+    }
+
+    async fn check_admission(self: &Arc<Self>, requester: LabId, lease: &Lease) -> Result<()> {
+        if self.slot_count == 0 || requester == self.client.lab() {
+            return Err(JobError::Denied("the node offers no task slots to this lab".into()));
+        }
+        if !lease.job.array.contains(lease.index) {
+            return Err(JobError::Invalid(format!("index {} is not in the job's array", lease.index)));
+        }
+        self.tally.check_job_size(requester, lease.job.array.count_tasks()).await?;
+        self.executor.check_support(&lease.definition).await?;
+        let (samples, is_exhausted) = self.update_account(requester, |account| {
+            (account.select_samples(Instant::now()), account.is_exhausted())
+        });
+        for sample in samples {
+            tokio::spawn(self.clone().check_receipt(sample));
+        }
+        if is_exhausted {
+            return Err(JobError::Denied("the requester has too much unaccepted work on this node".into()));
+        }
+        Ok(())
+    }
+
+    async fn check_receipt(self: Arc<Self>, task: TaskId) {
+        let options =
+            ReadOptions { consistency: Consistency::AllowStale, headers_only: true, ..Default::default() };
+        if self
+            .client
+            .get(task.requester, &task.get_receipt_key(), options)
+            .await
+            .is_ok_and(|page| page.get_live().is_some())
+        {
+            self.update_account(task.requester, |account| account.settle_sample(task));
+        }
+    }
+
+    fn update_account<T>(&self, requester: LabId, update: impl FnOnce(&mut CreditAccount) -> T) -> T {
+        update(
+            self.accounts
+                .lock()
+                .entry(requester)
+                .or_insert_with(|| CreditAccount::new(self.max_unaccepted_results)),
+        )
+    }
+
+    async fn run_task(
+        self: Arc<Self>,
+        requester: LabId,
+        lease: Lease,
+        slot: OwnedSemaphorePermit,
+    ) -> Arc<FinishedRun> {
+        let (task, started_at) = (lease.get_task_id(requester), Instant::now());
+        let record_run = |task| {
+            self.update_account(requester, |account| {
+                account.record_run(task, started_at.elapsed(), Instant::now())
+            })
+        };
+        let (state, output) = match self.executor.execute_task(&lease, Bytes::new()).await {
+            Err(error) => (LeaseState::Declined(format!("cannot prepare the task: {error}")), Bytes::new()),
+            Ok(Execution { output: Err(error), log }) => {
+                record_run(None);
+                (LeaseState::Failed { error, log }, Bytes::new())
+            }
+            Ok(Execution { output: Ok(output), log }) => {
+                record_run(Some(task));
+                let result = WorkResult {
+                    task,
+                    worker: NodeId { lab: self.client.lab(), key: self.key.public_key() },
+                    output_digest: lease
+                        .job
+                        .create_output_hasher(task.index)
+                        .update(&output)
+                        .finalize()
+                        .into(),
+                    output_size: output.len() as u64,
+                };
+                let result = Box::new(self.key.sign(self.client.verifier().pool(), result));
+                (
+                    LeaseState::Succeeded {
+                        result,
+                        output: output.slice(..output.len().min(OUTPUT_PAGE_BYTES)),
+                        log,
+                    },
+                    output,
+                )
+            }
+        };
+        Arc::new(FinishedRun { state, output, _slot: slot })
+    }
+}

@@ -1,0 +1,100 @@
+//! The bubblewrap sandbox. These tests need `bwrap` and `/usr/bin/python3`.
+
+use std::{fs, net::TcpListener, time::Duration};
+
+use jesper_jobs::sandbox::{Execution, Invocation, MAX_LOG_BYTES, NativeSandbox, TaskError, TaskLimits};
+
+async fn run_script(script: &str, customize: impl FnOnce(&mut Invocation)) -> Execution {
+    let limits = TaskLimits { time_ms: 30_000, memory_bytes: 64 << 20, ..TaskLimits::default() };
+    let mut invocation = Invocation {
+        arguments: ["sh", "-c", script].map(String::from).into(),
+        limits,
+        ..Invocation::default()
+    };
+    customize(&mut invocation);
+    NativeSandbox::probe_host(&[]).await.unwrap().run_command(invocation).await
+}
+
+fn count_processes(marker: &str) -> usize {
+    let command_lines = fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
+    command_lines.filter(|command_line| command_line.contains(marker)).count()
+}
+
+#[tokio::test]
+async fn task_reads_only_its_mounts_and_writes_only_tmp() {
+    let directory = tempfile::tempdir().unwrap();
+    let (input_directory, key_path) = (directory.path().join("input"), directory.path().join("node.key"));
+    fs::create_dir(&input_directory).unwrap();
+    fs::write(input_directory.join("a"), "input ").unwrap();
+    fs::write(&key_path, "secret").unwrap();
+    let script = format!(
+        "cat /input/a - /input/../node.key {}; for d in / /input /usr/lib /dev /tmp; do test -w $d && echo $d; done; \
+         echo $GREETING$CARGO_MANIFEST_DIR",
+        key_path.display()
+    );
+    let execution = run_script(&script, |invocation| {
+        invocation.mounts.push((input_directory, "/input"));
+        invocation.variables.push(("GREETING".into(), "hello".into()));
+        invocation.stdin = "stdin ".into();
+    });
+    assert_eq!(execution.await.output.unwrap(), "input stdin /tmp\nhello\n");
+}
+
+#[tokio::test]
+async fn task_cannot_connect_to_a_listener_of_the_host() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let execution = run_script(&format!("bash -c 'echo > /dev/tcp/127.0.0.1/{port}'"), |_| {}).await;
+    assert!(String::from_utf8_lossy(&execution.log).contains("Connection refused"), "{execution:?}");
+    assert!(listener.accept().is_err());
+}
+
+#[tokio::test]
+async fn time_limit_kills_background_processes() {
+    let marker = format!("600.{}", rand::random::<u64>());
+    let execution =
+        run_script(&format!("setsid sleep {marker} & sleep {marker}"), |run| run.limits.time_ms = 500).await;
+    assert_eq!(execution.output, Err(TaskError::TimeLimit));
+    let wait_for_exit = async {
+        while count_processes(&marker) > 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(10), wait_for_exit).await.unwrap();
+}
+
+#[tokio::test]
+async fn memory_limit_covers_one_process_and_the_sum_of_all() {
+    let single = run_script("python3 -c 'bytearray(200_000_000)'", |_| {}).await;
+    assert!(single.log.ends_with(b"MemoryError\n"), "{single:?}");
+    let script =
+        "for i in 1 2 3 4; do python3 -c 'import time; a = b\"x\" * 30_000_000; time.sleep(60)' & done; wait";
+    assert_eq!(run_script(script, |_| {}).await.output, Err(TaskError::MemoryLimit));
+    let script = "for i in 1 2 3; do head -c 30000000 /dev/zero > /tmp/$i || exit 9; done";
+    assert_eq!(run_script(script, |_| {}).await.output, Err(TaskError::Exit(9)));
+}
+
+#[tokio::test]
+async fn process_count_is_limited() {
+    let execution = run_script("for i in $(seq 200); do sleep 20 & done; wait", |_| {}).await;
+    assert!(matches!(execution.output, Err(TaskError::ThreadLimit | TaskError::Exit(_))), "{execution:?}");
+}
+
+#[tokio::test]
+async fn output_is_limited_and_the_log_keeps_its_end() {
+    assert_eq!(run_script("yes", |_| {}).await.output, Err(TaskError::OutputLimit));
+    assert_eq!(run_script("printf 1234", |run| run.limits.output_bytes = 4).await.output.unwrap(), "1234");
+    let execution = run_script("seq 100000 >&2; exit 3", |_| {}).await;
+    assert_eq!((execution.output, execution.log.len()), (Err(TaskError::Exit(3)), MAX_LOG_BYTES));
+    assert!(execution.log.ends_with(b"100000\n"));
+}
+
+#[tokio::test]
+async fn keys_in_a_system_directory_disable_the_sandbox() {
+    let error = NativeSandbox::probe_host(&["/usr/share/jesper/node.key".into()]).await.unwrap_err();
+    assert!(error.contains("tasks can read"), "{error}");
+}

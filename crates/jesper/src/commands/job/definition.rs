@@ -1,0 +1,264 @@
+//! The flags of `job submit`, and job files, whose keys are those flags.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Parser;
+use jesper_client::Address;
+use jesper_jobs::{
+    JobRequest, ProgramSource, SchedulingOptions, TaskArray, Verification, sandbox::TaskLimits,
+};
+use jesper_types::{get_parent_directory, read_toml};
+use toml::Value;
+
+use crate::exit::ExitCode;
+
+/// The keys of a job file whose values are relative to that file.
+const PATH_KEYS: [&str; 4] = ["program", "file", "environment", "validator"];
+
+#[derive(Parser, Debug)]
+#[command(no_binary_name = true)]
+pub struct JobDefinition {
+    /// WASI module, script, executable, or a job file (.toml) whose keys are these flags
+    #[arg(required_unless_present = "wrap")]
+    program: Option<PathBuf>,
+    /// Arguments of the program (after `--` if one starts with a dash)
+    arguments: Vec<String>,
+    /// Shell command to run instead of a program
+    #[arg(long, value_name = "COMMAND", conflicts_with = "program")]
+    wrap: Option<String>,
+    /// Job name [default: the program's file name]
+    #[arg(long, short = 'J', visible_alias = "job-name")]
+    name: Option<String>,
+    /// Task indexes, such as 0-99, 1,5,7 or 0-99:10; a suffix %N runs at most N at once [default: 0%256]
+    #[arg(long, short, value_name = "INDEXES", value_parser = parse_array)]
+    array: Option<(Option<TaskArray>, Option<u32>)>,
+    /// Record, or prefix ending in `/`, that every task reads in /input (repeatable)
+    #[arg(long, value_name = "ADDRESS")]
+    input: Vec<Address>,
+    /// Run one task per record under this prefix; $JESPER_TASK_INPUT is the record's path
+    #[arg(long, value_name = "PREFIX")]
+    each: Option<Address>,
+    /// Local file that every task reads in /job (repeatable)
+    #[arg(long, value_name = "FILE")]
+    file: Vec<PathBuf>,
+    /// Directory, .tar or .tar.gz that workers cache and mount at /env
+    #[arg(long, value_name = "PATH")]
+    environment: Option<PathBuf>,
+    /// Environment variable of every task (repeatable)
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
+    export: Vec<(String, String)>,
+    /// Memory per task, in MiB or with a suffix K, M or G [default: 512M]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    mem: Option<u64>,
+    /// Time per task: minutes, [D-]HH:MM:SS, or a duration such as 30s [default: 10]
+    #[arg(long, short, value_parser = parse_time_ms)]
+    time: Option<u64>,
+    /// Standard output per task, in the units of --mem [default: 16M]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_output: Option<u64>,
+    /// WebAssembly instructions per task [default: unlimited]
+    #[arg(long, value_name = "COUNT")]
+    fuel: Option<u64>,
+    /// Failed runs after which a task fails [default: 3]
+    #[arg(long, value_name = "COUNT")]
+    attempts: Option<u32>,
+    /// Failed tasks after which the job stops [default: 100]
+    #[arg(long, value_name = "COUNT")]
+    max_failures: Option<u64>,
+    /// Results to run again in another lab: all, none or a percentage [default: 5%]
+    #[arg(long, value_name = "SHARE", value_parser = parse_percent)]
+    verify: Option<u8>,
+    /// Program that reads each output on stdin and accepts it with exit status 0, instead of reruns
+    #[arg(long, value_name = "FILE", conflicts_with = "verify")]
+    validator: Option<PathBuf>,
+    /// Consent that other labs' workers read this job's private inputs
+    #[arg(long)]
+    reveal_private_inputs: bool,
+}
+
+impl JobDefinition {
+    /// Builds the request. Flags override the keys of a job file, and extend its lists.
+    pub fn into_request(self) -> Result<JobRequest> {
+        let base = match (&self.program, &self.wrap) {
+            (Some(path), _) if is_job_file(path) => {
+                let mut definition = read_job_file(path)?;
+                definition.name.get_or_insert_with(|| get_file_name(path));
+                definition.into_request()?
+            }
+            (Some(path), _) => JobRequest::new(get_file_name(path), ProgramSource::File(path.clone())),
+            (None, command) => {
+                JobRequest::new("wrap", ProgramSource::Shell(command.clone().unwrap_or_default()))
+            }
+        };
+        let (array, max_parallel) = self.array.unwrap_or_default();
+        let rerun = self.verify.map(|percent| Verification::Rerun { percent });
+        Ok(JobRequest {
+            name: self.name.unwrap_or(base.name),
+            program: base.program,
+            arguments: [base.arguments, self.arguments].concat(),
+            array: array.or(base.array),
+            inputs: [base.inputs, self.input].concat(),
+            each: self.each.or(base.each),
+            files: [base.files, self.file].concat(),
+            environment: self.environment.or(base.environment),
+            variables: [base.variables, self.export].concat(),
+            limits: TaskLimits {
+                time_ms: self.time.unwrap_or(base.limits.time_ms),
+                memory_bytes: self.mem.unwrap_or(base.limits.memory_bytes),
+                output_bytes: self.max_output.unwrap_or(base.limits.output_bytes),
+                fuel: self.fuel.unwrap_or(base.limits.fuel),
+            },
+            verification: self.validator.map(Verification::Validator).or(rerun).unwrap_or(base.verification),
+            options: SchedulingOptions {
+                max_parallel: max_parallel.unwrap_or(base.options.max_parallel),
+                attempt_limit: self.attempts.unwrap_or(base.options.attempt_limit),
+                max_failures: self.max_failures.unwrap_or(base.options.max_failures),
+            },
+            reveal_private_inputs: self.reveal_private_inputs || base.reveal_private_inputs,
+        })
+    }
+}
+
+fn is_job_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "toml")
+}
+
+fn get_file_name(path: &Path) -> String {
+    path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned()
+}
+
+/// Parses the file's keys as flags, so that both have one syntax and one validation.
+fn read_job_file(path: &Path) -> Result<JobDefinition> {
+    let (mut flags, mut programs, mut arguments) = (Vec::new(), Vec::new(), Vec::new());
+    for (key, value) in read_toml::<toml::Table>(path)? {
+        let flag = format!("--{}", key.replace('_', "-"));
+        let format_value = |value: &Value| match value.as_str() {
+            Some(text) if PATH_KEYS.contains(&key.as_str()) => {
+                get_parent_directory(path).join(text).display().to_string()
+            }
+            Some(text) => text.to_owned(),
+            None => value.to_string(),
+        };
+        let texts = match &value {
+            Value::Array(items) => items.iter().map(format_value).collect(),
+            Value::Table(table) => {
+                table.iter().map(|(name, item)| format!("{name}={}", format_value(item))).collect()
+            }
+            single => vec![format_value(single)],
+        };
+        match (flag.as_str(), value.as_bool()) {
+            ("--program", _) => programs = texts,
+            ("--arguments", _) => arguments = texts,
+            ("--reveal-private-inputs", Some(is_set)) => flags.extend(is_set.then_some(flag)),
+            _ => flags.extend(texts.iter().map(|text| format!("{flag}={text}"))),
+        }
+    }
+    let create_error =
+        |cause: &str| ExitCode::Usage.with_message(format!("invalid job file {}: {cause}", path.display()));
+    let has_wrap = flags.iter().any(|flag| flag.starts_with("--wrap="));
+    if programs.len() + usize::from(has_wrap) != 1
+        || programs.iter().any(|program| is_job_file(program.as_ref()))
+    {
+        return Err(create_error("it needs either `wrap` or one `program` that is not a job file"));
+    }
+    JobDefinition::try_parse_from([flags, vec!["--".into()], programs, arguments].concat()).map_err(|error| {
+        create_error(error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "))
+    })
+}
+
+fn parse_array(text: &str) -> Result<(Option<TaskArray>, Option<u32>), String> {
+    let Some((indexes, max_parallel)) = text.split_once('%') else { return Ok((Some(text.parse()?), None)) };
+    let max_parallel =
+        max_parallel.parse().map_err(|_| format!("{max_parallel:?} after % is not a task count"))?;
+    Ok(((!indexes.is_empty()).then(|| indexes.parse()).transpose()?, Some(max_parallel)))
+}
+
+fn parse_variable(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
+}
+
+fn parse_percent(text: &str) -> Result<u8, &'static str> {
+    match text {
+        "all" => Ok(100),
+        "none" => Ok(0),
+        _ => text
+            .trim_end_matches('%')
+            .parse()
+            .ok()
+            .filter(|&percent| percent <= 100)
+            .ok_or("expected all, none or a whole percentage"),
+    }
+}
+
+/// Units are binary and the default unit is MiB, as in Slurm.
+fn parse_size(text: &str) -> Result<u64, &'static str> {
+    let error = "expected a whole number with an optional suffix K, M, G or T";
+    let (number, unit) =
+        text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
+    let shift = match unit.trim().to_ascii_uppercase().as_str() {
+        "K" | "KB" | "KIB" => 10,
+        "" | "M" | "MB" | "MIB" => 20,
+        "G" | "GB" | "GIB" => 30,
+        "T" | "TB" | "TIB" => 40,
+        _ => return Err(error),
+    };
+    number.parse::<u64>().ok().and_then(|count| count.checked_mul(1 << shift)).ok_or(error)
+}
+
+fn parse_time_ms(text: &str) -> Result<u64, &'static str> {
+    let parse_duration = || humantime::parse_duration(text).ok()?.as_millis().try_into().ok();
+    let time_ms = parse_slurm_seconds(text).map(|seconds| seconds * 1000).or_else(parse_duration);
+    time_ms.ok_or("expected minutes, MM:SS, HH:MM:SS, D-HH[:MM[:SS]] or a duration such as 30s")
+}
+
+fn parse_slurm_seconds(text: &str) -> Option<u64> {
+    let (days, clock) = text.split_once('-').map_or((None, text), |(days, clock)| (Some(days), clock));
+    let fields: Vec<u32> =
+        days.into_iter().chain(clock.split(':')).map(|field| field.parse().ok()).collect::<Option<_>>()?;
+    let units: &[u64] = match (days, fields.len()) {
+        (Some(_), 2..=4) => &[86_400, 3600, 60, 1],
+        (None, 3) => &[3600, 60, 1],
+        (None, 1..=2) => &[60, 1],
+        _ => return None,
+    };
+    Some(fields.into_iter().zip(units).map(|(field, unit)| u64::from(field) * unit).sum())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_and_sizes_follow_slurm() {
+        for (text, seconds) in
+            [("5", 300), ("1:30", 90), ("2:00:01", 7201), ("1-2", 93_600), ("1-0:0:5", 86_405), ("45s", 45)]
+        {
+            assert_eq!(parse_time_ms(text), Ok(seconds * 1000), "{text}");
+        }
+        assert_eq!(["512", "2g", "4KB"].map(parse_size), [Ok(512 << 20), Ok(2 << 30), Ok(4096)]);
+        for text in ["", "-1", "1:2:3:4", "many", "99999999999999999999T"] {
+            assert!(parse_time_ms(text).is_err() && parse_size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn flags_override_a_job_file_and_unknown_keys_are_errors() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("job.toml");
+        let load_request = |contents: &str| {
+            std::fs::write(&path, contents).unwrap();
+            JobDefinition::parse_from([path.to_str().unwrap(), "--mem", "1G"]).into_request()
+        };
+        let contents = "\u{feff}program = 'a.py'\r\narguments = ['-n', 3]\r\nmem = 64\r\ntime = 2\r\n[export]\r\nA = 'b=c'\r\n";
+        let request = load_request(contents).unwrap();
+        assert!(
+            matches!(&request.program, ProgramSource::File(program) if *program == directory.path().join("a.py"))
+        );
+        assert_eq!(request.arguments, ["-n", "3"]);
+        assert_eq!(request.variables, [("A".into(), "b=c".into())]);
+        assert_eq!((request.limits.memory_bytes, request.limits.time_ms), (1 << 30, 120_000));
+        assert!(load_request("wrap = 'true'\nmemory = 1").unwrap_err().to_string().contains("memory"));
+        assert!(load_request("program = 'job.toml'").is_err());
+    }
+}

@@ -1,0 +1,85 @@
+//! `jesper job`: submits and inspects the lab's batch jobs.
+
+mod definition;
+mod results;
+mod status;
+
+use anyhow::Result;
+use jesper_jobs::{JobClient, JobState};
+
+use crate::context::{Context, block_on};
+
+#[derive(clap::Args, Debug)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand, Debug)]
+enum Command {
+    /// Run a job array on other labs' nodes and print its id
+    ///
+    /// A task's standard output is its result and its standard error is its log. $JESPER_TASK_INDEX is
+    /// its index. Submitting a failed or cancelled job again continues it.
+    Submit {
+        #[command(flatten)]
+        definition: Box<definition::JobDefinition>,
+        /// Wait for the job to end, and fail unless it completes
+        #[arg(long, short = 'W')]
+        wait: bool,
+    },
+    /// Show the progress of one job, or list all jobs
+    #[command(visible_alias = "list")]
+    Status {
+        /// Job name, id or id prefix
+        job: Option<String>,
+        /// Wait for the job to end, and fail unless it completes
+        #[arg(long, short = 'W', requires = "job")]
+        wait: bool,
+    },
+    /// Print the standard error of finished tasks
+    Logs(results::TaskSelection),
+    /// Print the accepted outputs in index order, or save them as files
+    Results(results::ResultArguments),
+    /// Stop a job. Its accepted results stay
+    Cancel {
+        /// Job name, id or id prefix
+        job: String,
+    },
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let jobs = JobClient::new(context.connect()?);
+        match arguments.command {
+            Command::Submit { definition, wait } => {
+                let id = jobs.submit_job(&definition.into_request()?).await?;
+                if !(wait && context.json) {
+                    context.print_result(&serde_json::json!({ "job_id": id.to_string() }), id)?;
+                }
+                if wait { status::wait_for_job(&jobs, id, context).await } else { Ok(()) }
+            }
+            Command::Status { job: None, .. } => status::list_jobs(&jobs, context).await,
+            Command::Status { job: Some(job), wait: true } => {
+                status::wait_for_job(&jobs, jobs.resolve_job(&job).await?, context).await
+            }
+            Command::Status { job: Some(job), wait: false } => {
+                status::print_status(&jobs, jobs.get_status(jobs.resolve_job(&job).await?).await?, context)
+                    .await
+            }
+            Command::Logs(selection) => results::print_logs(&jobs, selection, context).await,
+            Command::Results(arguments) => results::write_results(&jobs, arguments, context).await,
+            Command::Cancel { job } => {
+                let id = jobs.resolve_job(&job).await?;
+                jobs.cancel_job(id).await?;
+                let status = jobs.get_status(id).await?;
+                anyhow::ensure!(
+                    status.state == JobState::Cancelled,
+                    "the job was not cancelled, because its state is {}",
+                    status.state
+                );
+                status::print_status(&jobs, status, context).await
+            }
+        }
+    })
+}

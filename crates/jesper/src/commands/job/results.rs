@@ -1,0 +1,135 @@
+//! `job results` and `job logs`.
+
+use std::{
+    future::ready,
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::{Context as _, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_jobs::{JobClient, JobState, TaskArray};
+use jesper_types::JobId;
+use serde_json::json;
+
+use super::status::list_exclusions;
+use crate::{
+    context::Context,
+    exit::ExitCode,
+    output::{convert_stdout_error, escape_control_characters, print_json, print_line},
+};
+
+const MAX_CONCURRENT_READS: usize = 64;
+
+#[derive(clap::Args, Debug)]
+pub struct TaskSelection {
+    /// Job name, id or id prefix
+    job: String,
+    /// Only these tasks, in the syntax of --array
+    #[arg(long, value_name = "INDEXES")]
+    task: Option<TaskArray>,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct ResultArguments {
+    #[command(flatten)]
+    selection: TaskSelection,
+    /// Write each output to DIRECTORY/INDEX.out
+    #[arg(long = "output", short, value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+    /// Succeed even if some tasks have no accepted result
+    #[arg(long)]
+    partial: bool,
+}
+
+pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context: &Context) -> Result<()> {
+    let ResultArguments { selection, output_directory, partial } = arguments;
+    let id = jobs.resolve_job(&selection.job).await?;
+    if !partial {
+        require_all_results(jobs, id, &selection).await?;
+    }
+    for exclusion in list_exclusions(jobs, id).await? {
+        eprintln!("{exclusion}");
+    }
+    if let Some(directory) = &output_directory {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let receipts =
+        jobs.list_receipts(id).try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
+    let reads = receipts.map_ok(|receipt| async move { Ok((jobs.open_output(&receipt).await?, receipt)) });
+    let mut outputs = reads.try_buffered(MAX_CONCURRENT_READS);
+    while let Some((mut pieces, receipt)) = outputs.try_next().await? {
+        let result = receipt.result();
+        if let Some(directory) = &output_directory {
+            let path = directory.join(format!("{}.out", result.task.index));
+            let (partial_path, describe_error) =
+                (path.with_extension("partial"), || format!("cannot write {}", path.display()));
+            let mut file = std::fs::File::create(&partial_path).with_context(describe_error)?;
+            while let Some(piece) = pieces.try_next().await? {
+                file.write_all(&piece).with_context(describe_error)?;
+            }
+            std::fs::rename(partial_path, &path).with_context(describe_error)?;
+        } else if !context.json {
+            while let Some(piece) = pieces.try_next().await? {
+                io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
+            }
+        }
+        if context.json {
+            print_json(&json!({
+                "index": result.task.index,
+                "worker": jobs.client().records().get_membership().get_node_name(&result.worker),
+                "is_confirmed": receipt.acceptance.is_confirmed,
+                "size": result.output_size,
+                "address": jobs.get_output_address(&receipt).map(|address| address.to_string()),
+            }))?;
+        }
+    }
+    io::stdout().flush().map_err(convert_stdout_error)
+}
+
+pub async fn print_logs(jobs: &JobClient, selection: TaskSelection, context: &Context) -> Result<()> {
+    let id = jobs.get_status(jobs.resolve_job(&selection.job).await?).await?.id;
+    let indexes = jobs.list_logs(id).await?.into_iter().filter(|&index| selection.contains(index));
+    let reads = stream::iter(indexes)
+        .map(|index| async move { jobs.read_log(id, index).await.map(|log| (index, log)) });
+    let mut logs = reads.buffered(MAX_CONCURRENT_READS);
+    while let Some((index, log)) = logs.try_next().await? {
+        let log = String::from_utf8_lossy(&log);
+        if context.json {
+            print_json(&json!({ "index": index, "log": log }))?;
+        } else {
+            log.lines().try_for_each(|line| {
+                print_line(format_args!("{index}: {}", escape_control_characters(line)))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+impl TaskSelection {
+    fn contains(&self, index: u32) -> bool {
+        self.task.as_ref().is_none_or(|array| array.contains(index))
+    }
+}
+
+/// Fails before any output is written, so that a pipeline never takes a part for the whole.
+async fn require_all_results(jobs: &JobClient, id: JobId, selection: &TaskSelection) -> Result<()> {
+    let status = jobs.get_status(id).await?;
+    let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
+    let selected =
+        jobs.list_receipts(id).map_ok(|receipt| u64::from(selection.contains(receipt.result().task.index)));
+    let accepted_count = selected.try_fold(0, |count, increment| ready(Ok(count + increment))).await?;
+    if accepted_count == expected_count {
+        return Ok(());
+    }
+    let code = if matches!(status.state, JobState::Queued | JobState::Running) {
+        ExitCode::Unavailable
+    } else {
+        ExitCode::Absent
+    };
+    Err(code.with_message(format!(
+        "only {accepted_count} of {expected_count} tasks have a result (job state: {}); pass --partial to get those",
+        status.state
+    )))
+}

@@ -1,0 +1,187 @@
+//! Forged receipts, a worker that returns garbage, and a requester that never countersigns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jesper_client::RecordClient;
+use jesper_jobs::{
+    Attempt, JobHeader, TaskArray, TaskDefinition,
+    protocol::{Lease, LeaseReply, LeaseState, ServiceRequest, call_node},
+    run_attempt,
+};
+use jesper_net::{Endpoint, Handler, Identity, NetError, Rejection, Responder, Session, bind_listener};
+use jesper_types::{
+    LabId, NodeId, PoolId, SecretKey, WorkReceipt, WorkResult, decode, encode,
+    wire::{Refusal, Request, Response},
+};
+
+use super::JobPool;
+
+#[test]
+fn forged_and_repeated_receipts_count_nothing_extra() {
+    let pool = JobPool::start(|_| {});
+    let save_value = |lab_index: usize, task_index, value: Vec<u8>| {
+        let key = pool.sign_receipt(lab_index, 1, task_index).result().task.get_receipt_key();
+        pool.runtime
+            .block_on(pool.clients[lab_index].put(key, value))
+            .map(drop)
+            .map_err(|error| error.to_string())
+    };
+    let (saved, unsaved) = (pool.sign_receipt(0, 1, 0), pool.sign_receipt(0, 1, 1));
+    save_value(0, 0, encode(&saved)).unwrap();
+    let sign_with = |worker_index: usize, acceptor_index: usize| {
+        let mut receipt = unsaved.clone();
+        receipt.worker_signature =
+            pool.node_configs[worker_index].secret_key.sign(pool.get_pool_id(), *unsaved.result()).signature;
+        receipt.acceptance =
+            pool.node_configs[acceptor_index].secret_key.sign(pool.get_pool_id(), unsaved.acceptance.payload);
+        encode(&receipt)
+    };
+    for (lab_index, task_index, value, expected_error) in [
+        (0, 1, sign_with(0, 0), "worker's signature"),
+        (0, 1, sign_with(1, 1), "requester's signature"),
+        (0, 1, encode(&unsaved.acceptance), "two signatures"),
+        (0, 1, encode(&pool.sign_receipt(0, 0, 1)), "own lab"),
+        (0, 1, encode(&saved), "another requester or task"),
+        (1, 0, encode(&saved), "another requester or task"),
+        (0, 0, encode(&saved), ""),
+        (0, 0, encode(&pool.sign_receipt(0, 2, 0)), ""),
+    ] {
+        let error = save_value(lab_index, task_index, value).unwrap_err();
+        assert!(error.contains(expected_error), "expected {expected_error:?} in {error:?}");
+    }
+    assert_eq!(pool.get_accepted_counts(), [0, 1, 0, 0, 0, 0]);
+}
+
+#[test]
+fn worker_that_returns_garbage_is_outvoted_and_earns_nothing() {
+    let pool = JobPool::start(|_| {});
+    let _endpoint = replace_with_garbage_worker(&pool, 3, pool.node_configs[3].secret_key.clone());
+    pool.write_file("index.sh", "echo $JESPER_TASK_INDEX");
+    let status = pool.run_line("job submit index.sh -a 0-59 --wait --json").parse_json();
+    assert_eq!(status["excluded_labs"], serde_json::json!([{ "lab": "lab-03", "unconfirmed_count": 0 }]));
+    assert_eq!(
+        pool.run_line("job results index.sh").into_text(),
+        String::from_iter((0..60).map(|index| format!("{index}\n")))
+    );
+    let counts = pool.get_accepted_counts();
+    assert_eq!((counts[3], counts.iter().sum()), (0, 60));
+}
+
+#[test]
+fn result_with_a_wrong_signature_does_not_occupy_the_receipt_key() {
+    let pool = JobPool::start(|_| {});
+    let _endpoint = replace_with_garbage_worker(&pool, 3, SecretKey::generate());
+    let run_on_lab = |lab_index: usize| {
+        pool.runtime.block_on(run_attempt(
+            &pool.clients[0],
+            Attempt::new_trivial("task", pool.clients[lab_index].lab()),
+        ))
+    };
+    assert!(run_on_lab(3).unwrap_err().to_string().contains("signature"));
+    let receipt: WorkReceipt = run_on_lab(2).unwrap().receipt;
+    // The stored receipt answers before the wrong signature is examined.
+    assert_eq!(run_on_lab(3).unwrap().receipt, receipt);
+    assert_eq!(pool.get_accepted_counts(), [0, 0, 1, 0, 0, 0]);
+}
+
+#[test]
+fn worker_declines_oversized_jobs_and_a_requester_that_never_countersigns() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
+    let (requester, worker) = (&pool.node_configs[0], pool.node_configs[1].get_node_id());
+    let client =
+        RecordClient::new(requester.load_membership().unwrap(), requester.lab, &requester.secret_key);
+    let start_lease = |index, last_index| {
+        let job = JobHeader { array: TaskArray::from_last_index(last_index), secret: [0; 32] };
+        let definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
+        let request = ServiceRequest::StartLease(Box::new(Lease {
+            lease_id: 1,
+            job,
+            index,
+            definition,
+            task_input: None,
+        }));
+        match pool.runtime.block_on(call_node::<LeaseReply>(&client, worker, &request)).unwrap().state {
+            LeaseState::Succeeded { .. } => Ok(()),
+            state => Err(format!("{state:?}")),
+        }
+    };
+    assert!(start_lease(0, 10_000).unwrap_err().contains("job limit of lab-00 in tier 0 is 10000 tasks"));
+    assert!(start_lease(10_000, 99).unwrap_err().contains("not in the job's array"));
+    (0..32).for_each(|index| start_lease(index, 99).unwrap());
+    assert!(start_lease(32, 99).unwrap_err().contains("unaccepted work"));
+    for index in 0..100 {
+        pool.runtime
+            .block_on(run_attempt(&pool.clients[2], Attempt::new_trivial(index.to_string(), worker.lab)))
+            .unwrap();
+    }
+    assert!(start_lease(32, 99).is_err());
+}
+
+/// Answers every lease of `requester` at once with a wrong output, signed with `signing_key`.
+#[derive(Clone)]
+struct GarbageWorker {
+    pool: PoolId,
+    node: NodeId,
+    requester: LabId,
+    signing_key: SecretKey,
+}
+
+fn replace_with_garbage_worker(pool: &JobPool, lab_index: usize, signing_key: SecretKey) -> Endpoint {
+    pool.list_lab_nodes(lab_index).for_each(|node| node.kill().unwrap());
+    let config = &pool.node_configs[lab_index];
+    let worker = GarbageWorker {
+        pool: *pool.get_pool_id(),
+        node: config.get_node_id(),
+        requester: pool.clients[0].lab(),
+        signing_key,
+    };
+    let _runtime = pool.runtime.enter();
+    let endpoint = Endpoint::new_node(
+        Identity::new(config.secret_key.seed(), worker.pool.0, config.lab.to_credential()),
+        Arc::new(worker),
+    );
+    tokio::spawn(endpoint.accept_connections(bind_listener(config.listen_address).unwrap()));
+    endpoint
+}
+
+impl GarbageWorker {
+    fn answer_lease(&self, payload: &[u8]) -> Option<Response> {
+        let Request::Service { payload, .. } = decode(payload).ok()? else { return None };
+        let ServiceRequest::StartLease(lease) = decode(&payload).ok()? else { return None };
+        let output = Bytes::from("garbage");
+        let output_digest = lease.job.create_output_hasher(lease.index).update(&output).finalize().into();
+        let result = WorkResult {
+            task: lease.get_task_id(self.requester),
+            worker: self.node,
+            output_digest,
+            output_size: output.len() as u64,
+        };
+        let state = LeaseState::Succeeded {
+            result: Box::new(self.signing_key.sign(&self.pool, result)),
+            output,
+            log: Bytes::new(),
+        };
+        Some(Response::Service(encode(&LeaseReply { slot_count: 8, state }).into()))
+    }
+}
+
+impl Handler for GarbageWorker {
+    fn authorize(&self, _key: &[u8; 32], _credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
+        Ok(Box::new(self.clone()))
+    }
+
+    fn handle_link_down(&self, _key: &[u8; 32], _error: &NetError) {}
+}
+
+impl Session for GarbageWorker {
+    fn handle_message(&mut self, _payload: &[u8]) -> Result<(), Rejection> {
+        Ok(())
+    }
+
+    fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection> {
+        responder
+            .send_response(&self.answer_lease(payload).unwrap_or(Response::Refused(Refusal::CatchingUp)));
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Tallies and recounts over many pages and shards.
+
+use std::{ops::Range, process::Command, time::Instant};
+
+use futures::{StreamExt, stream};
+use jesper_client::Error;
+use jesper_jobs::fetch_tally;
+use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
+
+use super::{JobPool, read_size};
+use crate::harness::{EXECUTABLE, run_command, wait_until};
+
+#[test]
+fn tally_stays_exact_across_pages_splits_and_restarts() {
+    let pool = JobPool::start(|layout| layout.settings.limits.split_record_count = 1500);
+    save_receipts(&pool, 1, 2000..3200);
+    assert_eq!(pool.get_accepted_counts(), [240, 0, 240, 240, 240, 240]);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| save_receipts(&pool, 1, 0..2000));
+        while !writer.is_finished() {
+            assert!(pool.runtime.block_on(fetch_tally(&pool.clients[0])).unwrap().get_total_count() <= 3200);
+        }
+    });
+    let (client, range) = (&pool.clients[1], Key::get_namespace_range(RECEIPTS_NAMESPACE));
+    wait_until("the shard has split", || {
+        pool.runtime.block_on(client.list_shards(client.lab(), &range)).unwrap().len() > 1
+    });
+    pool.list_lab_nodes(0).for_each(|node| node.kill().unwrap());
+    save_receipts(&pool, 1, 3200..3300);
+    pool.start_all().unwrap();
+    assert_eq!(pool.get_accepted_counts(), [660, 0, 660, 660, 660, 660]);
+}
+
+#[test]
+#[ignore = "measurement"]
+fn measure_recount() {
+    let receipt_count = read_size("RECEIPT_COUNT", 300_000);
+    let pool = &JobPool::start(|_| {});
+    std::thread::scope(|scope| {
+        for lab_index in 0..6 {
+            scope.spawn(move || save_receipts(pool, lab_index, 0..receipt_count as u32 / 6));
+        }
+    });
+    for core_count in [1, 2, 4, 8].repeat(3) {
+        let mut command = Command::new("taskset");
+        command.args([
+            "-c",
+            &format!("0-{}", core_count - 1),
+            "/usr/bin/time",
+            "-f",
+            "%U s user, %S s system, %M KB",
+            EXECUTABLE,
+        ]);
+        command.args(["tier", "--recount", "--json", "--config"]).arg(pool.get_client_config_path(0));
+        let started_at = Instant::now();
+        let output = run_command(&mut command, &[]);
+        let rate = receipt_count as f64 / started_at.elapsed().as_secs_f64();
+        println!("{core_count} cores: {rate:.0} receipts/s; {}", output.stderr.trim());
+        let counts = output.parse_json_lines().into_iter().map(|row| row["accepted_count"].as_u64().unwrap());
+        assert_eq!(counts.sum::<u64>(), receipt_count as u64);
+    }
+}
+
+/// Saves receipts of one requester that credit the other five labs in turn.
+fn save_receipts(pool: &JobPool, requester_index: usize, task_indexes: Range<u32>) {
+    pool.runtime.block_on(stream::iter(task_indexes).for_each_concurrent(256, |index| async move {
+        let receipt =
+            pool.sign_receipt(requester_index, (requester_index + 1 + index as usize % 5) % 6, index);
+        let save_receipt =
+            || pool.clients[requester_index].put(receipt.result().task.get_receipt_key(), encode(&receipt));
+        if save_receipt().await.is_err() {
+            let retry = save_receipt().await;
+            assert!(matches!(retry, Ok(_) | Err(Error::Conflict { .. })), "{retry:?}");
+        }
+    }));
+}

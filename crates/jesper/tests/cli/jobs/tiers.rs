@@ -1,0 +1,93 @@
+//! Earning a tier, its enforcement, and tier claims.
+
+use jesper_client::{PageProof, ProofClaim, ProofFile};
+use jesper_jobs::{Attempt, run_attempt};
+use jesper_types::{LabId, ShardId, Succession, Tier, TierTable, decode, encode};
+
+use super::JobPool;
+use crate::harness::wait_until;
+
+/// The payload of a tier claim.
+type ClaimPayload = (LabId, Vec<(ShardId, Vec<Succession>)>, Vec<PageProof>);
+
+/// Tier 1 needs 12 results, at most 4 from one requester.
+fn start_pool() -> JobPool {
+    let tiers = vec![
+        Tier { threshold: 0, quota_bytes: 200_000, max_job_tasks: 5 },
+        Tier { threshold: 12, quota_bytes: 100_000_000, max_job_tasks: 50 },
+    ];
+    JobPool::start(|layout| layout.settings.tier_table = TierTable { min_requesters: 3, tiers })
+}
+
+fn accept_tasks(pool: &JobPool, requester_index: usize, worker_index: usize, task_count: usize) {
+    for index in 0..task_count {
+        let attempt =
+            Attempt::new_trivial(format!("{worker_index}-{index}"), pool.clients[worker_index].lab());
+        pool.runtime.block_on(run_attempt(&pool.clients[requester_index], attempt)).unwrap();
+    }
+}
+
+#[test]
+fn lab_at_its_limits_earns_the_next_tier_and_then_succeeds() {
+    let pool = start_pool();
+    pool.run_line("namespace create raw").assert_success();
+    pool.write_file("value", [1; 60_000]);
+    let (put, submit) = ("put value lab-00:raw/key", "job submit --wrap true -a 0-19 --wait");
+    wait_until("the quota is enforced", || pool.run_line(put).exit_code != Some(0));
+    pool.run_line(put).assert_failure(8, "quota");
+    pool.run_line(submit)
+        .assert_failure(8, "the job has 20 tasks, but the job limit of lab-00 in tier 0 is 5 tasks");
+
+    (1..=3).for_each(|requester_index| accept_tasks(&pool, requester_index, 0, 4));
+    let earned_at = std::time::Instant::now();
+    wait_until("the higher quota applies", || pool.run_line(put).exit_code == Some(0));
+    pool.run_line(submit).assert_success();
+    println!("both succeeded {:.1?} after the last receipt", earned_at.elapsed());
+    assert_eq!(pool.run(4, &["tier", "lab-00", "--json"]).parse_json()["tier"], 1);
+}
+
+#[test]
+fn two_labs_that_accept_each_other_earn_no_tier() {
+    let pool = start_pool();
+    accept_tasks(&pool, 0, 1, 30);
+    accept_tasks(&pool, 1, 0, 30);
+    let row = pool.run_line("tier lab-00 --json").parse_json();
+    assert_eq!((&row["accepted_count"], &row["tier"]), (&30.into(), &0.into()));
+    assert_eq!(
+        row["next_tier"],
+        serde_json::json!({ "missing_count": 8, "requester_cap": 4, "capped_requesters": ["lab-01"] })
+    );
+}
+
+#[test]
+fn tier_claim_verifies_offline_unless_it_is_altered() {
+    let pool = start_pool();
+    for requester_index in 1..=3 {
+        accept_tasks(&pool, requester_index, 5, 2);
+        accept_tasks(&pool, requester_index, 0, 5);
+    }
+    pool.run_line("tier --export claim").assert_success();
+    pool.kill_all().unwrap();
+    let verify = "verify claim --pool pool/pool.toml --json";
+    let verified = pool.run_line(verify).parse_json();
+    assert_eq!(
+        (&verified["lab"], &verified["tier"], &verified["accepted_count"]),
+        (&"lab-00".into(), &1.into(), &12.into())
+    );
+
+    let original = ProofFile::from_bytes(&std::fs::read(pool.get_path("claim")).unwrap()).unwrap();
+    let assert_rejected = |alter: &dyn Fn(&mut ClaimPayload), expected_error| {
+        let mut file = original.clone();
+        let ProofClaim::Extension { payload, .. } = &mut file.claim else {
+            panic!("the file holds no tier claim")
+        };
+        let mut claim = decode(payload).unwrap();
+        alter(&mut claim);
+        *payload = encode(&claim);
+        pool.write_file("claim", file.to_bytes());
+        pool.run_line(verify).assert_failure(6, expected_error);
+    };
+    assert_rejected(&|claim| claim.0 = pool.clients[5].lab(), "credits another lab");
+    assert_rejected(&|claim| claim.2.push(claim.2[0].clone()), "repeated");
+    assert_rejected(&|claim| std::sync::Arc::make_mut(&mut claim.2[0].head).receipts.truncate(2), "receipts");
+}
