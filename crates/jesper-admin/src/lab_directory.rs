@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    DataKeys, FileMode, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, Scope, SecretKey,
-    SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
+    DataKeys, FileMode, Hash, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, Scope,
+    SecretKey, Signable, SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +52,12 @@ impl LabDirectory {
             AdminError::require_absent(&path.join(file_name))?;
         }
         let data_keys = DataKeys::derive_from_root(root_key.seed());
-        let secrets =
-            RootSecrets { lab: list.compute_lab_id(), root_keys: vec![RootKey(root_key)], data_keys };
+        let secrets = RootSecrets {
+            lab: list.compute_lab_id(),
+            root_keys: vec![RootKey(root_key)],
+            application_hashes: Vec::new(),
+            data_keys,
+        };
         let mut lab = Self { path: path.into(), list, secrets, membership: None, _lock: lock };
         lab.save_secrets()?;
         lab.issue_user(ADMIN_USER_NAME, Scope::new_unrestricted(), admin_key)?;
@@ -104,12 +108,12 @@ impl LabDirectory {
     }
 
     /// Joins the pool of `config` after checking that `membership`, which starts from `config`, holds
-    /// exactly this lab's nodes and keys.
+    /// a node list that this lab signed.
     pub fn join_pool(&mut self, config: &PoolConfig, membership: Membership) -> Result<(), AdminError> {
         self.check_entry(&membership)?;
         config.save(&self.path.join(POOL_FILE_NAME))?;
         self.set_membership(membership)?;
-        self.save_list().map(drop)
+        self.save_list()
     }
 
     /// Stores a newer view of the pool. Adopts the lab's published node list if `lab.toml` is an older backup.
@@ -124,16 +128,19 @@ impl LabDirectory {
         Ok(())
     }
 
-    /// Signs the node list as its next version and writes `lab.toml`. Returns the update to publish.
-    pub fn save_list(&mut self) -> Result<MembershipUpdate, AdminError> {
+    /// Signs the node list as its next version and writes `lab.toml`.
+    pub fn save_list(&mut self) -> Result<(), AdminError> {
         self.list.version += 1;
         let update = self.write_lab_file()?;
         if let Some(mut membership) = self.membership.clone() {
             membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
             self.set_membership(membership)?;
             self.distribute_pool_files()?;
+        } else {
+            self.secrets.application_hashes.push(compute_list_hash(&self.list));
+            self.save_secrets()?;
         }
-        Ok(update)
+        Ok(())
     }
 
     /// Makes `next` the root key. Node keys, user keys, the lab id and the data key do not change.
@@ -174,17 +181,13 @@ impl LabDirectory {
     fn check_entry(&self, membership: &Membership) -> Result<(), AdminError> {
         let name = self.list.name.clone();
         let Some(entry) = membership.get_lab(&self.id()) else { return Err(AdminError::NotMember(name)) };
-        // The lab may have added nodes and users since it sent its file, but every listed key must be its own.
-        let listed = entry.get_first_list();
-        let has_only_own_keys = listed.version <= self.list.version
-            && self.list.rotations.starts_with(&listed.rotations)
-            && listed.nodes.iter().all(|node| self.list.nodes.iter().any(|own| own.key == node.key))
-            && listed.users.iter().all(|user| self.list.users.contains(user));
+        let is_own_list =
+            self.secrets.application_hashes.contains(&compute_list_hash(entry.get_first_list()));
         match &self.membership {
             Some(joined) if joined.pool_id() != membership.pool_id() => {
                 Err(AdminError::JoinedOtherPool(name))
             }
-            None if !has_only_own_keys || listed.name != name => Err(AdminError::ListMismatch(name)),
+            None if !is_own_list => Err(AdminError::ListMismatch(name)),
             _ => Ok(()),
         }
     }
@@ -241,11 +244,18 @@ struct RootSecrets {
     lab: LabId,
     /// Oldest first.
     root_keys: Vec<RootKey>,
+    /// The node lists that the lab signed before it joined. The pool must have admitted one of them.
+    #[serde(with = "jesper_types::hex_encoding")]
+    application_hashes: Vec<Hash>,
     data_keys: DataKeys,
 }
 
 #[derive(Serialize, Deserialize)]
 struct RootKey(#[serde(with = "jesper_types::secret_key_encoding")] SecretKey);
+
+fn compute_list_hash(list: &NodeList) -> Hash {
+    list.compute_digest(&NO_POOL)
+}
 
 fn lock_directory(path: &Path) -> Result<File, AdminError> {
     let directory = File::open(path).and_then(|directory| directory.lock().map(|()| directory));

@@ -49,7 +49,7 @@ pub fn write_toml(
     value: &impl Serialize,
     mode: FileMode,
 ) -> Result<(), ConfigError> {
-    let text = toml::to_string(value).map_err(|error| ConfigError::new_invalid(path, error))?;
+    let text = toml::to_string_pretty(value).map_err(|error| ConfigError::new_invalid(path, error))?;
     write_file(path, format!("# {comment}\n{text}").as_bytes(), mode)
 }
 

@@ -41,8 +41,9 @@ pub struct RootRotation {
     pub signature: Signature,
 }
 
+/// In TOML it is one string, `NAME ADDRESS WEIGHT STATE KEY`, because every command parses all of a pool's entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "String", into = "String")]
 pub struct NodeEntry {
     /// Unique within the lab. The pool-wide name is `LAB.NAME`.
     pub name: String,
@@ -65,6 +66,7 @@ pub struct NodeEntry {
     BorshSerialize,
     BorshDeserialize,
     strum::Display,
+    strum::EnumString,
 )]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
@@ -174,6 +176,25 @@ impl NodeEntry {
     fn validate(&self) -> Result<(), MembershipError> {
         parse_address(&self.address)?;
         if self.weight == 0 { Err(MembershipError::ZeroWeight(self.name.clone())) } else { Ok(()) }
+    }
+}
+
+impl From<NodeEntry> for String {
+    fn from(NodeEntry { name, key, address, weight, state }: NodeEntry) -> Self {
+        format!("{name} {address} {weight} {state} {key}")
+    }
+}
+
+impl TryFrom<String> for NodeEntry {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let parse_fields = || {
+            let [name, address, weight, state, key] = Vec::from_iter(text.split(' ')).try_into().ok()?;
+            let (weight, state, key) = (weight.parse().ok()?, state.parse().ok()?, key.parse().ok()?);
+            Some(Self { name: name.into(), key, address: address.into(), weight, state })
+        };
+        parse_fields().ok_or("a node must have the form \"NAME ADDRESS WEIGHT STATE KEY\"")
     }
 }
 

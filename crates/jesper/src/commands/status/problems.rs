@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, UNIX_EPOCH};
 
 use jesper_types::status::{ShardStatus, SuspicionReason};
-use jesper_types::{Descriptor, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
+use jesper_types::{Descriptor, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
 use serde::Serialize;
 
 use super::survey::Survey;
+use crate::commands::evidence::format_timestamp;
 use crate::output::format_bytes;
 
 #[derive(Serialize)]
@@ -150,7 +150,7 @@ impl ProblemFinder<'_> {
                 format!("has {copy_count} of {REPLICA_COUNT} copies{consequence}; missing: {names}"),
             );
         }
-        let is_gone = |replica: &jesper_types::Member| {
+        let is_gone = |replica: &Member| {
             survey.membership.is_retired(&replica.node)
                 || survey.membership.get_member(&replica.node).incarnation > replica.incarnation
         };
@@ -328,13 +328,4 @@ fn describe_cause(error: &jesper_client::Error) -> String {
         }
         _ => error.to_string(),
     }
-}
-
-fn format_timestamp(microseconds: u64) -> String {
-    // RFC 3339 ends with the year 9999, and an owner can sign any timestamp.
-    const MAX_SECONDS: u64 = 253_402_300_799;
-    humantime::format_rfc3339_seconds(
-        UNIX_EPOCH + Duration::from_secs(MAX_SECONDS.min(microseconds / 1_000_000)),
-    )
-    .to_string()
 }
