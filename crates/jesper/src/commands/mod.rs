@@ -3,6 +3,7 @@
 mod completions;
 mod user;
 mod node;
+mod node_run;
 mod pool;
 mod lab_session;
 mod lab;

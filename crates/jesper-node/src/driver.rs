@@ -1,0 +1,251 @@
+//! The event loop. Each round feeds all input to the core, flushes it once, and hands its output to the
+//! connections and the disk thread.
+
+use std::pin::pin;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use jesper_net::{Endpoint, Lane, NetError, Responder, Target};
+use jesper_protocol::{Core, Output, PeerMessage};
+use jesper_store::WriteBatch;
+use jesper_types::wire::{Request, Response};
+use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
+
+use crate::batching::BatchPacer;
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::services::Services;
+use crate::sessions::Authenticator;
+use crate::{Interceptor, NodeError};
+
+/// Bounds the wait for a timeout that the core set before the system clock jumped backwards.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
+/// A stopping node keeps redirecting clients and sending its last replies for at least this time.
+const MIN_HANDOVER_DURATION: Duration = Duration::from_millis(200);
+const MAX_HANDOVER_DURATION: Duration = Duration::from_secs(5);
+
+pub struct Driver<I> {
+    core: Core,
+    endpoint: Endpoint,
+    inbox: Arc<Inbox>,
+    authenticator: Authenticator,
+    services: Services,
+    interceptor: I,
+    metrics: Metrics,
+    pacer: BatchPacer,
+    write_batches: mpsc::Sender<WriteBatch>,
+    is_writing: bool,
+    /// The unanswered requests by token, with their arrival times. The core bounds their number.
+    responders: foldhash::HashMap<u64, (Responder, Timestamp)>,
+    next_token: u64,
+    /// The transport names a peer by its key alone.
+    peer_labs: foldhash::HashMap<PublicKey, LabId>,
+    /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
+    failed_sends: Vec<NodeId>,
+    membership_generation: u64,
+    stopping_since: Option<Instant>,
+}
+
+impl<I: Interceptor> Driver<I> {
+    pub fn new(
+        core: Core,
+        endpoint: Endpoint,
+        inbox: Arc<Inbox>,
+        authenticator: Authenticator,
+        services: Services,
+        interceptor: I,
+    ) -> io::Result<Self> {
+        let metrics = Metrics::new();
+        Ok(Self {
+            write_batches: spawn_disk_thread(inbox.clone(), metrics.clone())?,
+            membership_generation: core.membership().generation(),
+            core,
+            endpoint,
+            inbox,
+            authenticator,
+            services,
+            interceptor,
+            metrics,
+            pacer: BatchPacer::new(Instant::now()),
+            is_writing: false,
+            responders: foldhash::HashMap::default(),
+            next_token: 0,
+            peer_labs: foldhash::HashMap::default(),
+            failed_sends: Vec::new(),
+            stopping_since: None,
+        })
+    }
+
+    /// Returns after a shutdown, or with the disk error that stops the node.
+    pub async fn run(mut self) -> Result<(), NodeError> {
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut events = Vec::new();
+        loop {
+            let round_started_at = Instant::now();
+            self.inbox.take_events(&mut events);
+            self.run_round(events.drain(..))?;
+            let round_interval = self.pacer.compute_round_interval(round_started_at);
+            let is_stopped = self.is_handover_finished();
+            if is_stopped || !round_interval.is_zero() {
+                run_ready_tasks().await;
+                if is_stopped {
+                    return Ok(());
+                }
+                // Blocking the whole thread is the purpose: arriving packets must not wake it.
+                thread::sleep(round_interval.saturating_sub(round_started_at.elapsed()));
+                tokio::task::yield_now().await;
+            }
+
+            let delay = Duration::from_micros(self.core.next_timeout().saturating_sub(get_system_time()));
+            let deadline = tokio::time::Instant::now() + delay.min(MAX_TIMER_DELAY);
+            if timer.is_elapsed() || deadline + Duration::from_millis(1) < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                () = self.inbox.wait_for_event() => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    fn run_round(&mut self, events: impl Iterator<Item = Event>) -> Result<(), NodeError> {
+        let now = get_system_time();
+        for node in self.failed_sends.drain(..) {
+            self.core.handle_link_down(now, node);
+        }
+        for event in events {
+            self.handle_event(now, event)?;
+        }
+        self.core.flush(now);
+        if let Some(batch) = self.core.ledger_mut().take_write_batch() {
+            self.is_writing = true;
+            self.write_batches.send(batch).expect("the disk thread runs until the driver is dropped");
+        }
+        let membership = self.core.membership();
+        if membership.generation() != self.membership_generation {
+            self.membership_generation = membership.generation();
+            self.authenticator.set_membership(membership.clone());
+            self.services.set_membership(membership.clone());
+        }
+        let flushed_at = get_system_time();
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Send(node, message) => self.send_message(node, message),
+                Output::Reply(token, response) => self.send_response(flushed_at, token, response),
+            }
+        }
+        self.metrics.record_round(flushed_at.saturating_sub(now));
+        Ok(())
+    }
+
+    fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<(), NodeError> {
+        match event {
+            Event::Message(from, message) => {
+                self.pacer.record_event(&from.key);
+                if let Some(message) = self.interceptor.intercept_incoming_message(from, message) {
+                    self.core.handle_message(now, from, message);
+                }
+            }
+            Event::Request(principal, request, responder) => {
+                self.handle_request(now, principal, request, responder)
+            }
+            Event::LinkDown(key) => {
+                if let Some(&lab) = self.peer_labs.get(&key) {
+                    self.core.handle_link_down(now, NodeId { lab, key });
+                }
+            }
+            Event::WriteFinished(result) => {
+                self.is_writing = false;
+                self.core.ledger_mut().finish_write_batch(result)?;
+            }
+            Event::Tiers(tiers) => self.core.set_tiers(tiers),
+            Event::EncodeMetrics(reply) => {
+                let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];
+                let _ = reply.send(
+                    self.metrics
+                        .encode_text(&self.core.get_status(), endpoints.map(Endpoint::read_statistics)),
+                );
+            }
+            Event::Shutdown => {
+                tracing::info!("handing over writers and stopping");
+                self.stopping_since = Some(Instant::now());
+                self.core.begin_shutdown(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Timestamp,
+        principal: Principal,
+        request: Request,
+        responder: Responder,
+    ) {
+        self.pacer.record_event(&principal.key());
+        self.next_token += 1;
+        match self.interceptor.intercept_request(self.next_token, request) {
+            Some(Request::Service { name, payload }) if name == jesper_jobs::SERVICE_NAME => {
+                self.services.handle_call(principal, payload, responder);
+            }
+            Some(request) => {
+                self.responders.insert(self.next_token, (responder, now));
+                self.core.handle_request(now, self.next_token, &principal, request);
+            }
+            None => {}
+        }
+    }
+
+    fn send_message(&mut self, node: NodeId, message: PeerMessage) {
+        let Some(message) = self.interceptor.intercept_outgoing_message(node, message) else { return };
+        self.peer_labs.insert(node.key, node.lab);
+        let address = self.core.membership().get_node_address(&node).unwrap_or_default();
+        let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
+        match self.endpoint.send_message(Target { key: node.key.0, address }, lane, &message) {
+            Ok(()) => return,
+            Err(error @ NetError::PayloadTooLarge { .. }) => {
+                tracing::error!(?node, %error, "cannot send a message")
+            }
+            // The peer is slow, not down. It fetches what it misses.
+            Err(NetError::QueueFull) => {}
+            Err(_) => self.failed_sends.push(node),
+        }
+        self.metrics.dropped_messages.inc();
+    }
+
+    fn send_response(&mut self, now: Timestamp, token: u64, response: Response) {
+        let Some((responder, arrived_at)) = self.responders.remove(&token) else { return };
+        self.metrics.record_response(&response, now.saturating_sub(arrived_at));
+        if let Some(response) = self.interceptor.intercept_response(token, response) {
+            responder.send_response(&response);
+        }
+    }
+
+    fn is_handover_finished(&self) -> bool {
+        self.stopping_since.is_some_and(|since| {
+            let is_drained = self.core.is_shutdown_complete() && !self.is_writing;
+            since.elapsed() >= if is_drained { MIN_HANDOVER_DURATION } else { MAX_HANDOVER_DURATION }
+        })
+    }
+}
+
+/// Lets the connections write their queues. Unlike `yield_now`, it does not poll for new input first.
+async fn run_ready_tasks() {
+    let _ = tokio::spawn(async {}).await;
+}
+
+/// The ledger hands out one batch at a time, which bounds the channel.
+fn spawn_disk_thread(inbox: Arc<Inbox>, metrics: Metrics) -> io::Result<mpsc::Sender<WriteBatch>> {
+    let (sender, receiver) = mpsc::channel::<WriteBatch>();
+    thread::Builder::new().name("disk".into()).spawn(move || {
+        for batch in receiver {
+            let started_at = Instant::now();
+            let result = batch.execute();
+            metrics.disk_write_seconds.observe(started_at.elapsed().as_secs_f64());
+            inbox.push_event(Event::WriteFinished(result));
+        }
+    })?;
+    Ok(sender)
+}

@@ -1,0 +1,139 @@
+//! A node process: drives [`jesper_protocol::Core`] with real sockets, a disk and the system clock.
+//!
+//! It has three threads. The caller's thread runs the core and all sockets, so a message reaches the core
+//! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance.
+
+mod batching;
+mod driver;
+mod inbox;
+mod interceptor;
+mod metrics;
+mod services;
+mod sessions;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+pub use interceptor::Interceptor;
+use jesper_admin::NodeConfig;
+use jesper_net::{Endpoint, Identity, bind_listener};
+use jesper_protocol::Core;
+use jesper_store::{FileDisk, Ledger, StoreConfig, StoreError};
+use jesper_types::{ConfigError, get_system_time};
+
+use crate::driver::Driver;
+use crate::inbox::{Event, Inbox};
+use crate::services::Services;
+use crate::sessions::Authenticator;
+
+/// The runtime polls for I/O when it has no ready task, or after this many tasks. One round of the event loop
+/// runs a task per active connection, and must fit.
+const TASKS_PER_IO_POLL: u32 = 4096;
+
+/// Why a node could not start or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot start the node's threads and services: {0}")]
+    Start(#[from] io::Error),
+}
+
+/// A node that is ready to run.
+pub struct Node {
+    directory: PathBuf,
+    config: NodeConfig,
+}
+
+impl Node {
+    /// Reads `node.toml` in `directory`.
+    pub fn load(directory: impl Into<PathBuf>) -> Result<Self, NodeError> {
+        let directory = directory.into();
+        Ok(Self { config: NodeConfig::load(&directory)?, directory })
+    }
+
+    /// Runs the node on the calling thread, which must be outside any async runtime. When `shutdown` completes,
+    /// the node hands over its writers and returns.
+    pub fn run(self, shutdown: impl Future<Output = ()> + Send + 'static) -> Result<(), NodeError> {
+        self.run_with_interceptor(shutdown, ())
+    }
+
+    /// As [`Self::run`], with all of the core's traffic passing through `interceptor`.
+    pub fn run_with_interceptor(
+        self,
+        shutdown: impl Future<Output = ()> + Send + 'static,
+        interceptor: impl Interceptor,
+    ) -> Result<(), NodeError> {
+        let Self { directory, config } = self;
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        let core = open_core(&config)?;
+        let inbox = Arc::new(Inbox::default());
+        let authenticator = Authenticator::new(core.membership().clone(), inbox.clone());
+        let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
+        let identity = Identity::new(
+            config.secret_key.seed(),
+            core.membership().pool_id().0,
+            config.lab.to_credential(),
+        );
+        let endpoint = Endpoint::new_node(identity, Arc::new(authenticator.clone()));
+
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .event_interval(TASKS_PER_IO_POLL)
+            .build()?;
+        runtime.block_on(async {
+            let bind = |address| bind_listener(address).map_err(|cause| NodeError::Listen { address, cause });
+            if let Some(address) = config.metrics_address {
+                tokio::spawn(metrics::serve_metrics(bind(address)?, inbox.clone()));
+            }
+            let shutdown_inbox = inbox.clone();
+            tokio::spawn(async move {
+                shutdown.await;
+                shutdown_inbox.push_event(Event::Shutdown);
+            });
+            // `shutdown` installs its signal handlers before the open port announces that the node is ready.
+            tokio::task::yield_now().await;
+            tokio::spawn(endpoint.accept_connections(bind(config.listen_address)?));
+            tracing::info!(node = config.name, address = %config.listen_address, "started");
+            let driver = Driver::new(core, endpoint, inbox, authenticator, services, interceptor)?;
+            // A spawned task queues behind all ready connections, so it sees their input as one batch.
+            tokio::spawn(driver.run())
+                .await
+                .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        })
+    }
+}
+
+fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
+    let (node, membership) = (config.get_node_id(), config.load_membership()?);
+    let disk = Arc::new(FileDisk::open(&config.data_directory)?);
+    let store_config = StoreConfig {
+        disk_limit_bytes: config.disk_limit_bytes.unwrap_or(u64::MAX),
+        ..StoreConfig::default()
+    };
+    let ledger = match Ledger::open(disk.clone(), store_config.clone()) {
+        Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
+            // The node has forgotten its receipts and promises, so it must never vote as the same member again.
+            let incarnation = get_system_time().max(membership.get_member(&node).incarnation + 1);
+            tracing::warn!(%error, incarnation, "formatting the data directory; the node rejoins as a learner");
+            Ledger::format(disk, store_config, incarnation)?
+        }
+        result => result?,
+    };
+    Ok(Core::new(
+        node,
+        config.secret_key.clone(),
+        Arc::new(membership),
+        ledger,
+        rand::random(),
+        get_system_time(),
+    ))
+}

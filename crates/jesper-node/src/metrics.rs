@@ -1,0 +1,190 @@
+//! Prometheus metrics and the HTTP server for them. `docs/monitoring.md` lists them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use jesper_net::Statistics;
+use jesper_types::status::{NodeStatus, ShardRole, ShardStatus, SuspicionReason};
+use jesper_types::wire::Response;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::inbox::{Event, Inbox};
+
+const MAX_CONNECTIONS: usize = 16;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The figures that the driver measures itself. Clones share them.
+#[derive(Clone)]
+pub struct Metrics {
+    pub disk_write_seconds: Histogram,
+    pub dropped_messages: Counter,
+    save_seconds: Histogram,
+    read_seconds: Histogram,
+    rounds: Counter,
+    busy_seconds: Counter<f64, AtomicU64>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let create_histogram = || Histogram::new(exponential_buckets(0.25 / 1024.0, 2.0, 16));
+        Self {
+            disk_write_seconds: create_histogram(),
+            dropped_messages: Counter::default(),
+            save_seconds: create_histogram(),
+            read_seconds: create_histogram(),
+            rounds: Counter::default(),
+            busy_seconds: Counter::default(),
+        }
+    }
+
+    pub fn record_round(&self, duration_us: u64) {
+        self.rounds.inc();
+        self.busy_seconds.inc_by(duration_us as f64 / 1e6);
+    }
+
+    pub fn record_response(&self, response: &Response, latency_us: u64) {
+        match response {
+            Response::Saved(_) => self.save_seconds.observe(latency_us as f64 / 1e6),
+            Response::Page(_) => self.read_seconds.observe(latency_us as f64 / 1e6),
+            _ => {}
+        }
+    }
+
+    pub fn encode_text(&self, status: &NodeStatus, endpoints: [Statistics; 2]) -> String {
+        let mut registry = Registry::with_prefix("jesper");
+        let own = self.clone();
+        registry.register(
+            "save_seconds",
+            "Time from a write's arrival at its writer to its certificate",
+            own.save_seconds,
+        );
+        registry.register(
+            "read_seconds",
+            "Time from a read's arrival at a replica to its page",
+            own.read_seconds,
+        );
+        registry.register("disk_write_seconds", "Time to write and fsync one batch", own.disk_write_seconds);
+        registry.register(
+            "dropped_messages",
+            "Messages not sent because the peer is down or its queue is full",
+            own.dropped_messages,
+        );
+        registry.register("core_rounds", "Rounds of the event loop", own.rounds);
+        registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
+        for (name, help, value) in list_counters(status, &endpoints) {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        for (name, help, value) in list_gauges(status, &endpoints) {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+}
+
+/// Answers `GET /metrics`.
+pub async fn serve_metrics(listener: TcpListener, inbox: Arc<Inbox>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        let inbox = inbox.clone();
+        let service =
+            service_fn(move |request| build_response(request.uri().path() == "/metrics", inbox.clone()));
+        tokio::spawn(async move {
+            let connection =
+                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
+            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+async fn build_response(
+    is_metrics_path: bool,
+    inbox: Arc<Inbox>,
+) -> Result<hyper::Response<String>, Infallible> {
+    let mut response = hyper::Response::new("metrics are at /metrics\n".to_owned());
+    if !is_metrics_path {
+        *response.status_mut() = hyper::StatusCode::NOT_FOUND;
+        return Ok(response);
+    }
+    let (sender, receiver) = oneshot::channel();
+    inbox.push_event(Event::EncodeMetrics(sender));
+    *response.body_mut() = receiver.await.unwrap_or_default();
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
+    Ok(response)
+}
+
+/// A metric's name, help text and value.
+type Sample = (&'static str, &'static str, u64);
+
+fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
+    let counters = status.counters;
+    let sum = |field: fn(&Statistics) -> u64| endpoints.iter().map(field).sum();
+    vec![
+        ("saved_updates", "Updates certified as a writer", counters.saved_updates),
+        ("signed_commits", "Commits signed as a writer", counters.signed_commits),
+        ("replayed_commits", "Commits accepted as a replica", counters.replayed_commits),
+        ("rejected_commits", "Commits rejected as a replica", counters.rejected_commits),
+        ("served_reads", "Pages served", counters.served_reads),
+        ("refused_requests", "Requests refused or redirected", counters.refused_requests),
+        ("started_terms", "Terms started as a writer", counters.started_terms),
+        ("certified_seals", "Splits and replica changes certified", counters.certified_seals),
+        ("transferred_bytes", "Bytes of catch-up and repair", counters.transferred_bytes),
+        ("passed_audits", "Audits that peers passed", counters.passed_audits),
+        ("failed_audits", "Audits that peers failed", counters.failed_audits),
+        ("repaired_values", "Corrupt local values fetched again", counters.repaired_values),
+        ("network_sent_bytes", "Bytes sent", sum(|network| network.sent_bytes)),
+        ("network_received_bytes", "Bytes received", sum(|network| network.received_bytes)),
+        ("network_received_frames", "Frames received", sum(|network| network.received_frames)),
+        ("network_write_calls", "Write system calls", sum(|network| network.write_calls)),
+        ("rejected_connections", "Connections rejected", sum(|network| network.rejected_connections)),
+    ]
+}
+
+fn list_gauges(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
+    let count_shards = |predicate: &dyn Fn(&ShardStatus) -> bool| {
+        status.shards.iter().filter(|shard| predicate(shard)).count() as u64
+    };
+    let count_role = |role| count_shards(&|shard| shard.role == role);
+    let count_peers =
+        |reason| status.suspicions.iter().filter(|suspicion| suspicion.reason == reason).count() as u64;
+    vec![
+        ("writer_shards", "Shards held as the writer", count_role(ShardRole::Writer)),
+        ("replica_shards", "Shards held as a replica", count_role(ShardRole::Replica)),
+        ("learner_shards", "Shards held without a vote", count_role(ShardRole::Learner)),
+        ("catching_up_shards", "Shards not current here", count_shards(&|shard| shard.is_catching_up)),
+        ("forked_shards", "Shards stopped by fork evidence", count_shards(&|shard| shard.is_forked)),
+        ("divergent_shards", "Shards with divergent heads", count_shards(&|shard| shard.is_divergent)),
+        (
+            "live_records",
+            "Live records in all shards",
+            status.shards.iter().map(|shard| shard.live_count).sum(),
+        ),
+        ("disk_bytes", "Size of the store", status.disk_bytes),
+        ("disk_full", "1 if writes are refused for lack of space", status.is_disk_full.into()),
+        ("evidence", "Pieces of evidence held", status.evidence.len() as u64),
+        ("unreachable_peers", "Shard members that fail probes", count_peers(SuspicionReason::Unreachable)),
+        ("audit_failing_peers", "Shard members that fail audits", count_peers(SuspicionReason::FailedAudit)),
+        ("connections", "Open connections", endpoints.iter().map(|network| network.open_connections).sum()),
+        ("queued_bytes", "Bytes in send queues", endpoints.iter().map(|network| network.queued_bytes).sum()),
+    ]
+}

@@ -1,0 +1,109 @@
+//! Runs jobs and maintenance on a runtime of their own, so that they never delay the core.
+//! They reach the pool like any client, with the node's key.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use jesper_admin::NodeConfig;
+use jesper_client::{Client, NetEnvironment, RecordClient, run_maintenance_service};
+use jesper_jobs::{JobService, ServiceContext};
+use jesper_net::Responder;
+use jesper_protocol::Core;
+use jesper_types::wire::{Refusal, Response};
+use jesper_types::{LabId, Membership, Principal};
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::inbox::{Event, Inbox};
+
+/// An open call takes one permit of its lab, and one more per [`BYTES_PER_PERMIT`] of payload.
+const CALL_PERMITS_PER_LAB: usize = 8192;
+const BYTES_PER_PERMIT: usize = 4096;
+const OVERLOAD_RETRY_MS: u32 = 100;
+/// The time that a stopping node waits for tasks on blocking threads.
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Services {
+    runtime: Handle,
+    pub client: RecordClient,
+    jobs: JobService,
+    call_permits: BTreeMap<LabId, Arc<Semaphore>>,
+}
+
+/// Dropping it stops the services.
+pub struct ServicesRuntime(Option<Runtime>);
+
+impl Services {
+    pub fn start(
+        config: &NodeConfig,
+        node_directory: PathBuf,
+        core: &Core,
+        inbox: Arc<Inbox>,
+    ) -> io::Result<(Self, ServicesRuntime)> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("services")
+            .enable_all()
+            .build()?;
+        let _context = runtime.enter();
+        let membership = Membership::clone(core.membership());
+        let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
+        let records =
+            RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone());
+        let client = Client::new(records.clone(), config.data_keys.clone());
+        let jobs = JobService::new(ServiceContext {
+            client: client.clone(),
+            key: config.secret_key.clone(),
+            state_directory: config.data_directory.join("jobs"),
+            settings: config.jobs.clone(),
+            protected_paths: vec![node_directory, config.data_directory.clone()],
+            on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),
+        })?;
+        runtime.spawn(jobs.clone().run());
+        runtime.spawn(run_maintenance_service(client, config.get_node_id()));
+        let services =
+            Self { runtime: runtime.handle().clone(), client: records, jobs, call_permits: BTreeMap::new() };
+        Ok((services, ServicesRuntime(Some(runtime))))
+    }
+
+    pub fn handle_call(&mut self, principal: Principal, payload: Bytes, responder: Responder) {
+        let permits = self
+            .call_permits
+            .entry(principal.lab())
+            .or_insert_with(|| Semaphore::new(CALL_PERMITS_PER_LAB).into());
+        let Ok(permit) =
+            permits.clone().try_acquire_many_owned(1 + (payload.len() / BYTES_PER_PERMIT) as u32)
+        else {
+            return responder.send_response(&Response::Refused(Refusal::Overloaded {
+                retry_after_ms: OVERLOAD_RETRY_MS,
+            }));
+        };
+        let jobs = self.jobs.clone();
+        self.runtime.spawn(async move {
+            let result = jobs.handle_call(principal, payload).await;
+            responder.send_response(&result.map_or_else(Response::Refused, Response::Service));
+            drop(permit);
+        });
+    }
+
+    pub fn set_membership(&self, membership: Arc<Membership>) {
+        let client = self.client.clone();
+        self.runtime.spawn(async move {
+            client.apply_membership_updates(
+                &membership.list_missing_updates(&client.get_membership().compute_digest()),
+            );
+        });
+    }
+}
+
+impl Drop for ServicesRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_timeout(STOP_TIMEOUT);
+        }
+    }
+}
