@@ -3,6 +3,7 @@
 
 mod native;
 mod process_tree;
+mod seccomp;
 mod wasi;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

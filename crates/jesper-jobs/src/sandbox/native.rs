@@ -2,6 +2,8 @@
 //! mount namespaces, the host's system programs read-only, and an empty `/tmp`.
 
 use std::{
+    fs::File,
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -13,7 +15,8 @@ use tokio::{
 };
 
 use super::{
-    AppendFunction, Capture, Execution, Invocation, TaskError, TaskLimits, process_tree::measure_process_tree,
+    AppendFunction, Capture, Execution, Invocation, TaskError, TaskLimits,
+    process_tree::measure_process_tree, seccomp::create_filter_file,
 };
 
 pub(super) const MAX_THREADS: usize = 128;
@@ -38,7 +41,7 @@ const SYSTEM_PATHS: [&str; 12] = [
 ];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
-    --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev";
+    --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev --seccomp 3";
 
 /// The hash seed and the thread count are fixed so that two labs compute the same output.
 const DEFAULT_VARIABLES: [(&str, &str); 6] = [
@@ -51,9 +54,10 @@ const DEFAULT_VARIABLES: [(&str, &str); 6] = [
 ];
 
 /// Exists only on a machine where bubblewrap has isolated a trial command.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct NativeSandbox {
     bubblewrap_path: PathBuf,
+    seccomp_filter: File,
 }
 
 impl NativeSandbox {
@@ -71,7 +75,9 @@ impl NativeSandbox {
             .map(|directory| directory.join("bwrap"))
             .find(|path| path.is_file())
             .ok_or("bubblewrap (bwrap) is not on PATH")?;
-        let sandbox = Self { bubblewrap_path };
+        let seccomp_filter =
+            create_filter_file().map_err(|error| format!("cannot build the seccomp filter: {error}"))?;
+        let sandbox = Self { bubblewrap_path, seccomp_filter };
         let limits = TaskLimits { time_ms: PROBE_TIMEOUT_MS, ..TaskLimits::default() };
         let trial = sandbox
             .run_command(Invocation { arguments: vec!["true".into()], limits, ..Invocation::default() })
@@ -123,7 +129,10 @@ impl NativeSandbox {
 
     fn build_command(&self, invocation: &Invocation) -> Command {
         let memory_bytes = invocation.limits.memory_bytes.to_string();
-        let mut command = Command::new(&self.bubblewrap_path);
+        // The shell opens descriptor 3. Passing it from here would need a fork of the whole node.
+        let filter_path = format!("/proc/{}/fd/{}", std::process::id(), self.seccomp_filter.as_raw_fd());
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"unset PWD; exec "$@" 3<"$0""#, &filter_path]).arg(&self.bubblewrap_path);
         // Process 1 of the sandbox is a fork of bubblewrap, so it must not inherit the node's variables.
         command.env_clear().args(ISOLATION_ARGUMENTS.split_whitespace());
         for path in SYSTEM_PATHS {

@@ -7,6 +7,7 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -28,7 +29,7 @@ const MAX_TABLE_ELEMENTS: usize = 1 << 20;
 const MAX_OPEN_RESOURCES: usize = 64;
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// The timeout and cancellation are checked after this much fuel.
-const FUEL_PER_YIELD: u64 = 100_000;
+const FUEL_PER_YIELD: u64 = 1_000_000;
 
 /// Runs WASI commands and caches their compiled code.
 #[derive(Clone, Default)]
@@ -58,6 +59,8 @@ impl WasiSandbox {
 struct ModuleCache {
     linker: OnceLock<Result<Linker<Guest>, String>>,
     modules: Mutex<HashMap<blake3::Hash, InstancePre<Guest>>>,
+    /// A compilation cannot be interrupted, so only one runs at a time.
+    compiler: tokio::sync::Mutex<()>,
 }
 
 struct Guest {
@@ -77,7 +80,7 @@ async fn run_command(
 ) -> Result<(), TaskError> {
     let describe_start_error = |error: wasmtime::Error| TaskError::Start(format!("{error:#}"));
     let timeout = invocation.limits.get_timeout();
-    let compiled = cache.compile_module(module).map_err(describe_start_error)?;
+    let compiled = cache.compile_module(module).await.map_err(describe_start_error)?;
     let mut store =
         create_store(compiled.module().engine(), invocation, capture).map_err(describe_start_error)?;
     let run = async {
@@ -89,6 +92,7 @@ async fn run_command(
     };
     match (error.downcast_ref::<I32Exit>(), error.downcast_ref::<Trap>()) {
         (Some(I32Exit(0)), _) => Ok(()),
+        (_, Some(Trap::Interrupt)) => Err(TaskError::TimeLimit),
         (_, Some(Trap::OutOfFuel)) => Err(TaskError::FuelLimit),
         _ if store.data().was_memory_refused => Err(TaskError::MemoryLimit),
         (Some(I32Exit(status)), _) => Err(TaskError::Exit(*status)),
@@ -122,16 +126,24 @@ fn create_store(
     let guest = Guest { wasi, memory_limit: invocation.limits.memory_bytes, was_memory_refused: false };
     let mut store = Store::new(engine, guest);
     store.limiter(|guest| guest);
+    // Host calls use no fuel, so a loop of slow ones would not yield in time.
+    let deadline = Instant::now() + invocation.limits.get_timeout();
+    store.call_hook(move |_, _| if Instant::now() < deadline { Ok(()) } else { Err(Trap::Interrupt.into()) });
     store.set_fuel(invocation.limits.fuel)?;
     store.fuel_async_yield_interval(Some(FUEL_PER_YIELD))?;
     Ok(store)
 }
 
 impl ModuleCache {
-    fn compile_module(&self, module: &[u8]) -> wasmtime::Result<InstancePre<Guest>> {
+    async fn compile_module(&self, module: &[u8]) -> wasmtime::Result<InstancePre<Guest>> {
         let hash = blake3::hash(module);
-        if let Some(compiled) = self.modules.lock().get(&hash) {
-            return Ok(compiled.clone());
+        let find_cached = || self.modules.lock().get(&hash).cloned();
+        let _compiler = match find_cached() {
+            Some(compiled) => return Ok(compiled),
+            None => self.compiler.lock().await,
+        };
+        if let Some(compiled) = find_cached() {
+            return Ok(compiled);
         }
         let linker = self.linker.get_or_init(|| create_linker().map_err(|error| error.to_string()));
         let linker = linker.as_ref().map_err(|error| wasmtime::Error::msg(error.clone()))?;

@@ -79,6 +79,16 @@ async fn memory_limit_covers_one_process_and_the_sum_of_all() {
 }
 
 #[tokio::test]
+async fn memory_outside_processes_cannot_be_allocated() {
+    let execution = run_script("python3 -c 'import os; os.memfd_create(\"a\")'; ipcmk -M 4096", |_| {}).await;
+    assert_eq!(
+        String::from_utf8_lossy(&execution.log).matches("not implemented").count(),
+        2,
+        "{execution:?}"
+    );
+}
+
+#[tokio::test]
 async fn process_count_is_limited() {
     let execution = run_script("for i in $(seq 200); do sleep 20 & done; wait", |_| {}).await;
     assert!(matches!(execution.output, Err(TaskError::ThreadLimit | TaskError::Exit(_))), "{execution:?}");

@@ -72,11 +72,13 @@ async fn open_files_are_limited() {
 #[tokio::test]
 async fn loops_and_sleeps_end_at_their_limits() {
     let spin = "(loop $next (br $next))";
+    let write_logs = "(drop (memory.grow (i32.const 1000))) (i32.store (i32.const 4) (i32.const 60000000))
+        (loop $next (drop (call $write (i32.const 2) (i32.const 0) (i32.const 1) (i32.const 8))) (br $next))";
     let sleep =
         "(i32.store (i32.const 1040) (i32.const 1)) (i64.store (i32.const 1048) (i64.const 600000000000))
         (drop (call $poll (i32.const 1024) (i32.const 2048) (i32.const 1) (i32.const 8)))";
     assert_eq!(run_body(spin, |run| run.limits.fuel = 1_000_000).await.output, Err(TaskError::FuelLimit));
-    for body in [spin, sleep] {
+    for body in [spin, sleep, write_logs] {
         assert_eq!(run_body(body, |run| run.limits.time_ms = 100).await.output, Err(TaskError::TimeLimit));
     }
 }

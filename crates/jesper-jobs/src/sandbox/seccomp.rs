@@ -1,0 +1,57 @@
+//! The seccomp filter of native tasks. It covers what namespaces and the memory limit do not.
+
+use std::{collections::BTreeMap, error::Error, fs::File, io::Write};
+
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
+
+const DENIED_SYSCALLS: [i64; 12] = [
+    // Memory that belongs to no process.
+    libc::SYS_memfd_create,
+    libc::SYS_memfd_secret,
+    libc::SYS_shmget,
+    libc::SYS_msgget,
+    libc::SYS_semget,
+    // The node's session keyring.
+    libc::SYS_add_key,
+    libc::SYS_keyctl,
+    libc::SYS_request_key,
+    // Ways around this filter, and views of the kernel.
+    libc::SYS_io_uring_setup,
+    libc::SYS_bpf,
+    libc::SYS_perf_event_open,
+    libc::SYS_syslog,
+];
+
+/// A network namespace isolates these families, but not every other one.
+const ALLOWED_SOCKET_FAMILIES: [i32; 4] = [libc::AF_UNIX, libc::AF_INET, libc::AF_INET6, libc::AF_NETLINK];
+
+/// On x86-64, this bit selects the x32 variant of a system call.
+const X32_SYSCALL_BIT: i64 = 1 << 30;
+
+/// Returns an unnamed file with the filter in the format of `bwrap --seccomp`.
+pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
+    let differs_from =
+        |family| SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Ne, family as u64);
+    let is_other_family =
+        SeccompRule::new(ALLOWED_SOCKET_FAMILIES.into_iter().map(differs_from).collect::<Result<_, _>>()?)?;
+    let mut rules = BTreeMap::from(DENIED_SYSCALLS.map(|number| (number, Vec::new())));
+    rules.insert(libc::SYS_socket, vec![is_other_family]);
+    rules.extend(rules.clone().into_iter().map(|(number, rule)| (number | X32_SYSCALL_BIT, rule)));
+    // Libraries fall back to another method after ENOSYS.
+    let denial = SeccompAction::Errno(libc::ENOSYS as u32);
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, denial, std::env::consts::ARCH.try_into()?)?;
+    let mut file = tempfile::tempfile()?;
+    for instruction in BpfProgram::try_from(filter)? {
+        file.write_all(
+            &[
+                &instruction.code.to_ne_bytes()[..],
+                &[instruction.jt, instruction.jf],
+                &instruction.k.to_ne_bytes(),
+            ]
+            .concat(),
+        )?;
+    }
+    Ok(file)
+}
