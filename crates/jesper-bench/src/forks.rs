@@ -1,0 +1,200 @@
+//! An equivocating owner, and the measurement of when nodes hold the evidence against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use jesper_client::{Consistency, Environment, ReadOptions, RecordClient};
+use jesper_tree::log::MerkleLog;
+use jesper_types::wire::{Request, Response};
+use jesper_types::{
+    Commit, CommitBody, Descriptor, Evidence, Hash, Head, HeadKind, Key, LabId, Mutation, NodeId, Operation,
+    RecordCounter, RecordHeader, SecretKey, Term, Timestamp,
+};
+use parking_lot::Mutex;
+
+use crate::check::MAX_EVIDENCE_DELAY_US;
+use crate::pool::Pool;
+use crate::scheduler::get_time_us;
+use crate::trace::{Action, EvidenceTimes, HistoryLine, Put, TraceLine};
+use crate::value::ValueReader;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that does not answer within this time counts as not running.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_FORKED_VALUE_BYTES: u64 = 1 << 20;
+
+pub struct ForkInjector {
+    pool: Arc<Pool>,
+    forks: Mutex<Vec<InjectedFork>>,
+    verified_evidence: Mutex<BTreeMap<Hash, Evidence>>,
+}
+
+struct InjectedFork {
+    line: TraceLine,
+    descriptor: Descriptor,
+    term: Term,
+    deadline_us: Timestamp,
+    /// Labs that have been running ever since the fork and have not shown its evidence yet.
+    waiting_labs: BTreeSet<LabId>,
+    /// When each other lab first held the evidence, by its own clock.
+    evidence_times: Vec<Timestamp>,
+}
+
+/// Returns a commit at the counter of `template` that puts `value` over `current`, signed with `signer`.
+/// Its `tree_root` is the template's, so a replica can compare it with its log but can never apply it.
+fn forge_commit(
+    client: &RecordClient,
+    signer: &SecretKey,
+    template: &Head,
+    (key, current): (&Key, Option<&RecordHeader>),
+    value: bytes::Bytes,
+) -> Result<Commit> {
+    let (operation, request_id) =
+        (Operation::Put { value, metadata: Vec::new() }, client.create_request_id());
+    let mutation = Mutation { key: key.clone(), operation, author: signer.public_key(), request_id };
+    let timestamp = template.timestamp.max(request_id.created_at);
+    let counter = RecordCounter { commit: template.counter, index: 0 };
+    let header =
+        mutation.derive_header(current.map(|header| (header, header.compute_hash())), counter, timestamp)?;
+    let batch_root = MerkleLog::from_iter([header.compute_hash()]).get_root();
+    let head = Head { kind: HeadKind::Write, timestamp, batch_root, ..template.clone() };
+    Ok(Commit { head: signer.sign(client.verifier().pool(), head), body: CommitBody::Write(vec![mutation]) })
+}
+
+impl ForkInjector {
+    pub fn new(pool: Arc<Pool>) -> Self {
+        Self { pool, forks: Mutex::default(), verified_evidence: Mutex::default() }
+    }
+
+    /// Signs two values with one counter and delivers them to two running replicas. The counter is the shard's
+    /// latest, or for an odd seed that of the key's current version, however old.
+    pub async fn inject_fork(&self, client: &RecordClient, line: &TraceLine, put: &Put) -> Result<()> {
+        let key = Key::new(&put.namespace, &put.key)?;
+        let options = ReadOptions {
+            consistency: Consistency::AllowStale,
+            headers_only: true,
+            ..ReadOptions::default()
+        };
+        let page = client.get(client.lab(), &key, options).await?;
+        let current = page.get_latest().map(|record| &record.header);
+        let descriptor = page.shard.descriptor.clone();
+        let mut template = Head { shard: page.shard.id, ..page.head.head.payload.clone() };
+        let first_sequence = descriptor.origin.map_or(0, |origin| origin.counter.sequence + 1);
+        if let Some(header) =
+            current.filter(|header| put.seed % 2 == 1 && header.counter.commit.term == template.counter.term)
+        {
+            template.counter = header.counter.commit;
+        }
+        template.counter.sequence = template.counter.sequence.max(first_sequence);
+
+        let signer = self.pool.load_node_key(&template.signer.node)?;
+        template.signer.node.key = signer.public_key();
+        let membership = client.get_membership();
+        let mut replicas = descriptor.replicas.iter();
+        for seed in [put.seed, !put.seed] {
+            let value = ValueReader::new(put.size.max(8), seed).read_bytes(MAX_FORKED_VALUE_BYTES);
+            let commit = Arc::new(forge_commit(client, &signer, &template, (&key, current), value)?);
+            loop {
+                let replica = replicas.next().context("fewer than two replicas are running")?;
+                let reply = client.environment().send_request(
+                    &membership,
+                    replica.node,
+                    Request::Deliver(commit.clone()),
+                );
+                if let Ok(Ok(_)) = tokio::time::timeout(DELIVERY_TIMEOUT, reply).await {
+                    break;
+                }
+            }
+        }
+        self.forks.lock().push(InjectedFork {
+            line: line.clone(),
+            descriptor,
+            term: template.counter.term,
+            deadline_us: get_time_us() + MAX_EVIDENCE_DELAY_US,
+            waiting_labs: membership.list_labs().map(|lab| lab.id).collect(),
+            evidence_times: Vec::new(),
+        });
+        Ok(())
+    }
+
+    /// Runs `load` while polling the labs for evidence, waits for outstanding evidence, and adds the times to the
+    /// history. Polling only asks; it never gives a node any evidence.
+    pub async fn measure_evidence(&self, load: impl Future<Output = Vec<HistoryLine>>) -> Vec<HistoryLine> {
+        let poll_forever = async {
+            loop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                self.poll_labs().await;
+            }
+        };
+        let mut history = tokio::select! { history = load => history, history = poll_forever => history };
+        while self.poll_labs().await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let forks = self.forks.lock();
+        for entry in history.iter_mut().filter(|entry| matches!(entry.trace.action, Action::Equivocate(_))) {
+            entry.outcome.evidence = forks.iter().find(|fork| fork.line == entry.trace).map(|fork| {
+                let times = fork.evidence_times.iter().map(|&time| time.max(entry.started_us));
+                let all_labs_us = times.clone().max().filter(|_| fork.waiting_labs.is_empty());
+                Box::new(EvidenceTimes { first_node_us: times.min(), all_labs_us })
+            });
+        }
+        history
+    }
+
+    /// Returns whether some evidence is still outstanding.
+    async fn poll_labs(&self) -> bool {
+        let poll_lab = async |lab| {
+            let nodes = self.pool.get_observer().get_membership().list_directory_nodes(&lab);
+            let answers = join_all(nodes.into_iter().map(|node| self.fetch_evidence_times(node))).await;
+            let is_running = answers.iter().any(Result::is_ok);
+            let evidence = self.verified_evidence.lock();
+            for fork in self.forks.lock().iter_mut() {
+                let is_match = |id| {
+                    evidence
+                        .get(id)
+                        .and_then(Evidence::as_fork)
+                        .is_some_and(|proved| proved.stops_shard(&fork.descriptor, fork.term))
+                };
+                let time = answers
+                    .iter()
+                    .flatten()
+                    .flatten()
+                    .filter(|(id, _)| is_match(id))
+                    .map(|&(_, time)| time)
+                    .min();
+                if (time.is_some() || !is_running) && fork.waiting_labs.remove(&lab) {
+                    fork.evidence_times.extend(time);
+                }
+            }
+        };
+        join_all(self.list_waiting_labs().into_iter().map(poll_lab)).await;
+        !self.list_waiting_labs().is_empty()
+    }
+
+    fn list_waiting_labs(&self) -> BTreeSet<LabId> {
+        let (forks, now) = (self.forks.lock(), get_time_us());
+        forks
+            .iter()
+            .filter(|fork| now < fork.deadline_us)
+            .flat_map(|fork| fork.waiting_labs.clone())
+            .collect()
+    }
+
+    /// Returns the node's evidence ids with their times, after verifying any evidence that is new here.
+    async fn fetch_evidence_times(&self, node: NodeId) -> Result<Vec<(Hash, Timestamp)>> {
+        let client = self.pool.get_observer();
+        let times = client.get_node_status(node).await?.evidence;
+        if times.iter().any(|(id, _)| !self.verified_evidence.lock().contains_key(id))
+            && let Response::Evidence(list) = client.call_node(node, Request::ListEvidence).await?
+        {
+            let valid = list
+                .into_iter()
+                .filter(|evidence| evidence.verify(&client.get_membership(), client.verifier()).is_ok());
+            self.verified_evidence.lock().extend(valid.map(|evidence| (evidence.compute_id(), evidence)));
+        }
+        Ok(times)
+    }
+}

@@ -1,0 +1,199 @@
+//! The pool under test: a client per lab, and control of the nodes that run on this machine.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
+use jesper_admin::{DevLayout, DevNode, DevPool, NodeConfig, POOL_FILE_NAME};
+use jesper_client::{Client, NetEnvironment, RecordClient};
+use jesper_types::{ClientConfig, KeyRange, LabId, Membership, NodeId, SecretKey, Verifier, hash_object};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use crate::resources::{UsageSamples, fetch_sent_bytes};
+use crate::trace::{Fault, FaultAction, NodeSelection};
+
+const ROUTE_FETCH_CONCURRENCY: usize = 32;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PoolOptions {
+    /// The `jesper` binary that runs the nodes [default: the one beside this program, or in PATH]
+    #[arg(long, env = "JESPER_BINARY", value_name = "FILE")]
+    pub jesper: Option<PathBuf>,
+    /// The time after which an operation is refused
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+}
+
+pub struct Pool {
+    dev_pool: DevPool,
+    /// By lab index. They share one signature cache.
+    clients: Vec<Client>,
+    node_usage: Mutex<UsageSamples>,
+    /// This process created the pool, so it had no records.
+    pub is_new: bool,
+    /// Declared after `dev_pool`, so that the nodes stop before their files are removed.
+    temporary_directory: Option<TempDir>,
+}
+
+impl Pool {
+    /// Connects to the dev pool in `directory`. Nodes that a fault restarts outlive this process.
+    pub fn open(directory: &Path, options: &PoolOptions) -> Result<Self> {
+        Self::from_dev_pool(DevPool::open(directory, &options.find_executable()?)?.detach(), options)
+    }
+
+    /// Opens the pool in `directory` if there is one. Otherwise creates one from `layout`, in a temporary
+    /// directory by default, and runs it until the result is dropped.
+    pub fn open_or_create(
+        directory: Option<&Path>,
+        layout: &DevLayout,
+        options: &PoolOptions,
+    ) -> Result<Self> {
+        let Some(directory) = directory else {
+            let directory = TempDir::with_prefix("jesper-bench-")?;
+            let pool = Self::open_or_create(Some(directory.path()), layout, options)?;
+            return Ok(Self { temporary_directory: Some(directory), ..pool });
+        };
+        if directory.join(POOL_FILE_NAME).exists() {
+            return Self::open(directory, options);
+        }
+        let dev_pool = DevPool::create(directory, &options.find_executable()?, layout)?;
+        dev_pool.start_all().context("cannot start the nodes; build `jesper` too, or pass --jesper")?;
+        Ok(Self { is_new: true, ..Self::from_dev_pool(dev_pool, options)? })
+    }
+
+    pub fn get_lab_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn get_client(&self, lab: usize) -> Result<&Client> {
+        self.clients.get(lab).with_context(|| {
+            format!("lab index {lab} is out of range: the pool has {} labs", self.clients.len())
+        })
+    }
+
+    /// Returns a client for requests that any lab may make.
+    pub fn get_observer(&self) -> &RecordClient {
+        self.clients[0].records()
+    }
+
+    pub fn find_lab_index(&self, lab: LabId) -> Option<usize> {
+        self.clients.iter().position(|client| client.lab() == lab)
+    }
+
+    /// Returns the key of `node`, or else of another node of its lab whose directory is on this machine.
+    pub fn load_node_key(&self, node: &NodeId) -> Result<SecretKey> {
+        let local_nodes = self.dev_pool.nodes().iter().filter(|local| local.id.lab == node.lab);
+        let local = local_nodes
+            .max_by_key(|local| local.id == *node)
+            .context("no node key of the lab is on this machine")?;
+        Ok(NodeConfig::load(&local.directory)?.secret_key)
+    }
+
+    /// Has the client of each of `labs` fetch every owner's routes, and returns the number of shards.
+    pub async fn fetch_routes(&self, labs: &[usize]) -> usize {
+        let pairs = labs.iter().flat_map(|&lab| self.clients.iter().map(move |owner| (lab, owner.lab())));
+        let count_shards = async |(lab, owner): (usize, _)| {
+            self.clients[lab]
+                .records()
+                .list_shards(owner, &KeyRange::full())
+                .await
+                .map_or(0, |shards| shards.len())
+        };
+        let counts: Vec<_> =
+            stream::iter(pairs).map(count_shards).buffered(ROUTE_FETCH_CONCURRENCY).collect().await;
+        counts.iter().take(self.clients.len()).sum()
+    }
+
+    pub async fn apply_fault(self: &Arc<Self>, fault: &Fault) -> Result<()> {
+        let (pool, Fault { action, selection }) = (self.clone(), fault.clone());
+        let apply = move || {
+            let nodes = pool.select_nodes(selection)?;
+            if action == FaultAction::Kill {
+                pool.sample_nodes(nodes.iter().copied());
+            }
+            Ok(match action {
+                FaultAction::Kill => {
+                    // Pausing returns at once, so the nodes fail together although each kill waits.
+                    nodes.iter().copied().try_for_each(DevNode::pause)?;
+                    nodes.into_iter().try_for_each(DevNode::kill)
+                }
+                FaultAction::Pause => nodes.into_iter().try_for_each(DevNode::pause),
+                FaultAction::Resume => nodes.into_iter().try_for_each(DevNode::resume),
+                FaultAction::Wipe => nodes.into_iter().try_for_each(DevNode::wipe),
+                FaultAction::Restart => pool.dev_pool.start_nodes(nodes),
+            }?)
+        };
+        tokio::task::spawn_blocking(apply).await?
+    }
+
+    /// Returns the totals of the nodes, killed ones included, and of this process.
+    pub fn sample_usage(&self) -> [UsageSamples; 2] {
+        let endpoints = self.clients.iter().map(|client| client.records().environment().endpoint());
+        let mut clients = UsageSamples::default();
+        clients.sample_process(std::process::id(), || {
+            Some(endpoints.map(|endpoint| endpoint.read_statistics().sent_bytes).sum())
+        });
+        [self.sample_nodes(self.dev_pool.nodes()), clients]
+    }
+
+    pub fn list_process_ids(&self) -> Vec<u32> {
+        self.dev_pool.nodes().iter().filter_map(DevNode::find_pid).collect()
+    }
+
+    fn from_dev_pool(dev_pool: DevPool, options: &PoolOptions) -> Result<Self> {
+        let membership = Membership::load(&dev_pool.get_pool_path())?;
+        let verifier = Arc::new(Verifier::new(membership.pool_id()));
+        let create_client = |lab_index| {
+            let config = ClientConfig::load(&dev_pool.get_client_config_path(lab_index))?;
+            let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
+            let records =
+                RecordClient::from_environment(environment, membership.clone(), config.lab, verifier.clone());
+            Ok(Client::new(records.with_timeout(options.timeout), config.data_keys))
+        };
+        let lab_indexes =
+            (0..).take_while(|&index| index == 0 || dev_pool.get_client_config_path(index).exists());
+        let clients = lab_indexes.map(create_client).collect::<Result<_>>()?;
+        Ok(Self { dev_pool, clients, node_usage: Mutex::default(), is_new: false, temporary_directory: None })
+    }
+
+    fn sample_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a DevNode>) -> UsageSamples {
+        let mut samples = self.node_usage.lock();
+        for node in nodes {
+            if let Some(pid) = node.find_pid() {
+                samples.sample_process(pid, || fetch_sent_bytes(node.metrics_address?));
+            }
+        }
+        samples.clone()
+    }
+
+    /// Selects among all nodes of the pool, so that every machine agrees, and returns the local ones.
+    fn select_nodes(&self, selection: NodeSelection) -> Result<Vec<&DevNode>> {
+        let membership = self.get_observer().get_membership();
+        let selected = match selection {
+            NodeSelection::Lab { target_lab } => {
+                membership.list_lab_nodes(&self.get_client(target_lab)?.lab())
+            }
+            NodeSelection::Random { fraction, seed } => {
+                let mut nodes = Vec::from_iter(membership.list_nodes());
+                nodes.sort_by_cached_key(|node| {
+                    hash_object("jesper.bench-fault", &(seed, membership.get_node_name(node)))
+                });
+                nodes.truncate(
+                    ((fraction * nodes.len() as f64).round() as usize).max(usize::from(fraction > 0.0)),
+                );
+                nodes
+            }
+        };
+        Ok(self.dev_pool.nodes().iter().filter(|node| selected.contains(&node.id)).collect())
+    }
+}
+
+impl PoolOptions {
+    fn find_executable(&self) -> Result<PathBuf> {
+        let sibling = std::env::current_exe()?.with_file_name("jesper");
+        Ok(self.jesper.clone().unwrap_or(if sibling.exists() { sibling } else { "jesper".into() }))
+    }
+}

@@ -1,0 +1,298 @@
+//! The report of a run. Reports keep their histograms, so those of several machines merge exactly.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::check::Violation;
+use crate::trace::{Action, HistoryLine, Status};
+
+const MAX_REPORTED_VIOLATIONS: usize = 100;
+const MAX_ERROR_EXAMPLES: usize = 3;
+/// Latencies are rounded up to this many significant bits, an error below 1.6%.
+const HISTOGRAM_PRECISION_BITS: u32 = 7;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// From the start until the last operation finished.
+    pub duration_seconds: f64,
+    pub shard_count: usize,
+    pub saved_value_bytes: u64,
+    pub operations: BTreeMap<String, Distribution>,
+    /// The updates of each owner.
+    pub owners: BTreeMap<usize, Distribution>,
+    /// The operations by the second of their scheduled start.
+    pub timeline: BTreeMap<u64, BTreeMap<String, Distribution>>,
+    /// The time from each fork's start to its evidence, at the `first_node` and at `all_labs`.
+    pub evidence: BTreeMap<String, Distribution>,
+    pub tasks: Option<TaskCounts>,
+    /// Only the nodes of a dev pool on this machine.
+    pub nodes: ResourceUsage,
+    pub clients: ResourceUsage,
+    pub error_examples: BTreeMap<String, Vec<String>>,
+    pub violation_count: usize,
+    pub violations: Vec<Violation>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Distribution {
+    pub counts: BTreeMap<Status, u64>,
+    pub p50_us: u64,
+    pub p99_us: u64,
+    pub p999_us: u64,
+    pub max_us: u64,
+    /// Counts by the bucket's upper bound in microseconds.
+    histogram: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TaskCounts {
+    /// Distinct tasks with an accepted attempt.
+    pub accepted: u64,
+    /// The work receipts that a full recount found for this run's tasks.
+    pub recounted: u64,
+    /// If the recount could not read some shards, `recounted` is a lower bound.
+    pub unread_shards: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ResourceUsage {
+    pub cpu_seconds: f64,
+    /// The sum of each process's peak resident size.
+    pub peak_memory_bytes: u64,
+    pub disk_read_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub network_sent_bytes: u64,
+}
+
+/// Adds the figures of another part of the same run.
+pub trait Merge {
+    fn merge_part(&mut self, other: Self);
+}
+
+impl Report {
+    /// An operation without an answer is a miss: its latency counts as at least `timeout_us`.
+    pub fn from_history(history: &[HistoryLine], start_us: u64, timeout_us: u64) -> Self {
+        let mut report = Self::default();
+        for HistoryLine { trace, started_us, finished_us, outcome } in history {
+            let (name, status) = (trace.get_operation_name(), outcome.status);
+            let latency_us = finished_us.saturating_sub(trace.at_us).max(if status.is_answered() {
+                0
+            } else {
+                timeout_us
+            });
+            let second = report.timeline.entry((trace.at_us - start_us) / 1_000_000).or_default();
+            for distributions in [second, &mut report.operations] {
+                distributions.entry(name.into()).or_default().add_sample(status, latency_us);
+            }
+            if trace.is_update() {
+                report.owners.entry(trace.lab).or_default().add_sample(status, latency_us);
+            }
+            if let (Action::Put(put), Status::Ok) = (&trace.action, status) {
+                report.saved_value_bytes += put.size;
+            }
+            for (stage, time_us) in outcome
+                .evidence
+                .iter()
+                .flat_map(|times| [("first_node", times.first_node_us), ("all_labs", times.all_labs_us)])
+            {
+                let missing = (Status::Absent, crate::check::MAX_EVIDENCE_DELAY_US);
+                let (status, delay_us) =
+                    time_us.map_or(missing, |time_us| (Status::Ok, time_us.saturating_sub(*started_us)));
+                report.evidence.entry(stage.into()).or_default().add_sample(status, delay_us);
+            }
+            if let Some(error) = &outcome.error {
+                report.error_examples.entry(name.into()).or_default().merge_part(vec![error.clone()]);
+            }
+        }
+        let groups = report.timeline.values_mut().chain([&mut report.operations, &mut report.evidence]);
+        groups
+            .flat_map(BTreeMap::values_mut)
+            .chain(report.owners.values_mut())
+            .for_each(Distribution::update_percentiles);
+        report
+    }
+
+    pub fn add_violations(&mut self, violations: Vec<Violation>) {
+        self.violation_count += violations.len();
+        self.violations.extend(violations);
+        self.violations.truncate(MAX_REPORTED_VIOLATIONS);
+    }
+}
+
+impl Distribution {
+    pub fn get_count(&self, status: Status) -> u64 {
+        self.counts.get(&status).copied().unwrap_or(0)
+    }
+
+    pub fn add_sample(&mut self, status: Status, latency_us: u64) {
+        let bucket_width = (latency_us >> HISTOGRAM_PRECISION_BITS).next_power_of_two();
+        *self.histogram.entry(latency_us.next_multiple_of(bucket_width)).or_default() += 1;
+        *self.counts.entry(status).or_default() += 1;
+        self.max_us = self.max_us.max(latency_us);
+    }
+
+    fn update_percentiles(&mut self) {
+        let sample_count: u64 = self.counts.values().sum();
+        [self.p50_us, self.p99_us, self.p999_us] = [500, 990, 999].map(|per_mille| {
+            let mut cumulative_count = 0;
+            let bucket = self.histogram.iter().find(|&(_, count)| {
+                cumulative_count += count;
+                cumulative_count * 1000 >= sample_count * per_mille
+            });
+            bucket.map_or(0, |(&bound, _)| bound.min(self.max_us))
+        });
+    }
+}
+
+impl Merge for Report {
+    fn merge_part(&mut self, other: Self) {
+        self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
+        self.shard_count = self.shard_count.max(other.shard_count);
+        self.saved_value_bytes += other.saved_value_bytes;
+        self.operations.merge_part(other.operations);
+        self.owners.merge_part(other.owners);
+        self.timeline.merge_part(other.timeline);
+        self.evidence.merge_part(other.evidence);
+        if let Some(counts) = other.tasks {
+            let tasks = self.tasks.get_or_insert_default();
+            tasks.accepted += counts.accepted;
+            tasks.recounted += counts.recounted;
+            tasks.unread_shards += counts.unread_shards;
+        }
+        self.nodes.merge_part(other.nodes);
+        self.clients.merge_part(other.clients);
+        self.error_examples.merge_part(other.error_examples);
+        self.violation_count += other.violation_count.saturating_sub(other.violations.len());
+        self.add_violations(other.violations);
+    }
+}
+
+impl Merge for Distribution {
+    fn merge_part(&mut self, other: Self) {
+        self.counts.merge_part(other.counts);
+        self.histogram.merge_part(other.histogram);
+        self.max_us = self.max_us.max(other.max_us);
+        self.update_percentiles();
+    }
+}
+
+impl Merge for ResourceUsage {
+    fn merge_part(&mut self, other: Self) {
+        self.cpu_seconds += other.cpu_seconds;
+        self.peak_memory_bytes += other.peak_memory_bytes;
+        self.disk_read_bytes += other.disk_read_bytes;
+        self.disk_written_bytes += other.disk_written_bytes;
+        self.network_sent_bytes += other.network_sent_bytes;
+    }
+}
+
+impl<K: Ord, V: Merge + Default> Merge for BTreeMap<K, V> {
+    fn merge_part(&mut self, other: Self) {
+        for (key, value) in other {
+            self.entry(key).or_default().merge_part(value);
+        }
+    }
+}
+
+impl Merge for u64 {
+    fn merge_part(&mut self, other: Self) {
+        *self += other;
+    }
+}
+
+impl Merge for Vec<String> {
+    fn merge_part(&mut self, other: Self) {
+        self.extend(other);
+        self.dedup();
+        self.truncate(MAX_ERROR_EXAMPLES);
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let headings =
+            ["ok", "absent", "refused", "forked", "answers/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
+        writeln!(formatter, "{:20}{}", "", headings.map(|heading| format!("{heading:>10}")).concat())?;
+        let slowest_owner = self.owners.iter().max_by_key(|(_, distribution)| distribution.p99_us);
+        let rows = (self.operations.iter().map(|(name, row)| (name.clone(), row)))
+            .chain(slowest_owner.map(|(owner, row)| (format!("slowest owner ({owner})"), row)))
+            .chain(self.evidence.iter().map(|(stage, row)| (format!("evidence {stage}"), row)));
+        for (name, row) in rows {
+            let counts = [Status::Ok, Status::Absent, Status::Refused, Status::Forked]
+                .map(|status| row.get_count(status));
+            let rate = (counts[0] + counts[1]) as f64 / self.duration_seconds;
+            let counts = counts.map(|count| format!("{count:10}")).concat();
+            let latencies = [row.p50_us, row.p99_us, row.p999_us, row.max_us]
+                .map(|us| format!("{:10.1}", us as f64 / 1e3));
+            writeln!(formatter, "{name:20}{counts}{rate:10.0}{}", latencies.concat())?;
+        }
+        let saved_rate = self.saved_value_bytes as f64 / 1e6 / self.duration_seconds;
+        writeln!(
+            formatter,
+            "{:.1} s, {} shards, {saved_rate:.1} MB/s of values saved",
+            self.duration_seconds, self.shard_count
+        )?;
+        for (name, usage) in [("nodes", self.nodes), ("clients", self.clients)] {
+            let [memory, disk, network] =
+                [usage.peak_memory_bytes, usage.disk_written_bytes, usage.network_sent_bytes]
+                    .map(|bytes| bytes / 1_000_000);
+            writeln!(
+                formatter,
+                "{name}: {:.1} CPU s, {memory} MB peak memory, {disk} MB written, {network} MB sent",
+                usage.cpu_seconds
+            )?;
+        }
+        if let Some(TaskCounts { accepted, recounted, unread_shards }) = self.tasks {
+            writeln!(
+                formatter,
+                "tasks: {accepted} accepted, {recounted} recounted, {unread_shards} shards unread"
+            )?;
+        }
+        for (name, errors) in &self.error_examples {
+            errors.iter().try_for_each(|error| writeln!(formatter, "{name} error: {error}"))?;
+        }
+        write!(formatter, "violations: {}", self.violation_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::{Outcome, TraceLine};
+
+    fn create_delete(latency_us: u64, status: Status) -> HistoryLine {
+        let trace = TraceLine {
+            at_us: 100,
+            client: 0,
+            lab: 3,
+            action: Action::Delete { namespace: "raw".into(), key: "k".into() },
+        };
+        let finished_us = 100 + latency_us;
+        HistoryLine {
+            trace,
+            started_us: finished_us,
+            finished_us,
+            outcome: Outcome { status, ..Outcome::default() },
+        }
+    }
+
+    #[test]
+    fn latency_counts_from_the_scheduled_start_and_a_refusal_is_a_miss() {
+        let mut history = Vec::from_iter((1..=998).map(|index| create_delete(index * 100, Status::Ok)));
+        history.extend([create_delete(1, Status::Refused), create_delete(1, Status::Refused)]);
+        let whole = Report::from_history(&history, 0, 5_000_000);
+        let deletes = &whole.operations["delete"];
+        assert!((50_000..50_800).contains(&deletes.p50_us) && (99_000..100_600).contains(&deletes.p99_us));
+        assert_eq!((deletes.p999_us, deletes.get_count(Status::Refused)), (5_000_000, 2));
+
+        let mut merged = Report::from_history(&history[..300], 0, 5_000_000);
+        let encoded = serde_json::to_string(&Report::from_history(&history[300..], 0, 5_000_000)).unwrap();
+        merged.merge_part(serde_json::from_str(&encoded).unwrap());
+        assert_eq!(
+            (merged.operations, merged.owners, merged.timeline),
+            (whole.operations, whole.owners, whole.timeline)
+        );
+    }
+}

@@ -1,0 +1,249 @@
+//! `run` and `replay`: put load on a pool, check every answer, and write the report and the history.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use jesper_admin::DevLayout;
+
+use crate::check::{CheckOptions, Promise, Violation, check_history};
+use crate::executor::PoolExecutor;
+use crate::measurement::{
+    Measurement, Pacing, RECOVERY_POLL_INTERVAL, RECOVERY_TIMEOUT, TaskAudit, measure_trace,
+};
+use crate::pool::{Pool, PoolOptions};
+use crate::report::Report;
+use crate::scheduler::{get_time_us, run_closed_loop};
+use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_lines};
+use crate::workload::Workload;
+
+const PRELOAD_CONCURRENCY: usize = 4096;
+const READ_BACK_CONCURRENCY: usize = 16;
+/// The first lines of a part's trace show for which labs it reads.
+const READER_SAMPLE_LINES: usize = 20_000;
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    workload: Workload,
+    /// Use the running dev pool in this directory, or create the pool there [default: a temporary pool]
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: Option<PathBuf>,
+    /// For a new pool
+    #[arg(long, default_value_t = 2)]
+    nodes_per_lab: usize,
+    /// For a new pool: a shard splits at this many records
+    #[arg(long)]
+    split_records: Option<u64>,
+    /// For a new pool: a shard splits at this many bytes
+    #[arg(long)]
+    split_bytes: Option<u64>,
+    /// For a new pool: a shard splits at this many updates per second
+    #[arg(long)]
+    split_rate: Option<u64>,
+    #[command(flatten)]
+    pacing: Pacing,
+    #[command(flatten)]
+    pool: PoolOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ReplayArguments {
+    trace: PathBuf,
+    /// The directory of a running dev pool
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    #[command(flatten)]
+    pacing: Pacing,
+    #[command(flatten)]
+    pool: PoolOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+#[derive(clap::Args)]
+struct OutputOptions {
+    /// Write the full report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write the history as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+}
+
+/// Preloads the pool, measures the workload, and lists every namespace again to show that nothing is lost.
+pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
+    let mut workload = arguments.workload.clone();
+    workload.validate_options()?;
+    let is_whole = workload.parts == 1;
+    ensure!(is_whole || arguments.directory.is_some(), "--parts needs --dir with a running pool");
+    let files = arguments.output.create_files()?;
+    let pool = Arc::new(Pool::open_or_create(
+        arguments.directory.as_deref(),
+        &arguments.build_layout(),
+        &arguments.pool,
+    )?);
+    let lab_count = *workload.labs.get_or_insert(pool.get_lab_count());
+    pool.get_client(lab_count - 1)?;
+    let executor = PoolExecutor::new(pool.clone());
+    executor
+        .create_namespaces(workload.list_writing_labs().map(|lab| (lab, &*workload.namespace)).collect())
+        .await?;
+
+    let mut history = preload_records(&executor, &workload).await?;
+    let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
+    pool.fetch_routes(&Vec::from_iter(BTreeSet::from_iter(readers))).await;
+    let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
+    if let Some(start_at) = arguments.pacing.start_at {
+        ensure!(
+            start_at > get_time_us() / 1_000_000,
+            "--start-at {start_at} passed before this part was ready"
+        );
+    }
+    let Measurement { history: measured, mut report, .. } =
+        measure_trace(&executor, workload.generate_trace(), arguments.pacing).await;
+    history.extend(measured);
+    if let Some(audit) = audit {
+        audit.finish(&pool, &history, &mut report).await;
+    }
+    if is_whole {
+        report.add_violations(read_back_namespaces(&executor, &workload, &mut history).await);
+    }
+    let options = CheckOptions { empty_start: pool.is_new, partial: !is_whole, clock_skew_us: 0 };
+    files.check_and_write(&history, options, report)
+}
+
+pub async fn replay_trace(arguments: ReplayArguments) -> Result<Report> {
+    let trace: Vec<TraceLine> = read_lines(&arguments.trace)?;
+    let pool = Arc::new(Pool::open(&arguments.directory, &arguments.pool)?);
+    for (index, line) in trace.iter().enumerate() {
+        let previous_at_us = trace[index.saturating_sub(1)].at_us;
+        line.validate_fields(pool.get_lab_count(), previous_at_us)
+            .with_context(|| format!("operation {} of the trace is invalid", index + 1))?;
+    }
+    let files = arguments.output.create_files()?;
+    let executor = PoolExecutor::new(pool.clone());
+    executor
+        .create_namespaces(
+            trace.iter().filter_map(|line| Some((line.get_owner(), line.get_namespace()?))).collect(),
+        )
+        .await?;
+    let has_tasks = trace.iter().any(|line| matches!(line.action, Action::Task { .. }));
+    let audit = if has_tasks { TaskAudit::start(&pool).await } else { None };
+    let Measurement { start_us, mut history, mut report } =
+        measure_trace(&executor, trace.into_iter(), arguments.pacing).await;
+    if let Some(audit) = audit {
+        audit.finish(&pool, &history, &mut report).await;
+    }
+    history.iter_mut().for_each(|entry| entry.subtract_origin(start_us));
+    files.check_and_write(&history, CheckOptions::default(), report)
+}
+
+impl RunArguments {
+    fn build_layout(&self) -> DevLayout {
+        let mut layout = DevLayout::new(self.workload.get_lab_count(), self.nodes_per_lab);
+        let limits = &mut layout.settings.limits;
+        limits.split_record_count = self.split_records.unwrap_or(limits.split_record_count);
+        limits.split_byte_count = self.split_bytes.unwrap_or(limits.split_byte_count);
+        limits.split_updates_per_second = self.split_rate.unwrap_or(limits.split_updates_per_second);
+        layout
+    }
+}
+
+async fn preload_records(executor: &Arc<PoolExecutor>, workload: &Workload) -> Result<Vec<HistoryLine>> {
+    let started_at = Instant::now();
+    let history = run_closed_loop(executor, workload.generate_preload(), PRELOAD_CONCURRENCY).await;
+    if let Some(entry) = history.iter().find(|entry| !entry.outcome.status.is_answered()) {
+        bail!(
+            "a preloaded record was not saved: {}",
+            entry.outcome.error.as_deref().unwrap_or("the shard is forked")
+        );
+    }
+    if !history.is_empty() {
+        eprintln!("preloaded {} records in {:.1?}", history.len(), started_at.elapsed());
+    }
+    Ok(history)
+}
+
+/// Adds a complete listing of each lab's namespace to `history`, where the checker compares it with every write.
+async fn read_back_namespaces(
+    executor: &Arc<PoolExecutor>,
+    workload: &Workload,
+    history: &mut Vec<HistoryLine>,
+) -> Vec<Violation> {
+    let lab_count = workload.get_lab_count();
+    let mut pending = Vec::from_iter((0..lab_count).map(|owner| {
+        let range = Range {
+            owner,
+            namespace: workload.namespace.clone(),
+            start: String::new(),
+            end: None,
+            limit: None,
+            values: false,
+        };
+        TraceLine {
+            at_us: 0,
+            client: u32::MAX.into(),
+            lab: (owner + 1) % lab_count,
+            action: Action::Range(range),
+        }
+    }));
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        let listings = run_closed_loop(executor, pending.into_iter(), READ_BACK_CONCURRENCY).await;
+        let (answered, failed): (Vec<_>, Vec<_>) =
+            listings.into_iter().partition(|entry| entry.outcome.status.is_answered());
+        history.extend(answered);
+        if failed.is_empty() || Instant::now() > deadline {
+            return Vec::from_iter(failed.into_iter().map(|entry| {
+                let cause = entry.outcome.error.unwrap_or("a shard is forked".into());
+                let message = format!(
+                    "the records of lab {} are unreadable after the run: {cause}",
+                    entry.trace.get_owner()
+                );
+                Violation { promise: Promise::P1, line: None, message }
+            }));
+        }
+        pending = failed.into_iter().map(|entry| entry.trace).collect();
+        tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+    }
+}
+
+/// Created before the load, so that a wrong path does not waste a run.
+struct OutputFiles {
+    report: Option<File>,
+    history: Option<File>,
+}
+
+impl OutputOptions {
+    fn create_files(&self) -> Result<OutputFiles> {
+        let create_file =
+            |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
+        let [report, history] =
+            [&self.report, &self.history].map(|path| path.as_ref().map(create_file).transpose());
+        Ok(OutputFiles { report: report?, history: history? })
+    }
+}
+
+impl OutputFiles {
+    fn check_and_write(
+        self,
+        history: &[HistoryLine],
+        options: CheckOptions,
+        mut report: Report,
+    ) -> Result<Report> {
+        report.add_violations(check_history(history, options));
+        if let Some(file) = self.history {
+            write_lines(file, history).context("cannot write the history")?;
+        }
+        if let Some(file) = self.report {
+            write_lines(file, [&report]).context("cannot write the report")?;
+        }
+        Ok(report)
+    }
+}
