@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use jesper_client::{
-    ChangeCursor, Consistency, Error, ManualEnvironment, PendingOperation, ProvedPage, ReadOptions,
-    RecordClient, SavedWrite, WriteOptions,
+    ChangeCursor, Error, ManualEnvironment, PendingOperation, ProvedPage, ReadOptions, RecordClient,
+    SavedWrite, WriteOptions,
 };
 use jesper_types::{Key, KeyRange, LabId, Operation, Principal, RequestId, Timestamp, wire::Condition};
 use rand::Rng;
@@ -85,8 +85,8 @@ impl Call {
         if let Action::Write(write) = &self.action { Some(write) } else { None }
     }
 
-    pub fn allows_stale(&self) -> bool {
-        matches!(self.action, Action::Read(_, options) if options.consistency != Consistency::Fresh)
+    pub fn is_labelled_stale(&self) -> bool {
+        self.get_page().is_some_and(|page| page.is_stale)
     }
 }
 
@@ -158,7 +158,6 @@ impl Simulation {
         if let Some(time) =
             environment.next_timeout().filter(|&time| wake_at.is_none_or(|scheduled| time < scheduled))
         {
-            let time = time.max(self.scheduler.now + 1);
             *wake_at = Some(time);
             self.scheduler.schedule_at(time, Event::PollClient(client_index));
         }

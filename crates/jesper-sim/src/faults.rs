@@ -133,7 +133,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Ends every fault. Lying nodes become honest, but keep the state that their lies produced.
+    /// Ends every fault except lying.
     pub fn heal_faults(&mut self) -> CheckResult {
         self.heal_network();
         for index in 0..self.nodes.len() {
@@ -141,7 +141,7 @@ impl Simulation {
                 self.crash_node(index, true);
             }
             let node = &mut self.nodes[index];
-            (node.liar, node.sends_until_power_loss) = (None, None);
+            node.sends_until_power_loss = None;
             (node.clock_offset, node.paused_until, node.disk_stalled_until) = (0, 0, 0);
             node.disk.set_capacity(u64::MAX);
             self.start_node(index)?;

@@ -40,19 +40,6 @@ impl Liar {
         })
     }
 
-    /// Returns what the liar sends in place of `payload`, if anything.
-    pub fn falsify_payload(&mut self, rng: &mut ChaCha8Rng, payload: Payload) -> Option<Payload> {
-        Some(match payload {
-            Payload::Peer(message) if self.lies_to_peers => {
-                Payload::Peer(self.falsify_message(rng, message)?)
-            }
-            Payload::Response(token, Ok(response)) => {
-                Payload::Response(token, Ok(self.falsify_response(rng, response)?))
-            }
-            payload => payload,
-        })
-    }
-
     fn falsify_response(&mut self, rng: &mut ChaCha8Rng, mut response: Response) -> Option<Response> {
         let vote = match &mut response {
             Response::Freshness(vote) => Some(vote),
@@ -106,6 +93,25 @@ impl Liar {
 }
 
 impl Simulation {
+    /// Returns what node `index` sends in place of `payload`, if anything.
+    pub fn falsify_payload(&mut self, index: usize, payload: Payload) -> Option<Payload> {
+        let node = &mut self.nodes[index];
+        let Some(liar) = &mut node.liar else { return Some(payload) };
+        // An owner can always stall its own shards, so lies about those belong to `Threat::LyingOwner`.
+        let directory = node.process.as_ref()?.core.directory();
+        let is_own = |id| directory.get_shard(id).is_some_and(|shard| shard.descriptor.owner == node.id.lab);
+        Some(match payload {
+            Payload::Peer(PeerMessage::Shard(ref id, _)) if is_own(id) => payload,
+            Payload::Peer(message) if liar.lies_to_peers => {
+                Payload::Peer(liar.falsify_message(&mut self.rng, message)?)
+            }
+            Payload::Response(token, Ok(response)) => {
+                Payload::Response(token, Ok(liar.falsify_response(&mut self.rng, response)?))
+            }
+            payload => payload,
+        })
+    }
+
     /// If node `index` lies, receipts any commit without storing it, and promises any term with an empty log.
     pub fn send_false_vote(&mut self, index: usize, packet: &Packet) {
         if let Some(message) = self.create_false_vote(index, packet) {

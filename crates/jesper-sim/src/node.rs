@@ -287,11 +287,7 @@ impl Simulation {
                     (Endpoint::Client(client), Payload::Response(token, Ok(response)))
                 }
             };
-            let payload = match &mut self.nodes[index].liar {
-                Some(liar) => liar.falsify_payload(&mut self.rng, payload),
-                None => Some(payload),
-            };
-            if let Some(payload) = payload {
+            if let Some(payload) = self.falsify_payload(index, payload) {
                 self.send_packet(Packet { source: Endpoint::Node(index), destination, payload });
             }
             match &mut self.nodes[index].sends_until_power_loss {

@@ -53,6 +53,7 @@ pub struct TermStart {
 /// Ends a shard and names the one or two shards that continue it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
+    /// Empty only in a forced seal that certifies an earlier seal of the same shard.
     pub successors: Vec<Descriptor>,
     /// The nodes that placement skips for the successors, because three members' checks of them failed.
     pub excluded: Vec<(NodeId, SuspicionReason)>,
@@ -62,7 +63,7 @@ pub struct Seal {
     pub forced: Option<ForcedStart>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ForcedStart {
     pub promises: Vec<Signed<Promise>>,
     /// Covers the missing members that lost their disks. The membership shows the retired ones.

@@ -81,6 +81,7 @@ impl ForcedStart {
     /// Returns whether `member` provably never votes again.
     pub fn is_gone(&self, member: &Member, membership: &Membership, verifier: &Verifier) -> bool {
         membership.is_retired(&member.node)
+            || membership.get_member(&member.node).incarnation > member.incarnation
             || self.incarnations.iter().any(|notice| {
                 notice.member.node == member.node
                     && notice.member.incarnation > member.incarnation
@@ -170,9 +171,13 @@ impl Shard {
         seal.verify_successors(&self.descriptor, head)?;
         certificate.verify_ancestry(&self.descriptor, membership, verifier)?;
         let certified = &certificate.certified;
-        let Some(forced) = &seal.forced else {
+        // Only a forced seal can follow a seal in one shard. The membership then shows who is gone.
+        let is_forced = seal.forced.is_some()
+            || (certified.head.kind == HeadKind::Seal && certified.head.counter > head.counter);
+        if !is_forced || certified.receipts.len() >= QUORUM_SIZE {
             return certified.verify_quorum(&self.descriptor, membership, verifier);
-        };
+        }
+        let forced = seal.forced.clone().unwrap_or_default();
         let remaining = forced.list_remaining(&self.descriptor, membership, verifier);
         let has_receipt =
             |index: &u8| certified.receipts.iter().any(|receipt| receipt.member_index == *index);

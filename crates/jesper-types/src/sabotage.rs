@@ -22,6 +22,7 @@ pub enum Rule {
     CompareHeads,
     VerifyHeadSignature,
     ReadQuorum,
+    OwnerReadVote,
     Watermark,
 }
 

@@ -74,7 +74,9 @@ impl ManualEnvironment {
 
     /// Returns the earliest time at which an operation must be polled again.
     pub fn next_timeout(&self) -> Option<Timestamp> {
-        self.0.lock().timers.first().map(|&(time, _)| time)
+        // An expired timer stays registered while its operation awaits something else.
+        let state = self.0.lock();
+        state.timers.iter().map(|&(time, _)| time).find(|&time| time > state.now)
     }
 }
 

@@ -1,6 +1,10 @@
 //! The read quorum rule as a pure function of the members' votes.
 
-use jesper_types::{Counter, QUORUM_SIZE, REPLICA_COUNT, wire::Freshness};
+use jesper_types::{
+    Counter, QUORUM_SIZE, REPLICA_COUNT,
+    sabotage::{Rule, is_enforced},
+    wire::Freshness,
+};
 
 /// Returns the lowest counter that a certified head needs to be fresh, or `None` without enough votes.
 ///
@@ -22,7 +26,8 @@ pub(super) fn compute_required_counter(
 }
 
 fn include_promise(vote: Freshness) -> Counter {
-    vote.counter.max(Counter { term: vote.promised_term, sequence: 0 })
+    let term_start = Counter { term: vote.promised_term, sequence: 0 };
+    if is_enforced(Rule::OwnerReadVote) { vote.counter.max(term_start) } else { vote.counter }
 }
 
 #[cfg(test)]

@@ -1,9 +1,11 @@
 //! Routes messages from other nodes to the state machine that handles them.
 
 use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
+use rand::Rng;
 
 use super::Core;
 use crate::{
+    SECOND,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
 };
@@ -125,9 +127,12 @@ impl Core {
     }
 
     /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
-    fn take_new_incarnation(&mut self) {
+    pub(super) fn take_new_incarnation(&mut self) {
         let context = &mut self.context;
-        context.me.incarnation = context.now.max(context.me.incarnation + 1);
+        let announced = context.membership.get_member(&context.me.node).incarnation;
+        // With a slow clock, only the random step keeps this from repeating an incarnation that was lost with a disk.
+        let step = context.rng.random_range(1..=SECOND);
+        context.me.incarnation = context.now.max(context.me.incarnation).max(announced).saturating_add(step);
         tracing::warn!(
             incarnation = context.me.incarnation,
             "the data directory is older than this node's own statements; rejoining as a learner"

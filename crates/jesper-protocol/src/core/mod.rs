@@ -200,6 +200,10 @@ impl Core {
     }
 
     fn handle_tick(&mut self) {
+        // An old disk, or one that was formatted under a slow clock, has a lower incarnation than the announced one.
+        if self.context.membership.get_member(&self.context.me.node) > self.context.me {
+            self.take_new_incarnation();
+        }
         let context = &mut self.context;
         for node in context.liveness.handle_tick(context.now) {
             if !context.membership.is_retired(&node) {

@@ -182,6 +182,9 @@ impl LocalShard {
         let (last_counter, certified_counter) =
             (self.get_last_counter(context), self.get_certified_counter(context));
         let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
+        if self.awaits_resumption(context) {
+            return self.probe_members(context);
+        }
         if self.is_owner(context) && (self.writer.is_none() || is_changing) {
             return;
         }
@@ -227,10 +230,16 @@ impl LocalShard {
             .collect()
     }
 
+    /// Returns whether this node of the owner must find out if another one has resumed after a fork.
+    fn awaits_resumption(&self, context: &Context) -> bool {
+        self.is_owner(context) && self.find_stopping_fork(context).is_some()
+    }
+
     /// Returns whether this node keeps its copy up to date.
     fn is_following(&self, context: &Context) -> bool {
         self.descriptor().has_replica_node(&context.me.node)
             || self.candidate.is_some()
+            || self.awaits_resumption(context)
             || !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
     }
 

@@ -18,6 +18,8 @@ use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::Shar
 
 const RESEND_INTERVAL: u64 = 300 * MILLISECOND;
 const FETCH_INTERVAL: u64 = 100 * MILLISECOND;
+/// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
+const MIN_CAMPAIGN_DURATION: u64 = SECOND;
 const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
 /// Limits how far one lying replica can raise the term number per campaign.
 const MAX_TERM_STEP: u64 = 1000;
@@ -115,11 +117,11 @@ impl LocalShard {
             .prepared_nodes
             .extract_if(.., |node| promises.keys().all(|member| member.node != *node))
             .collect();
-        let is_superseded = self
-            .comparison
-            .reports
-            .values()
-            .any(|(report, _)| term.is_some_and(|term| report.promised_term > term));
+        let reports = self.comparison.reports.values();
+        let higher_count =
+            reports.filter(|(report, _)| term.is_some_and(|term| report.promised_term > term)).count();
+        let is_superseded =
+            higher_count > usize::from(!context.has_elapsed(started_at, MIN_CAMPAIGN_DURATION));
         if !self.catch_up.is_fetching()
             && (is_superseded || context.has_elapsed(started_at, CAMPAIGN_TIMEOUT))
         {
@@ -251,11 +253,11 @@ impl LocalShard {
             adopted: adopted.map(|head| Box::new(Ancestor { head: head.clone(), path: prove_head(head) })),
             promises: promises.into_iter().map(cite_promise).collect(),
             cited_evidence: self.find_stopping_fork(context).map(Evidence::compute_id).into_iter().collect(),
-            follows_seal: adopted.is_some_and(|head| head.shard == self.shard.id && head.is_sealed()),
+            follows_seal: self.is_sealed(context),
         }))
     }
 
-    /// Returns a forced seal if fewer than four members remain and all of them have promised.
+    /// Returns a forced seal if all remaining members have promised, but a term start needs one that is gone.
     fn build_forced_seal(&self, context: &mut Context, candidate: &Candidate) -> Option<CommitBody> {
         let replicas = self.descriptor().replicas;
         let signer = self.get_voting_head(context).map(|head| head.signer);
@@ -263,7 +265,7 @@ impl LocalShard {
             replicas.into_iter().chain(signer).filter(|member| !is_gone(context, member)).collect();
         let mut promises = self.list_covered_promises(context, candidate);
         self.remove_contested_promises(context, &mut promises, |member| is_gone(context, member));
-        if remaining.len() >= QUORUM_SIZE
+        if !self.may_need_forced_seal(context)
             || !remaining.iter().all(|member| promises.iter().any(|promise| promise.member == *member))
         {
             return None;
@@ -278,6 +280,11 @@ impl LocalShard {
                 .filter_map(|replica| context.membership.get_incarnation(&replica.node).cloned())
                 .collect(),
         };
+        if self.is_sealed(context) {
+            // That seal's successors may already run, so this commit only certifies it.
+            let (successors, excluded, approvals) = Default::default();
+            return Some(CommitBody::Seal(Seal { successors, excluded, approvals, forced: Some(forced) }));
+        }
         let plan = self.plan_forced_replacement(context)?;
         let successors = self.build_successors(context, candidate.term?, &plan, None);
         Some(CommitBody::Seal(Seal {

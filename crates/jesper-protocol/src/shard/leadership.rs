@@ -109,7 +109,7 @@ impl LocalShard {
         self.leadership.delay = (context.now, context.rng.random_range(CAMPAIGN_DELAY));
     }
 
-    /// Stops the writer if a replica has promised a higher term and therefore no longer receipts.
+    /// Stops the writer if replicas no longer receipt, because they promised a higher term or are gone.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = &self.writer else { return };
         let is_superseded = |replica: &&Member| {
@@ -121,6 +121,8 @@ impl LocalShard {
                 && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION)))
         {
             self.stop_writer(context, "a replica has promised a later term");
+        } else if self.count_remaining_replicas(context) + 1 < writer.get_required_count() {
+            self.stop_writer(context, "too few members remain, so the shard needs a forced seal");
         }
     }
 

@@ -214,6 +214,13 @@ impl LocalShard {
         if self.has_base(context) { self.get_state(context).last_head() } else { self.shard.base() }
     }
 
+    /// Returns whether the log holds this shard's own seal, which is not yet known to be certified.
+    fn is_sealed(&self, context: &Context) -> bool {
+        self.get_state(context)
+            .last_head()
+            .is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
+    }
+
     fn has_base(&self, context: &Context) -> bool {
         self.shard.base().is_none_or(|base| self.get_state(context).next_sequence() > base.counter.sequence)
     }

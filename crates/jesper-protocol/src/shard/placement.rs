@@ -123,6 +123,15 @@ impl LocalShard {
         replicas
     }
 
+    /// Returns whether the remaining replicas are too few for a quorum without the owner.
+    pub(super) fn may_need_forced_seal(&self, context: &Context) -> bool {
+        self.count_remaining_replicas(context) < QUORUM_SIZE
+    }
+
+    pub(super) fn count_remaining_replicas(&self, context: &Context) -> usize {
+        self.descriptor().replicas.iter().filter(|member| !is_gone(context, member)).count()
+    }
+
     /// Returns the plan that keeps the remaining replicas and replaces those that are gone.
     pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
         let excluded = self.list_exclusions().to_vec();

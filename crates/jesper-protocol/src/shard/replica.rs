@@ -249,11 +249,8 @@ impl LocalShard {
             (self.tail.unsettled_bytes, self.tail.settled_at) = (0, context.now);
             return context.ledger.settle(&self.shard.id, certified);
         }
-        for commit in self
-            .list_tail_commits(context)
-            .iter()
-            .rev()
-            .filter(|commit| commit.head.counter.sequence <= sequence)
+        for commit in
+            self.list_tail_commits(context).iter().filter(|commit| commit.head.counter.sequence <= sequence)
         {
             if let CommitBody::Seal(seal) = &commit.body {
                 let certificate = self.build_certificate(context, &certified, &commit.head);

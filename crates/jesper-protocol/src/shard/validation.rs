@@ -42,8 +42,7 @@ impl LocalShard {
     pub(super) fn validate_commit(&self, context: &mut Context, commit: &Commit) -> Result<(), Rejection> {
         let head = &commit.head;
         let previous = self.get_state(context).last_head();
-        let follows_seal =
-            previous.is_some_and(|previous| previous.shard == self.shard.id && previous.is_sealed());
+        let follows_seal = self.is_sealed(context);
         if previous.is_some_and(|previous| previous.timestamp > head.timestamp) {
             return Err(VerifyError::InvalidRecord("the head's timestamp decreases").into());
         }
@@ -173,6 +172,18 @@ impl LocalShard {
     }
 
     fn validate_seal(&self, context: &mut Context, head: &Head, seal: &Seal) -> Result<(), VerifyError> {
+        let adopted = self.get_last_counter(context);
+        let mut promises = seal.forced.iter().flat_map(|forced| &forced.promises);
+        if promises.any(|promise| promise.last_head.as_ref().map(|head| head.counter) > adopted) {
+            return Err(VerifyError::InvalidSeal("a forced seal must adopt the highest promised head"));
+        }
+        if self.is_sealed(context) {
+            return seal
+                .successors
+                .is_empty()
+                .then_some(())
+                .ok_or(VerifyError::InvalidSeal("a second seal must name no successors"));
+        }
         seal.verify_successors(self.descriptor(), head)?;
         for successor in &seal.successors {
             let tree_root = context.ledger.compute_restricted_root(&self.shard.id, &successor.range);
@@ -182,19 +193,13 @@ impl LocalShard {
         }
         let replicas = seal.successors[0].replicas;
         if let Some(forced) = &seal.forced {
-            let adopted = self.get_last_counter(context);
             let is_kept = |member: &Member| {
                 replicas.contains(member) || forced.is_gone(member, &context.membership, &context.verifier)
             };
-            let is_valid = seal.successors.len() == 1
-                && self.descriptor().replicas.iter().all(is_kept)
-                && forced
-                    .promises
-                    .iter()
-                    .all(|promise| promise.last_head.as_ref().map(|head| head.counter) <= adopted);
-            return is_valid.then_some(()).ok_or(VerifyError::InvalidSeal(
-                "a forced seal must keep the remaining replicas and their highest head",
-            ));
+            let is_valid = seal.successors.len() == 1 && self.descriptor().replicas.iter().all(is_kept);
+            return is_valid
+                .then_some(())
+                .ok_or(VerifyError::InvalidSeal("a forced seal must keep the remaining replicas"));
         }
         let plan = SealPlan {
             shard: self.shard.id,

@@ -69,6 +69,11 @@ impl Writer {
         }
     }
 
+    /// Returns the number of receipts that the next certificate needs. A forced seal needs fewer than four.
+    pub fn get_required_count(&self) -> usize {
+        self.pipeline.front().map_or(QUORUM_SIZE, |pending| pending.required_count)
+    }
+
     pub fn is_stalled(&self, context: &Context) -> bool {
         self.pipeline
             .front()
@@ -299,10 +304,7 @@ impl LocalShard {
             writer.pipeline.len() < MAX_PIPELINE_LENGTH
                 && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>()
                     < MAX_PIPELINE_BYTES
-                && !self
-                    .get_state(context)
-                    .last_head()
-                    .is_some_and(|head| head.shard == self.shard.id && head.is_sealed())
+                && !self.is_sealed(context)
         })
     }
 

@@ -27,6 +27,14 @@ impl Simulation {
     pub fn finish_run(&mut self) -> CheckResult {
         self.check_convictions()?;
         self.heal_faults()?;
+        if matches!(self.config.threat, Threat::LyingLab(_))
+            && self.nodes.iter().all(|node| !node.has_lost_data)
+        {
+            // Four honest replicas are up, so the liar cannot prevent progress.
+            self.write_to_each_shard(0)?;
+            self.read_final_chains()?;
+        }
+        self.nodes.iter_mut().for_each(|node| node.liar = None);
         for index in 0..self.history.len() {
             if self
                 .clients
@@ -41,8 +49,8 @@ impl Simulation {
             self.write_to_each_shard(lab)?;
         }
         let chains = self.read_final_chains()?;
-        let is_linearizable = self.config.threat != Threat::AllReplicasLie;
-        check_history(&self.history, &chains, is_linearizable, &self.membership, &self.verifier)?;
+
+        check_history(&self.history, &chains, self.config.threat, &self.membership, &self.verifier)?;
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
             simulation.resume_forked_shards();
             simulation.find_incomplete_copy(&chains)
@@ -54,11 +62,14 @@ impl Simulation {
     /// Returns the union of the running nodes' directories, which must agree on every seal.
     pub fn merge_directories(&self) -> CheckResult<Directory> {
         let mut directory = Directory::new(&self.membership);
-        for first in self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id()) {
-            for succession in self.list_cores().flat_map(|(_, core)| {
-                core.directory().list_descendants(&first, &KeyRange::full(), usize::MAX)
-            }) {
-                let result = directory.add_succession(&succession, &self.membership, &self.verifier);
+        let first_ids = Vec::from_iter(
+            self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id()),
+        );
+        for (_, core) in self.list_cores() {
+            let list_successions =
+                |first| core.directory().list_descendants(first, &KeyRange::full(), usize::MAX);
+            for succession in first_ids.iter().flat_map(list_successions) {
+                let result = directory.add_succession(&succession, core.membership(), &self.verifier);
                 ensure!(
                     result.is_ok(),
                     Durability,
@@ -81,10 +92,9 @@ impl Simulation {
             simulation.resume_forked_shards();
             let action = create_action(simulation);
             let kind = if matches!(action, Action::Write(_)) { "write" } else { "read" };
-            Ok(simulation
-                .run_call(client, owner, action)?
-                .get_error()
-                .map(|error| format!("a {kind} still fails: {error}")))
+            let call = simulation.run_call(client, owner, action)?;
+            let failure = call.get_error().map(|error| format!("a {kind} still fails: {error}"));
+            Ok(failure.or_else(|| call.is_labelled_stale().then(|| "a read is still stale".into())))
         })?;
         Ok(self.history.last().expect("a call was made"))
     }

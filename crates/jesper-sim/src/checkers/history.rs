@@ -5,14 +5,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_client::{Error, ProvedPage};
+use jesper_client::{Consistency, Error, ProvedPage};
 use jesper_types::{
     Key, LabId, Membership, Operation, RECEIPTS_NAMESPACE, RecordHeader, Verifier,
     work::verify_receipt_record,
 };
 
 use super::{CheckResult, ensure};
-use crate::client::{Action, Call, Outcome, Read};
+use crate::{
+    client::{Action, Call, Outcome, Read},
+    config::Threat,
+};
 
 /// Each written key's links, oldest first.
 pub type Chains = BTreeMap<(LabId, Key), Vec<RecordHeader>>;
@@ -26,11 +29,11 @@ struct Observation {
     is_append: bool,
 }
 
-/// Checks `history`. If `is_linearizable` is false, freshness is required only within a session.
+/// Checks `history` for the properties that hold under `threat`.
 pub fn check_history(
     history: &[Call],
     chains: &Chains,
-    is_linearizable: bool,
+    threat: Threat,
     membership: &Membership,
     verifier: &Verifier,
 ) -> CheckResult {
@@ -61,10 +64,10 @@ pub fn check_history(
                 );
             }
         }
-        check_order(history, key, &observations, is_linearizable)?;
+        check_order(history, key, &observations, threat != Threat::AllReplicasLie)?;
     }
     history.iter().enumerate().try_for_each(|(index, call)| {
-        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, chains))
+        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, chains, threat))
     })
 }
 
@@ -173,14 +176,18 @@ fn check_order(
                 later.call_index, earlier.call_index, earlier.length
             );
             ensure!(history[earlier.call_index].session != call.session, MonotonicReads, "{description}");
-            ensure!(call.allows_stale() || !is_linearizable, Linearizability, "{description}");
+            ensure!(call.is_labelled_stale() || !is_linearizable, Linearizability, "{description}");
         }
     }
     Ok(())
 }
 
-fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains) -> CheckResult {
+fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains, threat: Threat) -> CheckResult {
     let Action::Read(read, options) = &call.action else { return Ok(()) };
+    // The history of a forked shard stays readable, without a quorum.
+    let may_be_stale = options.consistency != Consistency::Fresh
+        || matches!((read, threat), (Read::History(_), Threat::LyingOwner));
+    ensure!(may_be_stale || !page.is_stale, Linearizability, "call {index} returned a page without a quorum");
     let (is_covered, includes_deleted) = match read {
         Read::Get(key) | Read::History(key) => (page.covered.contains(key.as_bytes()), true),
         Read::Range { range, .. } | Read::Changes { range, .. } => {
