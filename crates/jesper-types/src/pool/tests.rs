@@ -258,7 +258,7 @@ fn pool_config_accepts_windows_text_and_rejects_edits() {
     };
     assert_eq!(load_text(format!("\u{feff}\r\n{}", text.replace('\n', "\r\n"))), Ok(pool.config));
     assert!(
-        load_text(text.replacen("weight = 100", "weight = 101", 1))
+        load_text(text.replacen(" 100 active", " 101 active", 1))
             .unwrap_err()
             .contains("do not match its pool id")
     );

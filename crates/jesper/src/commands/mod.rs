@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
 mod completions;
+mod status;
 mod user;
 mod node;
 mod node_run;
@@ -69,6 +70,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Issue, rotate and revoke user keys
     User(user::Arguments),
+    /// Show the pool's health, with a next step for each problem
+    Status(status::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -96,6 +99,7 @@ impl Command {
             Self::Pool(arguments) => pool::run(arguments, context),
             Self::Node(arguments) => node::run(arguments, context),
             Self::User(arguments) => user::run(arguments, context),
+            Self::Status(arguments) => status::run(arguments, context),
             Self::Completions(arguments) => completions::run(arguments, context),
         }
     }

@@ -166,7 +166,7 @@ fn founding_checks_its_inputs_and_keeps_secrets_private() {
     workspace.found_pool(&FOUNDERS[..5], "-o pool.toml").assert_failure(1, "at least 6 labs");
     workspace.found_pool(&FOUNDERS[..5], "ada/lab.toml").assert_failure(1, "already in use");
     let lab_text = fs::read_to_string(workspace.get_path("fermi/lab.toml")).unwrap();
-    fs::write(workspace.get_path("edited.toml"), lab_text.replace("weight = 100", "weight = 900")).unwrap();
+    fs::write(workspace.get_path("edited.toml"), lab_text.replace(" 100 active", " 900 active")).unwrap();
     workspace.found_pool(&FOUNDERS[..5], "edited.toml").assert_failure(1, "signature");
 
     fs::write(workspace.get_path("windows.toml"), format!("\u{feff}{}", lab_text.replace('\n', "\r\n")))

@@ -1,6 +1,9 @@
 //! End-to-end tests of the `jesper` binary.
 
 mod dev;
+mod administration;
+mod founding;
 mod harness;
+mod status;
 mod jobs;
 mod proofs;
