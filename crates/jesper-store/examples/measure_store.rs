@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use fixtures::*;
-use jesper_store::{FileDisk, Ledger, StoreConfig};
+use jesper_store::{FileDisk, LOG_BYTES_PER_CHECKPOINT_BYTE, Ledger, StoreConfig};
 use jesper_types::{CommitBody, KeyRange, ShardId, Term, get_system_time};
 use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
@@ -47,6 +47,7 @@ fn main() -> Result<()> {
     let mut benchmark = Benchmark { ledger, value: generate_value(0, arguments.value_bytes) };
     let mut keys: Vec<_> = (0..arguments.record_count / arguments.shard_count).collect();
     println!("phase      updates/commit commits/sync  apply_us  total_cpu_us  updates/s  longest_step_ms");
+    let mut bytes_per_update = 1;
     for (name, key_count, commit_size, commits_per_sync) in [
         ("insert", keys.len(), 1000, 1),
         ("overwrite", 50_000, 1000, 1),
@@ -54,8 +55,23 @@ fn main() -> Result<()> {
         ("overwrite", 1000, 1, 1),
     ] {
         keys.shuffle(&mut rand::rng());
-        benchmark.run_phase(name, &keys[..key_count.min(keys.len())], commit_size, commits_per_sync)?;
+        bytes_per_update =
+            benchmark.run_phase(name, &keys[..key_count.min(keys.len())], commit_size, commits_per_sync)?;
     }
+
+    // The worst case for a restart: the longest log that precedes a checkpoint, with one update per commit.
+    drop(benchmark.ledger);
+    let without_checkpoints = StoreConfig {
+        checkpoint_interval_bytes: u64::MAX,
+        reclaim_delay: Duration::from_secs(86_400),
+        ..config.clone()
+    };
+    benchmark.ledger = Ledger::open(disk.clone(), without_checkpoints)?;
+    let max_replay_bytes =
+        std::fs::metadata(directory.path().join("checkpoint"))?.len() * LOG_BYTES_PER_CHECKPOINT_BYTE;
+    let missing_bytes = max_replay_bytes.saturating_sub(benchmark.ledger.get_statistics().replay_bytes);
+    let key_count = (missing_bytes / bytes_per_update / arguments.shard_count) as usize;
+    benchmark.run_phase("fill log", &keys[..key_count.clamp(1, keys.len())], 1, 100)?;
 
     let mut ledger = benchmark.ledger;
     let shard_ids = ledger.list_shards();
@@ -82,14 +98,15 @@ fn main() -> Result<()> {
 }
 
 impl Benchmark {
-    /// Writes each of `keys` to every shard.
+    /// Writes each of `keys` to every shard. Returns the log bytes per update.
     fn run_phase(
         &mut self,
         name: &str,
         keys: &[u64],
         commit_size: usize,
         commits_per_sync: usize,
-    ) -> Result<()> {
+    ) -> Result<u64> {
+        let initial_position = self.ledger.appended_position();
         let shard_ids = self.ledger.list_shards();
         let (started_at, initial_cpu_time) = (Instant::now(), get_cpu_time());
         let (mut apply_time, mut longest_step) = (Duration::ZERO, Duration::ZERO);
@@ -115,7 +132,7 @@ impl Benchmark {
         println!(
             "{name:10} {commit_size:14} {commits_per_sync:12} {apply_us:9.2} {cpu_us:13.2} {rate:10.0} {step_ms:16.1}"
         );
-        Ok(())
+        Ok((self.ledger.appended_position() - initial_position) / update_count as u64)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct StoreConfig {
     /// `has_space` is false once the data directory would exceed this size.
     pub disk_limit_bytes: u64,
-    /// File system space that `has_space` keeps free for checkpoints, compaction and purges.
+    /// File system space that `has_space` keeps free for compaction and purges.
     pub reserved_bytes: u64,
     /// A segment is sealed at the first batch boundary past this size.
     pub segment_bytes: u64,

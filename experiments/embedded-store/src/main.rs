@@ -39,7 +39,8 @@ fn main() -> Result<()> {
     };
     let mut random_bytes = vec![0; value_bytes + record_count - 1];
     rand::rng().fill_bytes(&mut random_bytes);
-    let records: Vec<(VersionKey, _)> = random_bytes.windows(value_bytes).map(|value| (rand::random(), value)).collect();
+    let records: Vec<(VersionKey, _)> =
+        random_bytes.windows(value_bytes).map(|value| (rand::random(), value)).collect();
 
     let started_at = Instant::now();
     records.chunks(batch_size.parse()?).try_for_each(|batch| engine.write_batch(batch))?;

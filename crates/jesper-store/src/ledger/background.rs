@@ -19,7 +19,7 @@ const MAX_STEP_TIME: Duration = Duration::from_secs(1);
 /// The pause after a checkpoint or compaction has failed.
 const RETRY_DELAY: Duration = Duration::from_secs(3);
 /// A checkpoint is due when the log has grown by this multiple of the last one's size.
-const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
+pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
 const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
 /// Garbage is worth a checkpoint from this fraction of the disk use.

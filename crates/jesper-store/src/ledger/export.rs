@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_tree::{Hash, KeyRange, Proof, Query, Root, verify_proof};
+use jesper_tree::{Hash, KeyRange, Proof, Query, Root};
 use jesper_types::wire::Record;
 use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
 
@@ -58,8 +58,8 @@ pub(super) struct TransferScope {
     next_sequence: u64,
     with_values: bool,
     head_timestamp: Timestamp,
-    /// Where the next proof starts; `None` after the last proof.
-    pub resume_key: Option<Vec<u8>>,
+    /// Where the next proof starts.
+    resume_key: Option<Vec<u8>>,
 }
 
 impl TransferScope {
@@ -71,6 +71,11 @@ impl TransferScope {
         let range = KeyRange { start: self.resume_key.take()?, end: None };
         let changed_since = self.next_sequence.checked_sub(1);
         Some(Query { range, changed_since, include_deleted: true, limit: MAX_ENTRIES_PER_PROOF })
+    }
+
+    /// Requests a further proof. A transfer therefore ends with a proof that has no entry.
+    pub fn resume_after(&mut self, last_key: &[u8]) {
+        self.resume_key = Some([last_key, &[0]].concat());
     }
 
     pub fn includes_value(&self, latest: &RecordHeader, link: &RecordHeader) -> bool {
@@ -154,6 +159,9 @@ impl Ledger {
                 None => return Ok(self.export_proof(export).map(TransferItem::Proof)),
             },
         };
+        if latest.is_none() && export.proved_locations.is_empty() {
+            export.scope.resume_after(link.header.key.as_bytes());
+        }
         let has_value = export.scope.includes_value(latest.as_ref().unwrap_or(&link.header), &link.header);
         let value = has_value.then(|| self.read_retained_value(shard_id, &link)).transpose()?;
         if let Some(next) = link.previous.filter(|_| !export.scope.omits_predecessors(&link.header)) {
@@ -165,10 +173,7 @@ impl Ledger {
     fn export_proof(&self, export: &mut Export) -> Option<Proof> {
         let query = export.scope.take_query()?;
         let (proof, locations) = self.forest.prove_with_locations(export.root, &query);
-        // The next proof must start at exactly the key that the importer's verifier derives.
-        let proved = verify_proof(&self.forest.get_root_hash(export.root), &query, &proof);
-        export.scope.resume_key =
-            proved.expect("a generated proof verifies").resume_key().map(<[u8]>::to_vec);
+
         export.proved_locations = locations.into();
         Some(proof)
     }

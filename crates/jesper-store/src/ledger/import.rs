@@ -261,7 +261,8 @@ impl Ledger {
         {
             return Err(ImportError::LogMismatch);
         }
-        if import.chain.is_some() || !import.proved_entries.is_empty() || import.scope.resume_key.is_some() {
+        if import.chain.is_some() || !import.proved_entries.is_empty() || import.scope.take_query().is_some()
+        {
             return Err(ImportError::Incomplete);
         }
         if self.forest.get_root_hash(*root) != import.tree_root {
@@ -293,7 +294,9 @@ impl Import {
         let is_expected = self.chain.is_none() && self.proved_entries.is_empty();
         let query = self.scope.take_query().filter(|_| is_expected).ok_or(ImportError::Incomplete)?;
         let proved = verify_proof(&self.tree_root, &query, proof)?;
-        self.scope.resume_key = proved.resume_key().map(<[u8]>::to_vec);
+        if let Some(last) = proved.entries().last() {
+            self.scope.resume_after(&last.key);
+        }
         self.proved_entries = proved.into_entries().into();
         Ok(())
     }

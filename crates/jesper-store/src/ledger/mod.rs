@@ -26,7 +26,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
-pub use background::StoreStatistics;
+pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use export::{Export, TransferItem, TransferPage};
 use jesper_tree::Forest;
@@ -90,8 +90,10 @@ impl Ledger {
 
     /// Returns whether `byte_count` more bytes fit within both the disk limit and the file system.
     pub fn has_space(&self, byte_count: u64) -> bool {
+        // Nothing can be freed without a new checkpoint, which may be twice the size of the last one.
+        let checkpoint_bytes = 2 * self.background.last_checkpoint.byte_count;
         self.disk_bytes().saturating_add(byte_count) <= self.log.config().disk_limit_bytes
-            && self.log.has_space(byte_count)
+            && self.log.has_space(byte_count.saturating_add(checkpoint_bytes))
     }
 
     /// The size of the data directory.

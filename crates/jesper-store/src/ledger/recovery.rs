@@ -1,20 +1,32 @@
 //! Opening a ledger: load the checkpoint, then replay the events after it.
+//!
+//! Replay builds no tree version per settled commit. It collects their leaves and inserts them in large
+//! batches, and builds the versions of the remaining tails at the end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use jesper_tree::{Forest, Root};
+use jesper_tree::{Forest, Leaf, Root};
+use jesper_types::{Head, ShardId};
 
 use super::background::Background;
 use super::checkpoint::load_checkpoint;
 use super::event::Event;
 use super::record::create_leaf;
-use super::shard::TailCommit;
-use super::{DurableState, Ledger, RecordLocation, StoredRecord};
+
+use super::{DurableState, Ledger, StoredRecord};
 use crate::log::identity::read_identity;
 use crate::log::{ReplayCursor, SegmentLog, describe_corrupt_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
-const REBUILD_BATCH_RECORDS: usize = 4096;
+const MAX_PENDING_LEAVES: usize = 1 << 17;
+
+/// The leaves that replayed events have settled and that the trees still lack.
+#[derive(Default)]
+struct PendingLeaves {
+    by_shard: BTreeMap<ShardId, Vec<(Vec<u8>, Leaf)>>,
+    leaf_count: usize,
+}
 
 impl Ledger {
     /// Deletes any earlier contents of `disk` and returns an empty ledger.
@@ -47,74 +59,104 @@ impl Ledger {
             scrubber: Default::default(),
             damage: Default::default(),
         };
-        ledger.rebuild_tails()?;
         ledger.replay_events(checkpoint.position)?;
+        ledger.rebuild_tails()?;
         ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));
         Ok(ledger)
     }
 
-    fn rebuild_tails(&mut self) -> Result<(), StoreError> {
-        for shard_id in self.list_shards() {
-            for mut commit in std::mem::take(&mut self.state.get_shard_mut(&shard_id).tail) {
-                self.rebuild_commit_root(&mut commit)?;
-                self.state.get_shard_mut(&shard_id).tail.push_back(commit);
-            }
-        }
-        Ok(())
-    }
-
     fn replay_events(&mut self, mut position: u64) -> Result<(), StoreError> {
         let mut cursor = ReplayCursor::new(position);
+        let mut pending = PendingLeaves::default();
         while let Some((extent, payload)) = cursor.read_next(&mut self.log)? {
             let mut event = borsh::from_slice(payload).map_err(|_| describe_corrupt_entry(extent.start))?;
-            match &mut event {
-                Event::AppendCommit(commit) => self.rebuild_commit_root(commit)?,
-                Event::FinishImport { shard_id, imported } => {
-                    let base_root = self.state.shards[shard_id].settled_root;
-                    imported.root = self.rebuild_imported_root(base_root, &imported.leaf_locations)?;
-                }
-                _ => {}
-            }
+            self.collect_leaves(&mut event, &mut pending)?;
             self.apply_event(event);
             position = extent.end;
         }
         if position < self.durable_position() {
             self.record_event(Event::Discard(position..self.durable_position()));
         }
-        Ok(())
+        self.insert_leaves(pending)
     }
 
-    fn rebuild_commit_root(&mut self, commit: &mut TailCommit) -> Result<(), StoreError> {
-        let records = self.load_records(&commit.records)?;
-        commit.root = self.insert_records(self.state.shards[&commit.head.shard].get_last_root(), &records)?;
-        if self.forest.get_root_hash(commit.root) != commit.head.tree_root {
-            let (shard_id, sequence) = (commit.head.shard, commit.head.counter.sequence);
-            return Err(StoreError::Damaged(format!(
-                "shard {shard_id} has a wrong tree at sequence {sequence}"
-            )));
+    /// Collects the leaves that `event` settles, and makes it keep the shard's current tree.
+    fn collect_leaves(&mut self, event: &mut Event, pending: &mut PendingLeaves) -> Result<(), StoreError> {
+        match event {
+            Event::Settle { shard_id, sequence, .. } => {
+                let last_index = (*sequence - self.state.shards[shard_id].get_tail_start()) as usize;
+                for index in 0..=last_index {
+                    for record in self.load_records(&self.state.shards[shard_id].tail[index].records)? {
+                        self.collect_leaf(shard_id, &record, pending)?;
+                    }
+                }
+                let shard = self.state.get_shard_mut(shard_id);
+                shard.tail[last_index].root = self.forest.retain(shard.settled_root);
+            }
+            Event::FinishImport { shard_id, imported } => {
+                for &location in &imported.leaf_locations {
+                    self.collect_leaf(shard_id, &self.load_record(location)?, pending)?;
+                }
+                imported.root = self.forest.retain(self.state.shards[shard_id].settled_root);
+            }
+            Event::ReplaceShard { .. } => self.insert_leaves(std::mem::take(pending))?,
+            _ => {}
         }
         Ok(())
     }
 
-    fn rebuild_imported_root(
+    fn collect_leaf(
         &mut self,
-        base_root: Root,
-        locations: &[RecordLocation],
-    ) -> Result<Root, StoreError> {
-        let mut root = self.forest.retain(base_root);
-        for batch in locations.chunks(REBUILD_BATCH_RECORDS) {
-            let records: Result<Vec<_>, _> =
-                batch.iter().map(|&location| self.load_record(location)).collect();
-            let extended = self.insert_records(root, &records?)?;
-            self.forest.release(std::mem::replace(&mut root, extended));
+        shard_id: &ShardId,
+        record: &StoredRecord,
+        pending: &mut PendingLeaves,
+    ) -> Result<(), StoreError> {
+        if pending.leaf_count == MAX_PENDING_LEAVES {
+            self.insert_leaves(std::mem::take(pending))?;
         }
-        Ok(root)
+        pending.by_shard.entry(*shard_id).or_default().push(create_update(record));
+        pending.leaf_count += 1;
+        Ok(())
     }
 
-    fn insert_records(&mut self, root: Root, records: &[StoredRecord]) -> Result<Root, StoreError> {
-        let updates = records.iter().map(|record @ StoredRecord { header, .. }| {
-            (header.key.as_bytes(), create_leaf(header, header.compute_hash(), record.location()))
-        });
-        Ok(self.forest.update(root, &updates.collect::<Vec<_>>())?)
+    fn insert_leaves(&mut self, pending: PendingLeaves) -> Result<(), StoreError> {
+        for (shard_id, updates) in pending.by_shard {
+            let root = &mut self.state.get_shard_mut(&shard_id).settled_root;
+            let extended = self.forest.update(*root, &updates)?;
+            self.forest.release(std::mem::replace(root, extended));
+        }
+        Ok(())
     }
+
+    fn rebuild_tails(&mut self) -> Result<(), StoreError> {
+        for shard_id in self.list_shards() {
+            let shard = &self.state.shards[&shard_id];
+            let mut root = shard.settled_root;
+            // A head that is inherited from the parent covers a wider range.
+            if let Some(settled) = shard.settled().filter(|settled| settled.head.shard == shard_id) {
+                self.verify_root(root, &settled.head)?;
+            }
+            for index in 0..shard.tail.len() {
+                let commit = &self.state.shards[&shard_id].tail[index];
+                let updates: Vec<_> = self.load_records(&commit.records)?.iter().map(create_update).collect();
+                root = self.forest.update(root, &updates)?;
+                self.verify_root(root, &commit.head)?;
+                self.state.get_shard_mut(&shard_id).tail[index].root = root;
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_root(&self, root: Root, head: &Head) -> Result<(), StoreError> {
+        if self.forest.get_root_hash(root) == head.tree_root {
+            return Ok(());
+        }
+        let (shard_id, sequence) = (head.shard, head.counter.sequence);
+        Err(StoreError::Damaged(format!("shard {shard_id} has a wrong tree at sequence {sequence}")))
+    }
+}
+
+fn create_update(record: &StoredRecord) -> (Vec<u8>, Leaf) {
+    let header = &record.header;
+    (header.key.as_bytes().to_vec(), create_leaf(header, header.compute_hash(), record.location()))
 }

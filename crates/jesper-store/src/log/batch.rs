@@ -12,6 +12,8 @@ use crate::{Disk, DiskFile, StoreError};
 pub(super) const TEMPORARY_FILE: &str = "temporary";
 /// Zeros are prewritten only if they have room for this many batches of the current size.
 const MIN_BATCHES_PER_PREWRITE: usize = 8;
+/// One large write of zeros would create large page cache folios, which every later batch dirties whole.
+const ZERO_PAGE: [u8; 4096] = [0; 4096];
 /// A write buffer above this capacity is reused only while batches fill a good part of it.
 const IDLE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -198,8 +200,14 @@ impl SegmentAppend {
         let end_offset = self.get_end_offset();
         let mut file_length = self.file_length.max(end_offset + SYNC_MARKER_BYTES as u64);
         if self.extends_file() && self.bytes.len() * MIN_BATCHES_PER_PREWRITE <= self.prewrite_bytes {
-            write_if_space(&*file, &vec![0; self.prewrite_bytes], end_offset)?;
             file_length = end_offset + self.prewrite_bytes as u64;
+            for offset in (end_offset..file_length).step_by(ZERO_PAGE.len()) {
+                write_if_space(
+                    &*file,
+                    &ZERO_PAGE[..ZERO_PAGE.len().min((file_length - offset) as usize)],
+                    offset,
+                )?;
+            }
         }
         file.sync().map_err(make_fatal)?;
         if self.file.is_none() {

@@ -27,6 +27,7 @@ fn a_replica_replays_commits_and_reads_them_back_after_a_restart() {
         CommitBody::Write(vec![create_mutation("c", Operation::Purge)]),
         CommitBody::TermStart(TermStart {
             follows_seal: false,
+            adopted: None,
             promises: Vec::new(),
             cited_evidence: vec![[3; 32]],
         }),
@@ -73,8 +74,8 @@ fn an_expiry_must_state_the_bytes_that_it_newly_removes() {
         let result = node.append(&shard_id, vec![create_put("a", "new"), create_expiry("a", 2, 3, 5)]);
         assert!(matches!(result, Err(CommitError::Mutation { index: 1, .. })));
         node.commit(&shard_id, vec![create_put("a", "new"), create_expiry("a", 2, 3, 6)]);
-        assert!(node.append(&shard_id, vec![create_expiry("a", 1, 3, 0)]).is_err());
-        node.commit(&shard_id, vec![create_expiry("a", 1, 3, 1)]);
+        assert!(node.append(&shard_id, vec![create_expiry("a", 1, 1, 0)]).is_err());
+        node.commit(&shard_id, vec![create_expiry("a", 1, 1, 1)]);
         assert_eq!(node.ledger.get_summary(&shard_id).byte_count, 3);
     }
 }
