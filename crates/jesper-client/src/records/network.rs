@@ -8,11 +8,11 @@ use std::{
 };
 
 use futures::FutureExt;
-use jesper_net::{Endpoint, Identity, Lane, PendingResponse, Target};
+use jesper_net::{Endpoint, Identity, Lane, NetError, PendingResponse, Rejection, Target};
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, SecretKey, Timestamp, Verifier,
     decode, get_system_time,
-    wire::{Request, Response},
+    wire::{Refusal, Request, Response},
 };
 use tokio::time::{Instant, Sleep};
 
@@ -104,14 +104,16 @@ impl Future for NetReply {
                 is_unsent: true,
             }));
         };
-        let bytes = ready!(pending.poll_unpin(context))
-            .map_err(|error| LinkError { cause: error.to_string(), is_unsent: error.is_unsent() })?;
-        Poll::Ready(
-            decode(&bytes).map_err(|error| LinkError {
+        Poll::Ready(match ready!(pending.poll_unpin(context)) {
+            Ok(bytes) => decode(&bytes).map_err(|error| LinkError {
                 cause: format!("malformed response: {error}"),
                 is_unsent: false,
             }),
-        )
+            Err(NetError::Rejected(Rejection::NotMember(reason))) => {
+                Ok(Response::Refused(Refusal::PermissionDenied(reason)))
+            }
+            Err(error) => Err(LinkError { cause: error.to_string(), is_unsent: error.is_unsent() }),
+        })
     }
 }
 

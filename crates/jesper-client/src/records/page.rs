@@ -135,9 +135,7 @@ pub(super) fn verify_link(
 }
 
 fn get_next_link(header: &RecordHeader, min_version: u64) -> Option<Hash> {
-    header
-        .previous
-        .filter(|_| header.version > min_version || (header.version == min_version && header.is_amendment))
+    header.previous.filter(|_| header.version > min_version || header.is_amendment)
 }
 
 fn verify_entries(entries: &[ProvedEntry], records: &[Record]) -> Result<(), Violation> {
