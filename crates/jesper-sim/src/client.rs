@@ -199,6 +199,7 @@ impl Simulation {
         });
         self.history[index].end_index = self.history.len();
         self.history[index].outcome = Some(outcome);
+        self.check_version_uniqueness(index)?;
         self.check_durability(index)
     }
 }

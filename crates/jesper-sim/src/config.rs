@@ -83,7 +83,7 @@ impl Config {
             |lab| choose_value(rng, if lab < owner_count { [1, 2, 2, 3, 3] } else { [1, 1, 1, 1, 2] });
         let node_counts = (0..lab_count).map(count_nodes).collect();
         let fault_share = choose_value(rng, [0.25, 0.5, 1.0]);
-        let fault_phase_duration = choose_value(rng, [3, 8, 8, 20]) * SECOND;
+        let fault_phase_duration = choose_value(rng, [2, 2, 4, 4, 4, 8, 8, 20]) * SECOND;
         Self {
             seed,
             node_counts,
@@ -102,7 +102,7 @@ impl Config {
             client_reset_probability: choose_value(rng, [0.01, 0.2]),
             network_latency: choose_value(rng, [200, 5 * MILLISECOND, 30 * MILLISECOND]),
             fsync_latency: choose_value(rng, [200, 5 * MILLISECOND, 40 * MILLISECOND]),
-            mean_call_interval: fault_phase_duration / choose_value(rng, [60, 150]),
+            mean_call_interval: fault_phase_duration / choose_value(rng, [50, 120]),
             mean_fault_interval: choose_value(rng, [150, 400, 1000]) * MILLISECOND,
             fault_phase_duration,
         }

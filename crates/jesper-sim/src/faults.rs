@@ -195,7 +195,8 @@ impl Simulation {
         if let Threat::LyingLab(lying_lab) | Threat::OldDisks(lying_lab) = self.config.threat {
             labs.insert(lying_lab);
         }
-        if labs.len() < MAX_FAULTY_LABS {
+        // Resuming after a fork can need the promises of all five replicas.
+        if labs.len() < MAX_FAULTY_LABS && self.config.threat != Threat::LyingOwner {
             labs.insert(lab);
         }
         // The only owner holds no values, so it can be a third gone member, which leads to forced seals.

@@ -7,6 +7,9 @@ use jesper_sim::{Options, SCENARIOS, Statistics, Violation, run_large_pool, run_
 use jesper_types::sabotage::Rule;
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs seeded simulations of a Jesper pool. RAYON_NUM_THREADS limits the number of threads.
 #[derive(Parser)]
 struct Arguments {

@@ -4,7 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_protocol::{Core, Output};
 use jesper_store::{Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
-use jesper_types::{NodeId, SecretKey, Timestamp, wire::Request};
+use jesper_types::{
+    NodeId, SecretKey, Timestamp,
+    sabotage::{Rule, is_enforced},
+    wire::Request,
+};
 use rand::Rng;
 
 use crate::{
@@ -98,7 +102,8 @@ impl Simulation {
                     Robustness,
                     "Node({index}) cannot recover its intact disk: {error}"
                 );
-                Ledger::format(Arc::new(node.disk.clone()), StoreConfig::for_simulation(), now)
+                let incarnation = if is_enforced(Rule::NewIncarnation) { now } else { 0 };
+                Ledger::format(Arc::new(node.disk.clone()), StoreConfig::for_simulation(), incarnation)
             }
             result => result,
         };

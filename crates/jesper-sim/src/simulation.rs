@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
-use jesper_types::{GeneratedPool, Membership, NodeId, PoolSettings, Timestamp, Verifier};
+use jesper_types::{
+    GeneratedPool, Key, LabId, Membership, NodeId, PoolSettings, RecordCounter, Timestamp, Verifier,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -42,6 +44,8 @@ pub struct Simulation {
     pub clients: Vec<Client>,
     pub session_count: usize,
     pub history: Vec<Call>,
+    /// The counter of each `(owner, key, version)` that a call has returned.
+    pub version_counters: BTreeMap<(LabId, Key, u64), RecordCounter>,
     pub statements: Statements,
     pub faults: FaultState,
     pub statistics: Statistics,
@@ -63,6 +67,7 @@ impl Simulation {
             clients: Vec::new(),
             session_count: 0,
             history: Vec::new(),
+            version_counters: BTreeMap::new(),
             statements: Statements::default(),
             faults: FaultState::default(),
             statistics: Statistics::default(),

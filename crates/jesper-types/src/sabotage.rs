@@ -24,6 +24,11 @@ pub enum Rule {
     ReadQuorum,
     OwnerReadVote,
     Watermark,
+    MatchProvedEntries,
+    VerifyWorkReceipts,
+    SealCoversKeys,
+    NewIncarnation,
+    SignerContinuesTerm,
 }
 
 #[cfg(not(feature = "simulation"))]

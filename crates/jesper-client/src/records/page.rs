@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use jesper_tree::{ProvedEntry, verify_proof};
-use jesper_types::{CertifiedHead, Hash, KeyRange, LabId, Proof, Query, RecordHeader, Shard, wire::Record};
+use jesper_types::{
+    CertifiedHead, Hash, KeyRange, LabId, Proof, Query, RecordHeader, Shard,
+    sabotage::{Rule, is_enforced},
+    wire::Record,
+};
 
 use crate::Violation;
 
@@ -139,7 +143,7 @@ fn get_next_link(header: &RecordHeader, min_version: u64) -> Option<Hash> {
 }
 
 fn verify_entries(entries: &[ProvedEntry], records: &[Record]) -> Result<(), Violation> {
-    if entries.len() != records.len() {
+    if entries.len() != records.len() && is_enforced(Rule::MatchProvedEntries) {
         return Err(Violation::RecordCount { actual: records.len(), expected: entries.len() });
     }
     let is_match = |(entry, Record { header, .. }): (&ProvedEntry, &Record)| {

@@ -3,7 +3,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_types::{wire::*, *};
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    wire::*,
+    *,
+};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Core;
@@ -167,8 +171,8 @@ impl Core {
                 local.skip_recovery();
             }
             // Only the process that signed the seal continues its term.
-            if let Some(term) = writer_term.filter(|term| *term == succession.certificate.head().counter.term)
-            {
+            let term = succession.certificate.head().counter.term;
+            if writer_term.is_some_and(|own| own == term || !is_enforced(Rule::SignerContinuesTerm)) {
                 local.start_writer(context, term);
             }
             self.dirty.insert(shard.id);

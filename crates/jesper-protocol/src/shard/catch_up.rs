@@ -108,7 +108,12 @@ impl LocalShard {
         }
         self.catch_up.gap = None;
         let mut sources = self.list_nodes_ahead_of(last_counter);
-        sources.retain(|node| !context.is_down(node));
+        // The owner's nodes hold values only in their tails.
+        let has_values = |node: &NodeId| {
+            node.lab != self.descriptor().owner
+                || self.comparison.reports[node].0.get_certified_counter() <= last_counter
+        };
+        sources.retain(|node| !context.is_down(node) && (self.is_owner(context) || has_values(node)));
         if sources.is_empty() {
             sources = self.list_peers(context);
             sources.retain(|node| !context.is_down(node));

@@ -280,7 +280,13 @@ impl LocalShard {
         }
         let is_own =
             |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head) == Some(context.me);
-        if Some(counter) > self.get_last_counter(context) && certified.receipts.iter().any(is_own) {
+        // A candidate drops its own commits to force a seal or to resume after a fork.
+        let may_have_dropped =
+            self.awaits_resumption(context) || (self.is_owner(context) && self.may_need_forced_seal(context));
+        if Some(counter) > self.get_last_counter(context)
+            && certified.receipts.iter().any(is_own)
+            && !may_have_dropped
+        {
             self.comparison.has_lost_receipted_head = true;
         }
         Some(counter)

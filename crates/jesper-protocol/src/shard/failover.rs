@@ -33,6 +33,8 @@ pub(super) struct Candidate {
     started_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
+    /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
+    ignores_owner_heads: bool,
 }
 
 impl Candidate {
@@ -44,6 +46,7 @@ impl Candidate {
             started_at: now,
             sent_at: now,
             fetched_at: 0,
+            ignores_owner_heads: false,
         }
     }
 }
@@ -94,8 +97,16 @@ impl LocalShard {
         };
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
-        let body =
-            self.build_term_start(context, candidate).or_else(|| self.build_forced_seal(context, candidate));
+        if self.has_lost_values(context, candidate) {
+            self.discard_copy(context);
+            self.candidate.as_mut()?.ignores_owner_heads = true;
+            self.probe_members(context);
+            return None;
+        }
+        let body = self
+            .build_term_start(context, candidate)
+            .filter(|_| !candidate.ignores_owner_heads)
+            .or_else(|| self.build_forced_seal(context, candidate));
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
@@ -189,7 +200,9 @@ impl LocalShard {
             let is_forked = counter.is_some_and(|counter| {
                 Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some()
             });
-            counter <= adopted || is_forked || !is_enforced(Rule::AdoptHighestHead)
+            let is_ignored =
+                candidate.ignores_owner_heads && promise.member.node.lab == self.descriptor().owner;
+            counter <= adopted || is_forked || is_ignored || !is_enforced(Rule::AdoptHighestHead)
         };
         candidate.promises.values().filter(is_covered).collect()
     }
@@ -295,6 +308,17 @@ impl LocalShard {
         }))
     }
 
+    /// Returns whether every replica that stored this node's settled head is gone.
+    fn has_lost_values(&self, context: &Context, candidate: &Candidate) -> bool {
+        let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
+        let is_behind =
+            |promise: &Signed<Promise>| promise.last_head.as_ref().map(|head| head.counter) < settled;
+        let lacks_head =
+            |member| is_gone(context, member) || candidate.promises.get(member).is_some_and(is_behind);
+        (1..REPLICA_MAJORITY).contains(&self.count_remaining_replicas(context))
+            && self.descriptor().replicas.iter().all(lacks_head)
+    }
+
     fn fetch_promised_head(&mut self, context: &mut Context) {
         let Some(candidate) = self
             .candidate
@@ -309,7 +333,8 @@ impl LocalShard {
                 || (is_resuming && !self.has_head(context, head))
         };
         let sources = candidate.promises.values().filter(|promise| {
-            promise.member != context.me && promise.last_head.as_ref().is_some_and(is_needed)
+            let is_ignored = candidate.ignores_owner_heads && promise.member.node.lab == context.me.node.lab;
+            promise.member != context.me && !is_ignored && promise.last_head.as_ref().is_some_and(is_needed)
         });
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
         let Some(source) = sources.into_iter().choose(&mut context.rng) else { return };

@@ -17,7 +17,9 @@ impl LocalShard {
         let mut is_supported = true;
         for (node, _) in plan.excluded.iter().filter(|entry| !self.list_exclusions().contains(entry)) {
             context.probe(*node);
-            is_supported &= context.get_suspicion(node).is_some();
+            // With three replicas left, a plan needs the approval of the one that it excludes.
+            let is_required = *node == context.me.node && self.may_need_forced_seal(context);
+            is_supported &= is_required || context.get_suspicion(node).is_some();
         }
         let current = &self.descriptor().replicas;
         if plan.is_split {

@@ -1,7 +1,11 @@
 //! Serves proofs from the certified head, and this member's vote in read quorums.
 
 use jesper_store::{ReadError, RecordLocation};
-use jesper_types::{wire::*, *};
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    wire::*,
+    *,
+};
 
 use super::LocalShard;
 use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
@@ -35,7 +39,7 @@ impl LocalShard {
             return Err(Refusal::CatchingUp);
         }
         let counter = match self.get_voting_head(context) {
-            Some(head) if head.is_sealed() => head.counter,
+            Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,
             _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(
                 Counter::default,
                 |sequence| {

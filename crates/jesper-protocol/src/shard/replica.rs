@@ -178,6 +178,16 @@ impl LocalShard {
         );
     }
 
+    /// Replaces this node's copy by an empty one. Its promises stay.
+    pub(super) fn discard_copy(&mut self, context: &mut Context) {
+        self.cancel_fetch(context);
+        self.exports.cancel_all(context);
+        self.tail = Tail::default();
+        let keeps_values = !self.is_owner(context);
+        context.ledger.drop_shard(&self.shard.id);
+        context.ledger.create_shard(self.descriptor(), keeps_values);
+    }
+
     pub(super) fn truncate_tail(&mut self, context: &mut Context, next_sequence: u64) {
         self.cancel_import(context);
         self.stop_writer(context, "a later term replaced the commit");
@@ -299,6 +309,10 @@ impl LocalShard {
                     body: CommitBody::Seal(succession.seal.clone()),
                 }));
             }
+        }
+        if succession.seal.forced.is_some() && !self.has_head(context, head) {
+            // A forced seal can abandon certified commits, so this log may not lead to it.
+            self.discard_copy(context);
         }
         if self.has_head(context, head) && head.counter.sequence >= self.get_settled_length(context) {
             context

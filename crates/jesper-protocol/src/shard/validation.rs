@@ -136,7 +136,7 @@ impl LocalShard {
         context: &Context,
         mutation: &Mutation,
     ) -> Result<(), Rejection> {
-        if mutation.key.namespace() != RECEIPTS_NAMESPACE {
+        if mutation.key.namespace() != RECEIPTS_NAMESPACE || !is_enforced(Rule::VerifyWorkReceipts) {
             return Ok(());
         }
         work::verify_receipt_record(

@@ -11,6 +11,25 @@ const REQUIRED_COPY_COUNT: usize = 3;
 const SAMPLING_INTERVAL: usize = 16;
 
 impl Simulation {
+    /// Checks that no version that the call returned differs from one that an earlier call returned.
+    pub fn check_version_uniqueness(&mut self, call_index: usize) -> CheckResult {
+        let call = &self.history[call_index];
+        let read = call.get_page().into_iter().flat_map(|page| &page.records).map(|record| &record.header);
+        for header in read
+            .chain(call.get_saved_write().map(|saved| &saved.header))
+            .filter(|header| !header.is_amendment)
+        {
+            let RecordHeader { key, version, counter, .. } = header;
+            let first = self.version_counters.entry((call.owner, key.clone(), *version)).or_insert(*counter);
+            ensure!(
+                first == counter,
+                Durability,
+                "version {version} of {key:?} was saved at {first}, and again at {counter}"
+            );
+        }
+        Ok(())
+    }
+
     pub fn check_durability(&mut self, call_index: usize) -> CheckResult {
         let Some(saved) = self.history[call_index].get_saved_write() else { return Ok(()) };
         if !call_index.is_multiple_of(SAMPLING_INTERVAL) {

@@ -103,12 +103,10 @@ fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult 
 fn force_seal(simulation: &mut Simulation, retired: &[usize]) -> CheckResult {
     retired.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Retired))?;
     simulation.heal_faults()?;
-    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.id;
-    let is_reported = simulation
-        .merge_directories()?
-        .get_lineage(&shard)
-        .iter()
-        .any(|succession| succession.seal.forced.is_some());
+    simulation.require_put()?;
+    let directory = simulation.merge_directories()?;
+    let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+    let is_reported = directory.get_lineage(&shard).iter().any(|succession| succession.seal.forced.is_some());
     ensure!(is_reported, Durability, "the lineage does not report the possible loss");
     Ok(())
 }

@@ -1,0 +1,91 @@
+//! Quick seeded runs. `docs/testing.md` describes the long ones.
+
+use jesper_sim::{Options, Property, SCENARIOS, Statistics, Violation, run_seed};
+use jesper_types::sabotage::Rule;
+use rayon::prelude::*;
+use strum::VariantArray;
+
+const SEED_COUNT: u64 = 100;
+/// Bounds the search for a seed that exposes a disabled rule. The search ends at the first one.
+const MAX_SEARCH_SEEDS: u64 = 2000;
+
+#[test]
+fn random_faults_violate_no_property() {
+    let run = |seed| {
+        run_seed(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    };
+    let mut totals = Statistics::default();
+    (0..SEED_COUNT)
+        .into_par_iter()
+        .map(run)
+        .collect::<Vec<_>>()
+        .iter()
+        .for_each(|statistics| totals.merge_counts(statistics));
+    for name in ["saved writes", "proved reads", "proved conflicts", "refused calls", "splits", "moves"] {
+        assert!(totals.get_count(name) > 0, "the runs had no {name}");
+    }
+}
+
+#[test]
+fn scenarios_violate_no_property() {
+    SCENARIOS.par_iter().for_each(|scenario| {
+        assert_eq!(scenario.run(0, Options::default()).err(), None, "{}", scenario.name);
+    });
+}
+
+#[test]
+fn seed_determines_the_run() {
+    for seed in 0..5 {
+        assert_eq!(run_seed(seed, Options::default()), run_seed(seed, Options::default()), "seed {seed}");
+    }
+}
+
+#[test]
+fn disabling_each_rule_violates_its_property() {
+    Rule::VARIANTS.par_iter().for_each(|&rule| {
+        let (scenario_name, expected) = get_expected_violation(rule);
+        let options = Options { disabled_rule: Some(rule), is_tracing: false };
+        let mut violations =
+            (0..MAX_SEARCH_SEEDS).filter_map(|seed| find_violation(scenario_name, seed, options));
+        assert!(
+            violations.any(|violation| violation.property == expected),
+            "{rule:?} caused no {expected:?} violation"
+        );
+    });
+}
+
+/// Returns the scenario that exposes `rule`, or `None` for random faults, and the property that then fails.
+fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
+    match rule {
+        Rule::FourReceipts => (Some("save_with_three_members"), Property::Durability),
+        Rule::FsyncBeforeReceipt => (None, Property::Durability),
+        Rule::FsyncBeforePromise | Rule::HonorPromise => (None, Property::PromiseKeeping),
+        Rule::FourPromises | Rule::AdoptHighestHead => {
+            (Some("hide_write_from_three_replicas"), Property::Durability)
+        }
+        Rule::OwnerVote => (Some("use_deposed_writer"), Property::Durability),
+        Rule::OwnerReadVote => (Some("use_deposed_writer"), Property::Linearizability),
+        Rule::ValidateTermStart | Rule::DeduplicateRequests | Rule::VerifyHeadSignature => {
+            (None, Property::Authenticity)
+        }
+        Rule::FreshTermNonce => (Some("restore_writer_from_backup"), Property::NoFalseConviction),
+        Rule::CompareHeads => (None, Property::ForkEvidence),
+        Rule::ReadQuorum => (None, Property::Linearizability),
+        Rule::Watermark => (None, Property::MonotonicReads),
+        Rule::MatchProvedEntries => (None, Property::CompleteRanges),
+        Rule::VerifyWorkReceipts => (None, Property::Authenticity),
+        Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Linearizability),
+        Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
+        Rule::SignerContinuesTerm => (None, Property::NoFalseConviction),
+    }
+}
+
+fn find_violation(scenario_name: Option<&str>, seed: u64, options: Options) -> Option<Violation> {
+    let Some(name) = scenario_name else { return run_seed(seed, options).err() };
+    SCENARIOS
+        .iter()
+        .find(|scenario| scenario.name == name)
+        .expect("the scenario exists")
+        .run(seed, options)
+        .err()
+}
