@@ -187,13 +187,16 @@ fn read_records(
         return Ok(records);
     };
     let mut next = locations.first().copied();
+    let mut latest = None;
     while let Some(location) = next.filter(|_| records.len() < MAX_PAGE_ENTRIES as usize) {
         let stored = ledger.read_record(location)?;
+        let is_removed =
+            latest.get_or_insert_with(|| stored.header.clone()).is_removed(stored.header.version);
         let is_last = stored.header.version <= min_version && !stored.header.is_amendment;
         next = stored.previous.filter(|_| !is_last);
         start.take_if(|hash| *hash == stored.header.compute_hash());
         if start.is_none() {
-            let has_value = is_last && with_value && stored.header.is_live;
+            let has_value = is_last && with_value && stored.header.is_live && !is_removed;
             records.push(Record {
                 value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
                 header: stored.header,
