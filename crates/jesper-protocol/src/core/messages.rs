@@ -128,6 +128,9 @@ impl Core {
 
     /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
     pub(super) fn take_new_incarnation(&mut self) {
+        if !sabotage::is_enforced(sabotage::Rule::NewIncarnation) {
+            return;
+        }
         let context = &mut self.context;
         let announced = context.membership.get_member(&context.me.node).incarnation;
         // With a slow clock, only the random step keeps this from repeating an incarnation that was lost with a disk.

@@ -41,6 +41,7 @@ pub fn restore_writer_from_backup(
         simulation.connect_only(&[writers[0], honest[0], honest[1], replicas[4]]);
         simulation.restart_immediately(writers[0])?;
         simulation.try_put()?;
+        simulation.allow_lost_writes();
         restored.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
     }
     simulation.heal_faults()?;

@@ -58,6 +58,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     disks::lose_all_owner_disks,
     seals::fail_over_after_uncertified_seal,
     seals::restart_signer_in_successor,
+    seals::certify_seal_in_two_terms,
     seals::read_from_replaced_replicas,
     seals::retire_three_replicas,
     seals::retire_four_replicas,
@@ -133,6 +134,11 @@ impl Simulation {
     fn start_lying(&mut self, index: usize) {
         self.config.threat = Threat::LyingLab(self.nodes[index].lab);
         self.nodes[index].liar = Some(Liar::new_stale());
+    }
+
+    /// For scenarios outside the trust model: lets a later write reuse the version of an earlier one.
+    fn allow_lost_writes(&mut self) {
+        self.version_counters.clear();
     }
 
     fn restart_immediately(&mut self, index: usize) -> CheckResult {

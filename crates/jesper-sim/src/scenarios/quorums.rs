@@ -133,6 +133,7 @@ pub fn diverge_with_two_liars(
     simulation.start_lying(replicas[4]);
     simulation.connect_only(&[writers[0], replicas[0], replicas[3], replicas[4]]);
     simulation.require_put()?;
+    simulation.allow_lost_writes();
     simulation.connect_only(&[writers[1], replicas[1], replicas[2], replicas[3], replicas[4]]);
     simulation.require_put()?;
     simulation.heal_faults()?;

@@ -42,6 +42,23 @@ pub fn restart_signer_in_successor(
     simulation.finish_run()
 }
 
+/// The signer writes in a successor while another node, unaware of that, certifies the seal again.
+pub fn certify_seal_in_two_terms(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    simulation.drop_messages_to(&replicas, |message| {
+        matches!(message, PeerMessage::Lineage(_) | PeerMessage::Gossip(_))
+    });
+    split_first_shard(simulation, writers[0])?;
+    simulation.try_put()?;
+    simulation.connect_only(&[writers[1], replicas[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.drop_messages_to(&replicas[3..], carries_commits);
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
 /// Four old replicas hold the seal without its certificate while the successor overwrites the key.
 pub fn read_from_replaced_replicas(
     simulation: &mut Simulation,
@@ -84,6 +101,7 @@ pub fn retire_four_replicas(simulation: &mut Simulation, Roles { writers, replic
     simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
     simulation.require_put()?;
     simulation.history[call_count..].iter_mut().for_each(|call| call.outcome = None);
+    simulation.allow_lost_writes();
     force_seal(simulation, &replicas[1..])?;
     simulation.finish_run()
 }

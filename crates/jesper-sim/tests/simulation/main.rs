@@ -74,9 +74,9 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::Watermark => (None, Property::MonotonicReads),
         Rule::MatchProvedEntries => (None, Property::CompleteRanges),
         Rule::VerifyWorkReceipts => (None, Property::Authenticity),
-        Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Linearizability),
+        Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Durability),
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
-        Rule::SignerContinuesTerm => (None, Property::NoFalseConviction),
+        Rule::SignerContinuesTerm => (Some("certify_seal_in_two_terms"), Property::NoFalseConviction),
     }
 }
 
