@@ -104,9 +104,7 @@ impl JobHeader {
 
     /// Returns the hasher for the `output_digest` of task `index`.
     pub fn create_output_hasher(&self, index: u32) -> blake3::Hasher {
-        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
-        hasher.update(&index.to_le_bytes());
-        hasher
+        blake3::Hasher::new_keyed(&hash_object("jesper.job-output", &(self.secret, index)))
     }
 }
 

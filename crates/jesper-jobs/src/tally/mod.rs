@@ -44,14 +44,17 @@ pub struct UnreadShard {
 
 /// Returns the tally of the client's own lab, after that lab has brought it up to date.
 pub async fn fetch_tally(client: &RecordClient) -> Result<TallyReport> {
-    let nodes = client.get_membership().list_directory_nodes(&client.lab());
-    call_any_node(client, nodes, &ServiceRequest::GetTally).await
+    call_directory_node(client, ServiceRequest::GetTally).await
+}
+
+/// Returns the earned tiers as of the last scan of the client's own lab, without waiting for a scan.
+pub async fn fetch_tiers(client: &RecordClient) -> Result<Tiers> {
+    call_directory_node(client, ServiceRequest::GetTiers).await
 }
 
 /// Returns the labs that the client's own lab holds in the base tier because of a fork.
 pub async fn fetch_penalized_labs(client: &RecordClient) -> Result<BTreeSet<LabId>> {
-    let nodes = client.get_membership().list_directory_nodes(&client.lab());
-    call_any_node(client, nodes, &ServiceRequest::ListPenalizedLabs).await
+    call_directory_node(client, ServiceRequest::ListPenalizedLabs).await
 }
 
 impl TallyReport {
@@ -91,4 +94,11 @@ pub(crate) fn check_job_size(
         "the job has {task_count} tasks, but the job limit of {name} in tier {tier} is {limit} tasks; \
          `jesper tier {name}` shows what the next tier needs"
     )))
+}
+
+async fn call_directory_node<T: BorshDeserialize>(
+    client: &RecordClient,
+    request: ServiceRequest,
+) -> Result<T> {
+    call_any_node(client, client.get_membership().list_directory_nodes(&client.lab()), &request).await
 }
