@@ -35,7 +35,7 @@ pub struct Pool {
     /// This process created the pool, so it had no records.
     pub is_new: bool,
     /// Declared after `dev_pool`, so that the nodes stop before their files are removed.
-    temporary_directory: Option<TempDir>,
+    _temporary_directory: Option<TempDir>,
 }
 
 impl Pool {
@@ -54,7 +54,7 @@ impl Pool {
         let Some(directory) = directory else {
             let directory = TempDir::with_prefix("jesper-bench-")?;
             let pool = Self::open_or_create(Some(directory.path()), layout, options)?;
-            return Ok(Self { temporary_directory: Some(directory), ..pool });
+            return Ok(Self { _temporary_directory: Some(directory), ..pool });
         };
         if directory.join(POOL_FILE_NAME).exists() {
             return Self::open(directory, options);
@@ -156,7 +156,13 @@ impl Pool {
         let lab_indexes =
             (0..).take_while(|&index| index == 0 || dev_pool.get_client_config_path(index).exists());
         let clients = lab_indexes.map(create_client).collect::<Result<_>>()?;
-        Ok(Self { dev_pool, clients, node_usage: Mutex::default(), is_new: false, temporary_directory: None })
+        Ok(Self {
+            dev_pool,
+            clients,
+            node_usage: Mutex::default(),
+            is_new: false,
+            _temporary_directory: None,
+        })
     }
 
     fn sample_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a DevNode>) -> UsageSamples {

@@ -151,9 +151,12 @@ impl Register {
             let write = candidates.rfind(|&(_, index)| self.refused_writes[index].1.merge(content).is_some());
             write.is_some_and(|write| unused_writes.remove(&write))
         };
-        for version in
-            self.versions.iter().filter(|version| !version.is_saved && version.number > previous_number)
-        {
+        let mut unexplained = Vec::from_iter(
+            self.versions.iter().filter(|version| !version.is_saved && version.number > previous_number),
+        );
+        unexplained
+            .sort_by_key(|version| (version.content.is_live.is_none(), version.content.sha256.is_none()));
+        for version in unexplained {
             if !take_write(version, version.content) {
                 return Err(Promise::P2.create_violation(
                     version.line,

@@ -66,6 +66,14 @@ fn a_refused_write_takes_effect_at_most_once_and_never_disappears() {
 }
 
 #[test]
+fn a_version_of_unknown_content_does_not_use_up_another_versions_write() {
+    let listing = create_line("range", 50, json!({"keys": ["k"], "versions": [2]}));
+    let prefix =
+        [create_access("put", 10, 1, 1), create_refused_put(20, 2), create_refused_put(30, 3), listing];
+    assert_detects(&prefix, create_access("get", 90, 3, 3), create_access("get", 90, 3, 9), P2);
+}
+
+#[test]
 fn detects_an_incomplete_key_history() {
     let create_history =
         |versions: &[u64]| create_line("history", 50, json!({"version": 2, "versions": versions}));

@@ -1,0 +1,43 @@
+//! A node rejects each kind of invalid connection with its own error, and keeps serving.
+
+use jesper_client::RecordClient;
+use jesper_net::{Endpoint, Identity, Lane, NetError, Rejection, Target};
+use jesper_protocol::PeerMessage;
+use jesper_types::wire::Request;
+use jesper_types::{SecretKey, decode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::{TestPool, assert_error_contains, create_key};
+
+#[tokio::test]
+async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_frames() {
+    let pool = TestPool::start(1).await;
+    let (client, node, member) = (pool.connect_client(0), pool.get_node(0), pool.load_node_config(1));
+    let membership = client.get_membership();
+    let target = Target { key: node.id.key.0, address: membership.get_node_address(&node.id).unwrap() };
+
+    let outsider = RecordClient::new((*membership).clone(), client.lab(), &SecretKey::generate());
+    assert_error_contains(outsider.get_node_status(node.id).await, "not a member of the pool");
+
+    let other_pool = Identity::new(member.secret_key.seed(), [9; 32], member.lab.to_credential());
+    let response =
+        Endpoint::new_client(other_pool.clone()).send_request(target, Lane::Control, &Request::Status).await;
+    assert_eq!(response, Err(NetError::Rejected(Rejection::WrongPool)));
+
+    let endpoint = client.environment().endpoint();
+    endpoint.send_message(target, Lane::Bulk, &PeerMessage::Leaving).unwrap();
+    assert_error_contains(
+        endpoint.send_request(target, Lane::Bulk, &Request::Status).await,
+        "a user key sent a peer message",
+    );
+
+    let socket = TcpStream::connect(node.listen_address).await.unwrap();
+    let (mut stream, _) = other_pool.connect_tls(socket).await.unwrap();
+    stream.write_u32_le(1 << 30).await.unwrap();
+    let mut frame = vec![0; 5 + stream.read_u32_le().await.unwrap() as usize];
+    stream.read_exact(&mut frame).await.unwrap();
+    assert!(matches!(decode(&frame[5..]), Ok(Rejection::FrameTooLarge { size: 0x4000_0000, .. })));
+
+    assert_eq!(client.put(create_key("k"), "value").await.unwrap().header.version, 1);
+}

@@ -1,0 +1,6 @@
+//! Tests against running nodes with real sockets and disks. An interceptor makes some of them lie.
+
+mod connections;
+mod forgeries;
+mod harness;
+mod lifecycle;

@@ -1,0 +1,55 @@
+# Example Prometheus alert rules. They assume a scrape job named `jesper`. See docs/monitoring.md.
+groups:
+  - name: jesper
+    rules:
+      - alert: JesperNodeDown
+        expr: up{job="jesper"} == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it before the pool replaces its replicas."
+      - alert: JesperDiskFull
+        expr: jesper_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes. Free space, raise disk_limit_bytes or lower its weight."
+      - alert: JesperShardForked
+        expr: jesper_forked_shards > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "An owner signed two values with one counter. Run `jesper evidence list`."
+      - alert: JesperShardDivergent
+        expr: jesper_divergent_shards > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "At least two members of a shard lie. Run `jesper status` and keep all data directories."
+      - alert: JesperValuesCorrupt
+        expr: increase(jesper_repaired_values_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} fetched corrupt values again. Check its disk."
+      - alert: JesperPeerFailsAudits
+        expr: jesper_audit_failing_peers > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica fails storage audits. Run `jesper status`."
+      - alert: JesperCatchUpStalled
+        expr: jesper_catching_up_shards > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for an hour. Run `jesper status`."
+      - alert: JesperSavesSlow
+        expr: histogram_quantile(0.99, rate(jesper_save_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of saves on {{ $labels.instance }} is above 250 ms."
+      - alert: JesperCoreSaturated
+        expr: rate(jesper_core_busy_seconds_total[5m]) > 0.7
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} is nearly saturated. Add a node to the lab."
