@@ -26,8 +26,9 @@ struct Arguments {
     shard_count: u64,
     #[arg(long, default_value_t = 1024)]
     value_bytes: usize,
-    #[arg(long, default_value_t = StoreConfig::default().prewrite_bytes)]
-    prewrite_bytes: usize,
+    /// Updates per commit while the records are inserted.
+    #[arg(long, default_value_t = 1000)]
+    insert_commit_size: usize,
 }
 
 struct Benchmark {
@@ -39,17 +40,24 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let disk = Arc::new(FileDisk::open(directory.path())?);
-    let config = StoreConfig { prewrite_bytes: arguments.prewrite_bytes, ..StoreConfig::default() };
+    let config = StoreConfig::default();
     let mut ledger = Ledger::format(disk.clone(), config.clone(), 0)?;
     for slot_id in 0..arguments.shard_count {
         ledger.create_shard(&create_descriptor(slot_id, KeyRange::full()), true);
     }
     let mut benchmark = Benchmark { ledger, value: generate_value(0, arguments.value_bytes) };
     let mut keys: Vec<_> = (0..arguments.record_count / arguments.shard_count).collect();
-    println!("phase      updates/commit commits/sync  apply_us  total_cpu_us  updates/s  longest_step_ms");
+    println!(
+        "phase      updates/commit commits/sync  apply_us  total_cpu_us  updates/s  longest_step_ms  disk_ratio"
+    );
     let mut bytes_per_update = 1;
     for (name, key_count, commit_size, commits_per_sync) in [
-        ("insert", keys.len(), 1000, 1),
+        (
+            "insert",
+            keys.len(),
+            arguments.insert_commit_size,
+            1000_usize.div_ceil(arguments.insert_commit_size),
+        ),
         ("overwrite", 50_000, 1000, 1),
         ("overwrite", 20_000, 1, 100),
         ("overwrite", 1000, 1, 1),
@@ -77,9 +85,7 @@ fn main() -> Result<()> {
     let shard_ids = ledger.list_shards();
     let list_summaries = |ledger: &Ledger| Vec::from_iter(shard_ids.iter().map(|id| ledger.get_summary(id)));
     let summaries = list_summaries(&ledger);
-    let retained_bytes: u64 = summaries.iter().map(|summary| summary.byte_count).sum();
-    let ratio = ledger.disk_bytes() as f64 / retained_bytes as f64;
-    println!("disk use: {ratio:.3} times {retained_bytes} value bytes; {:?}", ledger.get_statistics());
+    println!("{:?}", ledger.get_statistics());
     for is_cold in [false, true] {
         drop(ledger);
         if is_cold {
@@ -128,10 +134,11 @@ impl Benchmark {
         let [apply_us, cpu_us] = [apply_time, get_cpu_time() - initial_cpu_time]
             .map(|time| time.as_secs_f64() * 1e6 / update_count);
         let rate = update_count / started_at.elapsed().as_secs_f64();
+        let value_bytes: u64 = shard_ids.iter().map(|id| self.ledger.get_summary(id).byte_count).sum();
+        let disk_ratio = self.ledger.disk_bytes() as f64 / value_bytes as f64;
         let step_ms = longest_step.as_secs_f64() * 1e3;
-        println!(
-            "{name:10} {commit_size:14} {commits_per_sync:12} {apply_us:9.2} {cpu_us:13.2} {rate:10.0} {step_ms:16.1}"
-        );
+        print!("{name:10} {commit_size:14} {commits_per_sync:12} ");
+        println!("{apply_us:9.2} {cpu_us:13.2} {rate:10.0} {step_ms:16.1} {disk_ratio:11.3}");
         Ok((self.ledger.appended_position() - initial_position) / update_count as u64)
     }
 }

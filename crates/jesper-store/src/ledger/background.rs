@@ -22,8 +22,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(3);
 pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
 const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
-/// Garbage is worth a checkpoint from this fraction of the disk use.
-const RECLAIM_DIVISOR: u64 = 8;
+/// Garbage is worth a checkpoint once it exceeds these fractions of the disk use and of a segment.
+const RECLAIM_DISK_DIVISOR: u64 = 32;
+const RECLAIM_SEGMENT_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatistics {
@@ -171,9 +172,9 @@ impl Ledger {
 
     fn has_reclaimable_garbage(&self) -> bool {
         let garbage = self.log.pending_garbage();
-        let negligible_bytes = self.log.config().segment_bytes / RECLAIM_DIVISOR;
+        let negligible_bytes = self.log.config().segment_bytes / RECLAIM_SEGMENT_DIVISOR;
         let tolerated_bytes =
-            if self.has_space(negligible_bytes) { self.disk_bytes() / RECLAIM_DIVISOR } else { 0 };
+            if self.has_space(negligible_bytes) { self.disk_bytes() / RECLAIM_DISK_DIVISOR } else { 0 };
         self.background.has_released_records
             || garbage.has_purged_values()
             || garbage.byte_count() > tolerated_bytes.max(negligible_bytes)

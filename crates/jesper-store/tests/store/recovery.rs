@@ -128,3 +128,19 @@ fn a_failed_sync_is_fatal() {
     assert!(node.ledger.take_write_batch().is_none());
     assert_eq!(node.ledger.durable_position(), position);
 }
+
+#[test]
+fn intact_entries_after_a_torn_one_are_removed() {
+    let mut node = create_populated_node();
+    let [torn, intact] = [1, 2].map(|seed| generate_value(100 + seed, 1000).to_vec());
+    node.ledger.put_metadata(b"torn", torn.clone());
+    node.ledger.put_metadata(b"intact", intact.clone());
+    node.disk.fail_after(1);
+    node.write_batch().unwrap_err();
+    let disk = node.disk.copy_disk();
+    assert!(disk.corrupt_bytes(&torn) && disk.contains_bytes(&intact));
+
+    let recovered = TestNode::open(disk).unwrap();
+    assert_eq!(recovered.ledger.list_metadata(b""), [(b"promise".to_vec(), vec![1])]);
+    assert!(!recovered.disk.contains_bytes(&intact));
+}
