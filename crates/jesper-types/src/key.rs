@@ -16,6 +16,8 @@ pub const NAMESPACES_NAMESPACE: &str = "_namespaces";
 pub const RECEIPTS_NAMESPACE: &str = "_receipts";
 /// Write-once: its records can be deleted, but a name is never reused.
 pub const SNAPSHOTS_NAMESPACE: &str = "_snapshots";
+/// Holds the markers of unfinished uploads. Its keys have the same layout as chunk keys.
+pub const UPLOADS_NAMESPACE: &str = "_uploads";
 
 /// A valid tree key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]

@@ -82,6 +82,8 @@ pub struct RecordHeader {
     pub request_id: RequestId,
     /// The head's timestamp. It never decreases along a chain.
     pub timestamp: Timestamp,
+    /// The `timestamp` of the link that wrote this version. Amendments keep it.
+    pub modified_at: Timestamp,
     /// The sorted, disjoint versions whose values the owner has removed.
     pub removed: Vec<VersionRange>,
     /// The total `value_size` of the key's retained versions, and the leaf's `byte_count`.
@@ -144,6 +146,7 @@ impl Mutation {
             author: self.author,
             request_id: self.request_id,
             timestamp,
+            modified_at: timestamp,
             removed: current.map_or_else(Vec::new, |header| header.removed.clone()),
             retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
         };

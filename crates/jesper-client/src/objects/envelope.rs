@@ -84,9 +84,9 @@ impl ObjectInfo {
         &self.header.key
     }
 
-    /// Returns the time of the commit that wrote the header, by the writer's clock.
+    /// Returns the time of the commit that wrote this version, by the writer's clock.
     pub fn get_modified_time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_micros(self.header.timestamp)
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.header.modified_at)
     }
 
     pub fn is_private(&self) -> bool {

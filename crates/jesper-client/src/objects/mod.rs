@@ -91,3 +91,7 @@ impl Client {
         self.records.lab()
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../../docs/library.md")]
+struct LibraryManual;

@@ -1,5 +1,7 @@
 //! Gets, listings and histories of objects.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -7,6 +9,9 @@ use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
 
 use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
 use crate::{Consistency, ProvedPage, ReadOptions, Verified};
+
+/// How long the read of an old version waits for a quorum before one replica suffices.
+const VERSION_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct GetOptions {
@@ -60,16 +65,10 @@ impl Client {
             Some(0) => {
                 return Err(ObjectError::InvalidArgument("version is 0, but versions start at 1".into()));
             }
-            Some(version) => {
-                let consistency = if options.allow_stale { consistency } else { Consistency::Immutable };
-                Box::pin(self.records.get_version(
-                    owner,
-                    key,
-                    version,
-                    ReadOptions { consistency, ..read_options },
-                ))
-                .await?
+            Some(version) if options.allow_stale => {
+                Box::pin(self.records.get_version(owner, key, version, read_options)).await?
             }
+            Some(version) => Box::pin(self.read_version(owner, key, version)).await?,
         })
     }
 
@@ -204,8 +203,44 @@ impl Client {
         if !header.is_live {
             return Err(create_error(MissingState::Deleted));
         }
-        let value = self.records.get_value_of(*owner, header).await?;
-        value.map(Verified::into_inner).ok_or_else(|| create_error(MissingState::Purged))
+        let mut links = self.read_version(*owner, &header.key, header.version).await?.into_inner().records;
+        if links.first().is_some_and(|latest| latest.header.is_removed(header.version)) {
+            return Err(create_error(MissingState::Purged));
+        }
+        let value = links
+            .pop()
+            .filter(|link| link.header.value_hash == header.value_hash)
+            .and_then(|link| link.value);
+        value.ok_or_else(|| ObjectError::Malformed {
+            key: header.key.clone(),
+            reason: "its history lacks this version",
+        })
+    }
+
+    /// One replica can prove an old version, but can lag behind its purge. So a quorum's answer is
+    /// preferred, and one replica's is accepted only if that takes too long.
+    async fn read_version(
+        &self,
+        owner: LabId,
+        key: &Key,
+        version: u64,
+    ) -> crate::Result<Verified<ProvedPage>> {
+        let read = |consistency| {
+            self.records.get_version(
+                owner,
+                key,
+                version,
+                ReadOptions { consistency, ..ReadOptions::default() },
+            )
+        };
+        let read_later = async {
+            tokio::time::sleep(VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2)).await;
+            Box::pin(read(Consistency::Immutable)).await
+        };
+        tokio::select! {
+            result = read(Consistency::Fresh) => result,
+            Ok(page) = read_later => Ok(page),
+        }
     }
 
     fn create_object(&self, info: ObjectInfo, stored: Bytes) -> ObjectResult<Object> {

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
-    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Timestamp, decode, encode,
+    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Timestamp, UPLOADS_NAMESPACE,
+    decode, encode,
 };
 
 use super::cipher::RecordCipher;
@@ -21,7 +22,6 @@ use super::manifest::{ChunkKeys, ChunkReference};
 use super::{Client, Metadata, ObjectError, ObjectResult, Part, PutOptions, Saved, UploadId, Visibility};
 use crate::{Consistency, Error, ReadOptions, WriteOptions};
 
-pub(super) const UPLOADS_NAMESPACE: &str = "_uploads";
 /// The version of a marker in the `Open` state.
 const OPEN_VERSION: u64 = 1;
 

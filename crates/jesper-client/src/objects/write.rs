@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use jesper_types::wire::Condition;
-use jesper_types::{CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE};
+use jesper_types::{
+    CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE,
+};
 use tokio::io::AsyncRead;
 
 use super::cipher::{Purpose, RecordCipher};
 use super::envelope::{Envelope, Salt, derive_record_key};
 use super::namespace::{create_reserved_error, is_reserved};
 use super::part::read_chunk;
-use super::upload::UPLOADS_NAMESPACE;
 use super::{Client, Metadata, ObjectError, ObjectResult, Part, Upload, Visibility};
 use crate::{Error, SavedWrite, Verified, WriteOptions};
 

@@ -162,8 +162,11 @@ impl LocalShard {
             .get_usage(&self.descriptor().owner)
             .checked_sub(self.get_quota(context).saturating_add(tolerance));
         matches!(mutation.operation, Operation::Put { .. })
-            && excess.is_some_and(|excess| {
-                mutation.key.namespace() != RECEIPTS_NAMESPACE || excess >= RECEIPT_RESERVE_BYTES
+            && excess.is_some_and(|excess| match mutation.key.namespace() {
+                RECEIPTS_NAMESPACE => excess >= RECEIPT_RESERVE_BYTES,
+                // An empty marker aborts an upload, which must precede the removal of its chunks.
+                jesper_types::UPLOADS_NAMESPACE => !mutation.value().is_empty(),
+                _ => true,
             })
     }
 

@@ -10,11 +10,9 @@ use strum::VariantArray;
 use super::{Membership, UserEntry};
 use crate::{
     CHUNKS_NAMESPACE, Key, KeyRange, LabId, NAMESPACES_NAMESPACE, NodeId, Operation, PublicKey,
-    SNAPSHOTS_NAMESPACE,
+    SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE,
 };
 
-/// Holds the markers of unfinished uploads. Its keys have the same layout as chunk keys.
-const UPLOADS_NAMESPACE: &str = "_uploads";
 /// The reserved namespaces with this prefix hold job specs, programs, outputs and logs.
 const JOB_NAMESPACE_PREFIX: &str = "_job";
 

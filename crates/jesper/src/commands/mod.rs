@@ -24,12 +24,15 @@ mod sync;
 mod tier;
 mod verify;
 mod pool_settings;
+mod demo;
 mod dev;
 
 use crate::context::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show the five promises on a temporary pool
+    Demo(demo::Arguments),
     /// Create, list and delete namespaces, and set their retention
     Namespace(namespace::Arguments),
     /// Save a file or stdin under a key
@@ -79,6 +82,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments, context),
             Self::Namespace(arguments) => namespace::run(arguments, context),
             Self::Put(arguments) => put::run(arguments, context),
             Self::Get(arguments) => get::run(arguments, context),

@@ -31,8 +31,8 @@ impl FileAttributes {
     pub fn from_object(info: &ObjectInfo) -> Self {
         let system = &info.metadata.system;
         let nanoseconds = system.get(MODIFIED_NAME).and_then(|text| text.parse().ok());
-        // The index distinguishes versions that one commit wrote.
-        let commit_time = info.get_modified_time() + Duration::from_nanos(info.header.counter.index.into());
+        // The nanoseconds distinguish versions that one commit wrote.
+        let commit_time = info.get_modified_time() + Duration::from_nanos(info.header.version % 1000);
         Self {
             size: info.size,
             checksum: system.get(CHECKSUM_NAME).and_then(|text| text.parse().ok()),

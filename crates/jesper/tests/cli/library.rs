@@ -1,0 +1,127 @@
+//! Multipart uploads and their collection, through the client library.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use jesper_client::{
+    CHUNK_BYTES, Client, DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, Metadata, ObjectError, PutOptions,
+};
+use jesper_types::wire::Condition;
+use jesper_types::{CHUNKS_NAMESPACE, Key};
+
+use crate::data::generate_bytes;
+use crate::harness::TestPool;
+
+async fn start_client() -> (TestPool, Client, Key) {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    (pool, client, Key::new("notes", "value").unwrap())
+}
+
+async fn count_chunks(client: &Client) -> usize {
+    let chunks = client.list(client.lab(), Key::get_namespace_range(CHUNKS_NAMESPACE), u64::MAX);
+    chunks.try_collect::<Vec<_>>().await.unwrap().len()
+}
+
+#[tokio::test]
+async fn another_process_composes_saved_parts_and_drops_the_rest() {
+    let (pool, client, key) = start_client().await;
+    let metadata = Metadata { system: [("etag".into(), "1".into())].into(), ..Metadata::default() };
+    let upload = client
+        .create_upload(&key, PutOptions { metadata: metadata.clone(), ..Default::default() })
+        .await
+        .unwrap();
+    let values = [generate_bytes(1, CHUNK_BYTES + 7), generate_bytes(2, 100)];
+    for (number, value) in [(2, &b"replaced"[..]), (2, &values[1]), (3, b""), (1, &values[0])] {
+        let mut part = upload.write_part(value).await.unwrap();
+        part.metadata = metadata.clone();
+        upload.save_part(number, &part).await.unwrap();
+    }
+
+    let other_client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let resumed = other_client.resume_upload(&key, upload.id()).await.unwrap();
+    let parts = Vec::from_iter(resumed.list_parts().await.unwrap().into_values());
+    assert_eq!((resumed.metadata(), &parts[0].metadata), (&metadata, &metadata));
+    resumed.complete(&parts, PutOptions::default()).await.unwrap();
+    assert!(client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap() == values.concat());
+    assert!(matches!(
+        upload.complete(&parts, PutOptions::default()).await,
+        Err(ObjectError::UploadNotOpen(_))
+    ));
+    assert!(matches!(upload.abort().await, Err(ObjectError::UploadNotOpen(_))));
+    assert_eq!(client.collect_uploads(Duration::ZERO).await.unwrap(), 0);
+    assert_eq!(count_chunks(&client).await, 3);
+}
+
+#[tokio::test]
+async fn a_long_manifest_moves_into_index_chunks() {
+    let (_pool, client, key) = start_client().await;
+    let upload = client.create_upload(&key, PutOptions::default()).await.unwrap();
+    let part = upload.write_part(&b"abc"[..]).await.unwrap();
+    let saved = upload.complete(&vec![part; 100_000], PutOptions::default()).await.unwrap();
+    assert!(saved.header.value_size < 2000);
+    let object = client.get(client.lab(), &key).await.unwrap();
+    assert_eq!(object.read_range(3 * 4096 - 2..3 * 4096 + 2).await.unwrap(), "bcab");
+    assert_eq!(object.read_range(299_996..u64::MAX).await.unwrap(), "cabc");
+}
+
+#[tokio::test]
+async fn a_collected_upload_cannot_commit() {
+    let (_pool, client, key) = start_client().await;
+    let value = generate_bytes(1, 2 * CHUNK_BYTES);
+    let staged = client.stage_stream(&key, &*value, &PutOptions::default()).await.unwrap();
+    assert_eq!(client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT).await.unwrap(), 0);
+    assert_eq!(count_chunks(&client).await, 2);
+    client.collect_uploads(Duration::ZERO).await.unwrap();
+    assert_eq!(count_chunks(&client).await, 0);
+    client.collect_uploads(Duration::ZERO).await.unwrap();
+    assert!(client.list_uploads(None).await.unwrap().is_empty());
+    assert!(matches!(staged.commit(PutOptions::default()).await, Err(ObjectError::UploadNotOpen(_))));
+    assert!(matches!(client.get(client.lab(), &key).await, Err(ObjectError::Missing { version: 0, .. })));
+}
+
+#[tokio::test]
+async fn every_put_that_races_the_collector_fails_or_stays_readable() {
+    let (_pool, client, _) = start_client().await;
+    let client = client.with_inline_limit(0);
+    for index in 0..40u8 {
+        let (key, value) = (Key::new("raw", index.to_string()).unwrap(), generate_bytes(index, 100));
+        let staged = client.stage_stream(&key, &*value, &PutOptions::default()).await.unwrap();
+        let commit = async {
+            tokio::time::sleep(Duration::from_micros(u64::from(index) * 200)).await;
+            staged.commit(PutOptions::default()).await
+        };
+        let (result, collected) = tokio::join!(commit, client.collect_uploads(Duration::ZERO));
+        collected.unwrap();
+        client.collect_uploads(Duration::ZERO).await.unwrap();
+        match (result, client.get(client.lab(), &key).await) {
+            (Ok(_), Ok(object)) => assert_eq!(object.read_all().await.unwrap(), value),
+            (Err(ObjectError::UploadNotOpen(_)), Err(ObjectError::Missing { version: 0, .. })) => {}
+            outcome => panic!("put {index} ended as {outcome:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn failed_puts_and_purges_leave_no_chunks() {
+    let (_pool, client, key) = start_client().await;
+    let value = generate_bytes(1, CHUNK_BYTES + 1);
+    let options = PutOptions { condition: Condition::Version(5), ..Default::default() };
+    let result = client.put_with(&key, value.clone(), options).await;
+    assert!(matches!(result, Err(ObjectError::Record(Error::Conflict { version: 0 }))), "{result:?}");
+    let pieces = futures::stream::iter([Ok(&*value), Err(std::io::Error::other("read failed"))]);
+    let result =
+        client.put_stream(&key, tokio_util::io::StreamReader::new(pieces), PutOptions::default()).await;
+    assert!(matches!(result, Err(ObjectError::Io(_))), "{result:?}");
+    // A chunk that was in flight during the abort is left to the collector.
+    client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT).await.unwrap();
+    assert_eq!(count_chunks(&client).await, 0);
+
+    client.put(&key, value.clone()).await.unwrap();
+    client.put(&key, value).await.unwrap();
+    assert_eq!(count_chunks(&client).await, 4);
+    let object = client.get(client.lab(), &key).await.unwrap();
+    client.purge(&key).await.unwrap();
+    assert_eq!(count_chunks(&client).await, 0);
+    assert!(matches!(object.read_all().await, Err(ObjectError::Missing { version: 2, .. })));
+}

@@ -1,0 +1,62 @@
+//! Private namespaces, record keys and scoped users.
+
+use std::fs;
+
+use jesper_client::{CHUNK_BYTES, Client, GetOptions, ObjectError};
+use jesper_types::Key;
+
+use crate::data::generate_bytes;
+use crate::harness::TestPool;
+use crate::sync::read_tree;
+
+/// Returns the number of nodes whose data directory contains `pattern`.
+pub fn count_nodes_storing(pool: &TestPool, pattern: &[u8]) -> usize {
+    let has_pattern = |contents: &Vec<u8>| memchr::memmem::find(contents, pattern).is_some();
+    pool.nodes().iter().filter(|node| read_tree(&node.data_directory).values().any(has_pattern)).count()
+}
+
+#[test]
+fn private_values_metadata_and_checksums_are_on_no_disk() {
+    let pool = TestPool::start_with_namespaces();
+    let (small, large) = (generate_bytes(1, 64), generate_bytes(2, 2 * CHUNK_BYTES));
+    fs::create_dir(pool.get_path("source")).unwrap();
+    fs::write(pool.get_path("source/small"), &small).unwrap();
+    fs::write(pool.get_path("source/large"), &large).unwrap();
+    let checksum = blake3::hash(&small);
+    let checksum_text = checksum.to_hex();
+    let patterns =
+        [&small, &large[CHUNK_BYTES..][..64], b"patient-name", checksum.as_bytes(), checksum_text.as_bytes()];
+    // The shared namespace shows that the search can find each pattern.
+    for (namespace, is_visible) in [("notes", false), ("raw", true)] {
+        pool.run_line(0, &format!("sync source lab-00:{namespace}")).assert_success();
+        pool.run_line(0, &format!("put source/large lab-00:{namespace}/x --metadata who=patient-name"))
+            .assert_success();
+        for (index, pattern) in patterns.iter().enumerate() {
+            assert_eq!(count_nodes_storing(&pool, pattern) > 0, is_visible, "pattern {index} in {namespace}");
+        }
+    }
+    for command in ["get lab-00:notes/small", "get lab-00:notes/large", "sync lab-00:notes copy"] {
+        pool.run_line(1, command).assert_failure(8, "private namespace");
+    }
+    assert!(read_tree(&pool.get_path("copy")).is_empty());
+}
+
+#[tokio::test]
+async fn a_record_key_decrypts_exactly_one_version() {
+    let pool = TestPool::start_with_namespaces();
+    let owner = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let worker = Client::connect(pool.get_client_config_path(1)).await.unwrap();
+    let (key, value) = (Key::new("notes", "input").unwrap(), generate_bytes(1, CHUNK_BYTES + 1));
+    owner.put(&key, value.clone()).await.unwrap();
+    let record_key = owner.get_info(owner.lab(), &key).await.unwrap().get_record_key();
+    owner.put(&key, "second").await.unwrap();
+    let get_version = |version| {
+        worker.get_with(
+            owner.lab(),
+            &key,
+            GetOptions { version: Some(version), record_key: record_key.clone(), allow_stale: false },
+        )
+    };
+    assert!(get_version(1).await.unwrap().read_all().await.unwrap() == value);
+    assert!(matches!(get_version(2).await, Err(ObjectError::NoDataKey(_))));
+}
