@@ -6,6 +6,8 @@ use std::hint::black_box;
 
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
+use commonware_cryptography::Hasher;
+use commonware_parallel::Sequential;
 use jesper_tree::Hash;
 use sha2::{Digest, Sha256};
 use tree_designs::get_cpu_seconds;
@@ -29,6 +31,8 @@ fn compare_functions<const LENGTH: usize>() {
     // Each case has a name, a lane count, the function and its reference.
     let cases: &[(&str, usize, HashFunction<LENGTH>, HashFunction<LENGTH>)] = &[
         ("SHA-256", 1, hash_sha256, hash_sha256),
+        ("SHA-256 multi-buffer", 2, hash_sha256_lanes, hash_sha256),
+        ("SHA-256 multi-buffer", 16, hash_sha256_lanes, hash_sha256),
         ("BLAKE3", 1, hash_blake3, hash_blake3),
         ("BLAKE3 multi-buffer", 1, hash_blake3_lanes, hash_blake3),
         ("BLAKE3 multi-buffer", 4, hash_blake3_lanes, hash_blake3),
@@ -58,6 +62,14 @@ fn compare_functions<const LENGTH: usize>() {
 fn hash_sha256<const LENGTH: usize>(inputs: &[&[u8; LENGTH]], hashes: &mut [Hash]) {
     for (input, hash) in inputs.iter().zip(hashes) {
         *hash = Sha256::digest(&input[SHA_PADDING_BYTES..]).into();
+    }
+}
+
+fn hash_sha256_lanes<const LENGTH: usize>(inputs: &[&[u8; LENGTH]], hashes: &mut [Hash]) {
+    let inputs: Vec<_> = inputs.iter().map(|input| &input[SHA_PADDING_BYTES..]).collect();
+    for (digest, hash) in commonware_cryptography::Sha256::hash_many(&inputs, &Sequential).iter().zip(hashes)
+    {
+        *hash = digest.0;
     }
 }
 
