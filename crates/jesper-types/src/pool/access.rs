@@ -56,7 +56,7 @@ pub enum Permission {
     Manage,
     /// Submit and cancel jobs.
     Jobs,
-    /// Split and resume shards, and write to the other reserved namespaces.
+    /// Split and resume shards, expire old versions, and write to the other reserved namespaces.
     Admin,
 }
 
@@ -137,10 +137,15 @@ impl Membership {
     ) -> Result<(), AccessError> {
         let Some(user) = self.find_restrictions(principal)? else { return Ok(()) };
         let permission = match operation {
+            // The writer cannot always check an expiry's byte count, and a false one stalls the shard.
+            Operation::Expire { .. } => {
+                user.require_permission(Permission::Admin)?;
+                Permission::Purge
+            }
             _ if key.namespace() == UPLOADS_NAMESPACE => Permission::Write,
             Operation::Put { .. } => Permission::Write,
             Operation::Delete if key.namespace() != CHUNKS_NAMESPACE => Permission::Delete,
-            Operation::Delete | Operation::Purge | Operation::Expire { .. } => Permission::Purge,
+            Operation::Delete | Operation::Purge => Permission::Purge,
         };
         let namespace = match key.namespace() {
             // The second path segment names the namespace of the value that the chunk belongs to.

@@ -198,6 +198,20 @@ fn scope_limits_namespaces_and_operations_until_revocation_ends_both() {
     assert!(matches!(result, Err(AccessError::UnknownKey { .. })));
 }
 
+#[test]
+fn expiry_needs_the_admin_permission() {
+    let (mut pool, verifier) = create_pool();
+    let (user, key) = (pool.labs[0].get_user(), Key::new("_jobs", "a").unwrap());
+    let expiry = Operation::Expire { versions: Vec::new(), byte_count: 1 };
+    assert_eq!(pool.membership.authorize_write(&user, &key, &expiry), Ok(()));
+    let restriction = pool.labs[0].update_list(&pool.config.id, |list| {
+        list.users[0].scope.permissions.remove(&Permission::Admin);
+    });
+    pool.membership.apply_update(&restriction, &verifier).unwrap();
+    let expected = AccessError::MissingPermission { user: "admin".into(), permission: Permission::Admin };
+    assert_eq!(pool.membership.authorize_write(&user, &key, &expiry), Err(expected));
+}
+
 fn place_slots(membership: &Membership, owner: &LabId, slot_count: u64) -> Vec<Vec<NodeId>> {
     (0..slot_count).map(|id| membership.place_replicas(owner, Slot { id, depth: 0 }, &|_| false)).collect()
 }

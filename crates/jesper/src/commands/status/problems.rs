@@ -119,7 +119,7 @@ impl ProblemKind {
             Self::DrainingNode => {
                 "Keep the node running until it has no shards, then run `jesper node retire NAME`."
             }
-            Self::CopyInProgress => "None: the copy becomes a replica when it is complete.",
+            Self::CopyInProgress => "Wait. The copy becomes a replica when it is complete.",
         }
     }
 }

@@ -161,8 +161,7 @@ async fn query_nodes(
 
 /// Returns the tier of `lab` in the tally of the client's own lab.
 async fn fetch_tier(client: &RecordClient, lab: LabId) -> Option<usize> {
-    let (tally, penalized_labs) =
-        tokio::try_join!(jesper_jobs::fetch_tally(client), jesper_jobs::fetch_penalized_labs(client)).ok()?;
-    let tier = client.get_membership().tier_table().compute_tier(&tally.list_requester_counts(lab));
-    Some(if penalized_labs.contains(&lab) { 0 } else { tier })
+    let (tiers, penalized_labs) =
+        tokio::try_join!(jesper_jobs::fetch_tiers(client), jesper_jobs::fetch_penalized_labs(client)).ok()?;
+    Some(tiers.get(&lab).copied().filter(|_| !penalized_labs.contains(&lab)).unwrap_or(0))
 }
