@@ -13,11 +13,14 @@ use crate::{
 };
 
 const POSITION_PREFIX: &[u8] = b"position/";
+/// Without a limit, two processes with one node key would supersede each other's incarnations forever.
+const MAX_NEW_INCARNATIONS: u64 = 4;
 const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 const PERSISTENCE_INTERVAL: u64 = 10 * SECOND;
 
 pub(crate) struct RollbackDetector {
     start_position: u64,
+    new_incarnation_count: u64,
     own: Arc<Signed<LogPosition>>,
     signed_at: Timestamp,
     announced_at: foldhash::HashMap<NodeId, Timestamp>,
@@ -32,6 +35,7 @@ impl RollbackDetector {
         let own = sign_position(context, process_nonce);
         Self {
             start_position: own.position,
+            new_incarnation_count: 0,
             own,
             signed_at: context.now,
             announced_at: Default::default(),
@@ -76,6 +80,12 @@ impl RollbackDetector {
             }
         }
         false
+    }
+
+    /// Returns whether this process may take another incarnation.
+    pub fn admit_new_incarnation(&mut self) -> bool {
+        self.new_incarnation_count += 1;
+        self.new_incarnation_count <= MAX_NEW_INCARNATIONS
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {

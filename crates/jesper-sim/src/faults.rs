@@ -73,7 +73,7 @@ impl Simulation {
                     .filter_map(|node| node.liar.as_mut())
                     .for_each(|liar| liar.discards_commits ^= true);
             }
-            Threat::LyingOwner if self.rng.random_bool(0.2) => self.inject_owner_fault()?,
+            Threat::LyingOwner => self.inject_owner_fault()?,
             _ => {}
         }
         let Some(&fault) = self.config.faults.choose(&mut self.rng) else { return Ok(()) };

@@ -35,16 +35,18 @@ impl Simulation {
     }
 
     pub fn inject_owner_fault(&mut self) -> CheckResult {
+        self.check_stored_forks()?;
         let Some(target) = self.choose_target() else { return Ok(()) };
-        match self.rng.random_range(0..6) {
+        match self.rng.random_range(0..24) {
             0 => return self.inject_invalid_term_start(&target),
-            1 => self.fork_next_commit(&target),
-            2 => {
+            1..=5 => self.fork_next_commit(&target),
+            6 => {
                 // The time limit for evidence applies only while honest nodes can reach each other.
                 self.heal_faults()?;
                 return self.fork_old_commit(&target);
             }
-            _ => self.resume_forked_shards(),
+            7..=14 => self.resume_forked_shards(),
+            _ => {}
         }
         Ok(())
     }
@@ -94,8 +96,9 @@ impl Simulation {
         let head = self
             .get_signer_key(&head)
             .sign(self.verifier.pool(), Head { timestamp: head.timestamp + 1, ..head.payload });
+        let term = head.counter.term;
         self.submit_request(target.node, Request::Deliver(Arc::new(Commit { head, body })));
-        self.check_fork_evidence()
+        self.check_fork_evidence(term)
     }
 
     /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.
@@ -172,6 +175,7 @@ impl Simulation {
             )
         });
         self.submit_request(target.node, Request::Deliver(commit.clone()));
+        self.statements.injected_heads.push(commit.head.payload.clone());
         self.has_stored_head(target, &commit.head)
     }
 

@@ -17,9 +17,7 @@ impl LocalShard {
         let mut is_supported = true;
         for (node, _) in plan.excluded.iter().filter(|entry| !self.list_exclusions().contains(entry)) {
             context.probe(*node);
-            // With three replicas left, a plan needs the approval of the one that it excludes.
-            let is_required = *node == context.me.node && self.may_need_forced_seal(context);
-            is_supported &= is_required || context.get_suspicion(node).is_some();
+            is_supported &= context.get_suspicion(node).is_some();
         }
         let current = &self.descriptor().replicas;
         if plan.is_split {
@@ -85,7 +83,14 @@ impl LocalShard {
     ) -> Vec<Member> {
         let descriptor = self.descriptor();
         let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
-        let nodes = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_excluded);
+        let mut nodes = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_excluded);
+        if nodes.len() < REPLICA_COUNT {
+            // In a pool with no spare lab, a suspected copy is better than a missing one.
+            let is_placed = |node: &NodeId| nodes.iter().any(|placed| placed.lab == node.lab);
+            let suspected = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_placed);
+            nodes.extend(suspected);
+            nodes.truncate(REPLICA_COUNT);
+        }
         let get_member = |node: NodeId| {
             let named = descriptor
                 .replicas

@@ -83,7 +83,7 @@ impl LocalShard {
             return;
         }
         context.probe(node);
-        if let Some(writer) = &mut self.writer {
+        if let Some(writer) = self.writer.as_mut().filter(|_| from.lab != context.me.node.lab) {
             writer
                 .reconfiguration
                 .complaints
@@ -239,7 +239,8 @@ impl LocalShard {
         )
     }
 
-    /// Returns the nodes that three members suspect, and the earlier exclusions that still apply.
+    /// Returns the nodes that three replicas suspect, and the earlier exclusions that still apply.
+    /// The writer's own suspicion does not count, because three replicas must approve the plan.
     fn collect_exclusions(
         &self,
         context: &mut Context,
@@ -247,7 +248,6 @@ impl LocalShard {
     ) -> Vec<(NodeId, SuspicionReason)> {
         for Member { node, .. } in self.descriptor().replicas.iter().chain(&state.learners) {
             if let Some(reason) = context.get_suspicion(node) {
-                state.complaints.entry(*node).or_default().insert(context.me.node.lab, (reason, context.now));
                 self.send_to_peers(context, &ShardMessage::Complaint { node: *node, reason });
             }
         }

@@ -26,6 +26,7 @@ impl Simulation {
     /// Heals all faults, requires convergence, and checks the whole history.
     pub fn finish_run(&mut self) -> CheckResult {
         self.check_convictions()?;
+        self.check_stored_forks()?;
         self.heal_faults()?;
         if matches!(self.config.threat, Threat::LyingLab(_))
             && self.nodes.iter().all(|node| !node.has_lost_data)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{Commit, Counter, Member, ShardId, Term};
+use jesper_types::{Commit, Counter, Head, Member, ShardId, Term};
 
 use super::{CheckResult, ensure};
 use crate::{config::Threat, simulation::Simulation};
@@ -12,6 +12,8 @@ use crate::{config::Threat, simulation::Simulation};
 pub struct Statements {
     /// Every commit that a writer has sent.
     pub commits: BTreeMap<(Counter, ShardId), Arc<Commit>>,
+    /// The heads that the simulator itself has signed.
+    pub injected_heads: Vec<Head>,
     promised_terms: BTreeMap<(ShardId, Member), Term>,
 }
 

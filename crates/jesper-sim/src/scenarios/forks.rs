@@ -56,6 +56,11 @@ fn select_target(simulation: &mut Simulation, index: usize) -> Target {
 
 fn detect_and_resume(simulation: &mut Simulation) -> CheckResult {
     simulation.heal_faults()?;
-    simulation.check_fork_evidence()?;
+    let first_write = simulation
+        .history
+        .iter()
+        .find_map(|call| call.get_saved_write())
+        .expect("a scenario starts with a put");
+    simulation.check_fork_evidence(first_write.header.counter.commit.term)?;
     simulation.finish_run()
 }
