@@ -13,6 +13,9 @@ const KEY_COUNT: u32 = 20_000;
 const RANGE_KEY_COUNT: u32 = 100;
 const RUN_TIME: Duration = Duration::from_secs(3);
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().collect();
@@ -29,7 +32,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             .await?;
         }
     }
+    let count_frames = || client.environment().endpoint().read_statistics().received_frames;
     for case in cases {
+        let first_frame = count_frames();
         let cpu_start = clock_gettime(ClockId::ProcessCPUTime);
         let tasks = (0..concurrency.parse()?)
             .map(|_: u32| tokio::spawn(run_session(client.new_session(), case.clone())));
@@ -38,10 +43,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime) - cpu_start)?;
         latencies.sort_unstable();
         let count = latencies.len();
+        let replies = (count_frames() - first_frame) as f64 / count as f64;
         let (rate, p50, p99) =
             (count as u64 / RUN_TIME.as_secs(), latencies[count / 2], latencies[count * 99 / 100]);
         println!(
-            "{case}: {rate}/s, client CPU {:.1?} each, p50 {p50:.2?}, p99 {p99:.2?}",
+            "{case}: {rate}/s, client CPU {:.1?} and {replies:.2} replies each, p50 {p50:.2?}, p99 {p99:.2?}",
             cpu_time / count as u32
         );
     }

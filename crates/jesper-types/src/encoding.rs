@@ -24,9 +24,7 @@ pub fn hash_object<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash 
     thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
     BUFFER.with_borrow_mut(|buffer| {
         buffer.clear();
-        buffer.extend_from_slice(domain.as_bytes());
-        buffer.extend_from_slice(&[0, FORMAT_VERSION]);
-        value.serialize(buffer).expect("encoding to memory cannot fail");
+        append_preimage(buffer, domain, value);
         blake3::hash(buffer).into()
     })
 }
@@ -34,4 +32,10 @@ pub fn hash_object<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash 
 /// Returns the plain BLAKE3 hash of a record's value.
 pub fn hash_value(value: &[u8]) -> Hash {
     blake3::hash(value).into()
+}
+
+pub(crate) fn append_preimage<T: BorshSerialize + ?Sized>(buffer: &mut Vec<u8>, domain: &str, value: &T) {
+    buffer.extend_from_slice(domain.as_bytes());
+    buffer.extend_from_slice(&[0, FORMAT_VERSION]);
+    value.serialize(buffer).expect("encoding to memory cannot fail");
 }

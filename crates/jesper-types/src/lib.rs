@@ -1,5 +1,6 @@
 //! Signed formats, wire messages and their verification.
 
+pub mod batch_hash;
 pub mod certificate;
 pub mod commit;
 pub mod data_keys;
@@ -20,6 +21,7 @@ pub mod verifier;
 pub mod wire;
 pub mod work;
 
+pub use batch_hash::*;
 pub use certificate::*;
 pub use commit::*;
 pub use data_keys::*;

@@ -180,8 +180,15 @@ impl Mutation {
 }
 
 impl RecordHeader {
+    const DOMAIN: &str = "jesper.record";
+
     pub fn compute_hash(&self) -> Hash {
-        hash_object("jesper.record", self)
+        hash_object(Self::DOMAIN, self)
+    }
+
+    /// Returns [`Self::compute_hash`] of each header, faster than one at a time.
+    pub fn compute_hashes<'a>(headers: impl Iterator<Item = &'a Self>) -> Vec<Hash> {
+        crate::batch_hash::hash_objects(Self::DOMAIN, headers)
     }
 
     /// Returns whether this header states that the owner removed the value of `version`.

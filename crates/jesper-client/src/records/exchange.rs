@@ -3,7 +3,12 @@
 //! An exchange handles what all operations share: redirects, fork evidence, outdated membership, and
 //! asking other nodes for routes when the shard's members do not answer.
 
-use std::{future::poll_fn, sync::Arc, sync::atomic::Ordering::Relaxed, task::Poll};
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    sync::atomic::Ordering::Relaxed,
+    task::{Context, Poll, Waker},
+};
 
 use futures::FutureExt;
 use jesper_types::{
@@ -94,7 +99,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         }
         let input = self.wait_for_input(wake_at.min(self.deadline)).await;
         self.now = self.client.environment().get_time();
-        self.may_be_sealed = true;
+        self.may_be_sealed = !matches!(input, Input::Reply(..));
         match input {
             Input::Timer => Event::Wake,
             Input::Discovery(index, result) => {
@@ -102,14 +107,14 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
                 self.handle_discovery(result);
                 Event::Wake
             }
-            Input::Reply(index, result) => {
-                drop(self.replies.remove(index));
-                let call = self.calls.remove(index);
-                let result = self.classify_result(call.node, result);
-                self.may_be_sealed = result.is_err();
-                Event::Reply(call, result)
-            }
+            Input::Reply(index, result) => self.complete_call(index, result),
         }
+    }
+
+    /// Returns a reply that has already arrived.
+    pub fn take_ready_reply(&mut self) -> Option<Event<P>> {
+        let (index, result) = poll_replies(&mut self.replies, &mut Context::from_waker(Waker::noop()))?;
+        Some(self.complete_call(index, result))
     }
 
     /// Asks for routes and membership updates if they can explain `answer`.
@@ -164,22 +169,24 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             self.timer = Some((wake_at, self.client.environment().sleep_until(wake_at)));
         }
         poll_fn(|context| {
-            let mut poll_replies = |replies: &mut [E::Reply]| {
-                replies.iter_mut().enumerate().find_map(|(index, reply)| match reply.poll_unpin(context) {
-                    Poll::Ready(result) => Some((index, result)),
-                    Poll::Pending => None,
-                })
-            };
-            if let Some((index, result)) = poll_replies(&mut self.discovery_replies) {
+            if let Some((index, result)) = poll_replies(&mut self.discovery_replies, context) {
                 return Poll::Ready(Input::Discovery(index, result));
             }
-            if let Some((index, result)) = poll_replies(&mut self.replies) {
+            if let Some((index, result)) = poll_replies(&mut self.replies, context) {
                 return Poll::Ready(Input::Reply(index, result));
             }
             let expired_timer = self.timer.take_if(|(_, timer)| timer.poll_unpin(context).is_ready());
             expired_timer.map_or(Poll::Pending, |_| Poll::Ready(Input::Timer))
         })
         .await
+    }
+
+    fn complete_call(&mut self, index: usize, result: Result<Response, LinkError>) -> Event<P> {
+        drop(self.replies.remove(index));
+        let call = self.calls.remove(index);
+        let result = self.classify_result(call.node, result);
+        self.may_be_sealed |= result.is_err();
+        Event::Reply(call, result)
     }
 
     fn classify_result(
@@ -245,4 +252,11 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         };
         let _ = self.add_successions(&successions);
     }
+}
+
+fn poll_replies<R: Future + Unpin>(replies: &mut [R], context: &mut Context) -> Option<(usize, R::Output)> {
+    replies.iter_mut().enumerate().find_map(|(index, reply)| match reply.poll_unpin(context) {
+        Poll::Ready(result) => Some((index, result)),
+        Poll::Pending => None,
+    })
 }

@@ -17,12 +17,17 @@ const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct NodeHealth {
-    /// The smoothed round trip in microseconds, or 0 before the first sample.
-    latency: AtomicU64,
-    deviation: AtomicU64,
+    pub round_trip: LatencyEstimate,
     failure_count: AtomicU64,
     /// The time of the last request or failure.
     used_at: AtomicU64,
+}
+
+#[derive(Default)]
+pub(super) struct LatencyEstimate {
+    /// The smoothed latency in microseconds, or 0 before the first sample.
+    latency: AtomicU64,
+    deviation: AtomicU64,
 }
 
 /// A token bucket that operations fill and that hedges or retries drain.
@@ -37,29 +42,13 @@ impl NodeHealth {
         let idle_time = now.saturating_sub(self.used_at.load(Relaxed));
         let failure_count = self.failure_count.load(Relaxed);
         let is_avoided = idle_time < BASE_AVOIDANCE_US << failure_count;
-        let latency = if idle_time < ESTIMATE_LIFETIME_US { self.latency.load(Relaxed) } else { 0 };
+        let latency =
+            if idle_time < ESTIMATE_LIFETIME_US { self.round_trip.latency.load(Relaxed) } else { 0 };
         (if is_avoided { failure_count } else { 0 }, (latency + 1) * (256 + u64::from(random)))
-    }
-
-    /// Returns the time within which nearly all of the node's replies arrive.
-    pub fn estimate_reply_time(&self) -> Option<u64> {
-        let latency = self.latency.load(Relaxed);
-        (latency > 0).then(|| latency + 4 * self.deviation.load(Relaxed))
     }
 
     pub fn record_request(&self, now: Timestamp) {
         self.used_at.store(now, Relaxed);
-    }
-
-    /// Smooths `sample` with the gains of TCP's retransmission timer.
-    pub fn record_latency(&self, sample: u64) {
-        let sample = sample.max(1);
-        let (latency, deviation) = match self.latency.load(Relaxed) {
-            0 => (sample, sample / 4),
-            old => ((7 * old + sample) / 8, (3 * self.deviation.load(Relaxed) + old.abs_diff(sample)) / 4),
-        };
-        self.latency.store(latency, Relaxed);
-        self.deviation.store(deviation, Relaxed);
     }
 
     pub fn record_success(&self) {
@@ -75,6 +64,25 @@ impl NodeHealth {
     pub fn record_violation(&self, now: Timestamp) {
         self.failure_count.store(MAX_FAILURE_COUNT, Relaxed);
         self.record_request(now);
+    }
+}
+
+impl LatencyEstimate {
+    /// Returns the latency that nearly all samples stay below.
+    pub fn get_upper_bound(&self) -> Option<u64> {
+        let latency = self.latency.load(Relaxed);
+        (latency > 0).then(|| latency + 4 * self.deviation.load(Relaxed))
+    }
+
+    /// Smooths `sample` with the gains of TCP's retransmission timer.
+    pub fn record_latency(&self, sample: u64) {
+        let sample = sample.max(1);
+        let (latency, deviation) = match self.latency.load(Relaxed) {
+            0 => (sample, sample / 4),
+            old => ((7 * old + sample) / 8, (3 * self.deviation.load(Relaxed) + old.abs_diff(sample)) / 4),
+        };
+        self.latency.store(latency, Relaxed);
+        self.deviation.store(deviation, Relaxed);
     }
 }
 

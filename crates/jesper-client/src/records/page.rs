@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use jesper_tree::{ProvedEntry, verify_proof};
 use jesper_types::{
-    CertifiedHead, Hash, KeyRange, LabId, Proof, Query, RecordHeader, Shard,
+    CertifiedHead, Hash, KeyRange, LabId, Proof, Query, RecordHeader, Shard, hash_values,
     sabotage::{Rule, is_enforced},
     wire::Record,
 };
@@ -87,14 +87,10 @@ impl ProvedPage {
                 verify_chain(&records, min_version).map(|()| Some(min_version))?
             }
         };
-        for Record { header, value } in &records {
-            if header.counter.commit > head.head.counter {
-                return Err(Violation::HeaderMismatch);
-            }
-            if value.as_ref().is_some_and(|value| !header.matches_value(value)) {
-                return Err(Violation::ValueMismatch);
-            }
+        if records.iter().any(|record| record.header.counter.commit > head.head.counter) {
+            return Err(Violation::HeaderMismatch);
         }
+        verify_values(&records)?;
         let next_start = proved.resume_key().map(<[u8]>::to_vec);
         let end = next_start.clone().or_else(|| query.range.end.clone());
         let covered = KeyRange { start: query.range.start.clone(), end };
@@ -147,11 +143,25 @@ fn verify_entries(entries: &[ProvedEntry], records: &[Record]) -> Result<(), Vio
         return Err(Violation::RecordCount { actual: records.len(), expected: entries.len() });
     }
     let is_match = |(entry, Record { header, .. }): (&ProvedEntry, &Record)| {
-        entry.digest == header.compute_hash()
-            && entry.key == header.key.as_bytes()
+        entry.key == header.key.as_bytes()
             && (entry.is_live, entry.sequence) == (header.is_live, header.counter.commit.sequence)
     };
-    if entries.iter().zip(records).all(is_match) { Ok(()) } else { Err(Violation::HeaderMismatch) }
+    let hashes = RecordHeader::compute_hashes(records.iter().map(|record| &record.header));
+    let has_digests = entries.iter().map(|entry| &entry.digest).eq(&hashes);
+    if has_digests && entries.iter().zip(records).all(is_match) {
+        Ok(())
+    } else {
+        Err(Violation::HeaderMismatch)
+    }
+}
+
+fn verify_values(records: &[Record]) -> Result<(), Violation> {
+    let pairs = records.iter().filter_map(|record| Some((&record.header, record.value.as_deref()?)));
+    let hashes = hash_values(&pairs.clone().map(|(_, value)| value).collect::<Vec<_>>());
+    let is_valid = pairs.zip(hashes).all(|((header, value), hash)| {
+        header.value_hash == hash && header.value_size as usize == value.len()
+    });
+    if is_valid { Ok(()) } else { Err(Violation::ValueMismatch) }
 }
 
 fn verify_chain_start(

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{
     heads::{HeadCache, SignatureBatcher},
-    health::{NodeHealth, RequestBudget},
+    health::{LatencyEstimate, NodeHealth, RequestBudget},
 };
 
 pub(super) struct PoolView {
@@ -20,6 +20,8 @@ pub(super) struct PoolView {
     pub batcher: SignatureBatcher,
     pub hedge_budget: RequestBudget,
     pub retry_budget: RequestBudget,
+    /// How much longer than a vote a page takes: for point reads, ranges and chunks.
+    pub page_delays: [LatencyEstimate; 3],
     membership: RwLock<Arc<Membership>>,
     /// Serializes changes of `membership`, so that readers never wait for verification.
     membership_update_lock: Mutex<()>,
@@ -52,6 +54,7 @@ impl PoolView {
             batcher: SignatureBatcher::default(),
             hedge_budget: RequestBudget::default(),
             retry_budget: RequestBudget::default(),
+            page_delays: Default::default(),
             routes: RwLock::new(Routes { directory: Directory::new(&membership), by_shard, health }),
             membership: RwLock::new(Arc::new(membership)),
             membership_update_lock: Mutex::new(()),

@@ -35,7 +35,7 @@ pub(super) enum Comparison {
 }
 
 impl<E: Environment> RecordClient<E> {
-    /// Records that the session has seen `head`, which is known to lie on one log with `linked`.
+    /// Records that the session has seen `head`, which extends `linked`, its earlier watermark.
     /// `key` is a key of the shard that the caller may read.
     pub(super) async fn advance_watermark(
         &self,
@@ -45,7 +45,7 @@ impl<E: Environment> RecordClient<E> {
         mut linked: Option<Watermark>,
         deadline: Timestamp,
     ) -> Result<()> {
-        if !is_enforced(Rule::Watermark) {
+        if !is_enforced(Rule::Watermark) || linked.as_ref().is_some_and(|linked| Arc::ptr_eq(linked, head)) {
             return Ok(());
         }
         while let Some(unlinked) = self.try_advance_watermark(route, head, linked).await? {

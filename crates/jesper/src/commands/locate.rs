@@ -39,6 +39,9 @@ pub fn format_tree_key(bytes: &[u8]) -> String {
 }
 
 pub fn format_key_range(range: &KeyRange) -> String {
+    if range.end.is_some() && *range == KeyRange::prefix(&range.start) {
+        return format!("prefix \"{}\"", format_tree_key(&range.start));
+    }
     let end = range.end.as_ref().map_or("end".into(), |end| format!("\"{}\"", format_tree_key(end)));
     format!("[\"{}\", {end})", format_tree_key(&range.start))
 }

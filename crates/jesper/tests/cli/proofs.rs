@@ -10,7 +10,8 @@ fn start_pool_with_records() -> TestPool {
     let pool = TestPool::start();
     pool.run(0, &["namespace", "create", "raw", "--shared"]).assert_success();
     for address in ["lab-00:raw/a", "lab-00:raw/b"] {
-        pool.run_with_stdin(0, &["put", "-", address, "--proof", "receipt.proof"], b"value").assert_success();
+        pool.run_with_stdin(0, &["put", "-", address, "--receipt", "receipt.proof"], b"value")
+            .assert_success();
     }
     pool
 }

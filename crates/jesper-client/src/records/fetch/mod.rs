@@ -50,6 +50,10 @@ struct Fetch<'a, E: Environment> {
     order: [usize; REPLICA_COUNT],
     /// `None` until a latency is known.
     hedge_delay: Option<u64>,
+    /// Added to `hedge_delay` for a request for data.
+    page_delay: u64,
+    /// The highest latency among the votes received.
+    vote_latency: Option<u64>,
     known_head: Option<Arc<CachedHead>>,
     /// The verified page with the highest counter.
     page: Option<ProvedPage>,
@@ -76,7 +80,7 @@ struct Purpose {
 #[derive(Clone, Copy, PartialEq)]
 enum CallState {
     Expected,
-    /// The hedge delay passed while the hedge budget was exhausted.
+    /// The hedge delay passed before any vote arrived, or while the hedge budget was exhausted.
     Late,
     Overdue,
 }
@@ -92,14 +96,25 @@ impl<'a, E: Environment> Fetch<'a, E> {
             (route.replica_health[index].compute_rank(exchange.now, random[index]), index)
         });
         ranks.sort_unstable();
-        let mut reply_times = route.replica_health.each_ref().map(|health| health.estimate_reply_time());
+        let mut reply_times =
+            route.replica_health.each_ref().map(|health| health.round_trip.get_upper_bound());
         reply_times.sort_unstable();
+        let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
+        // A client that never asks for votes measures whole page latencies.
+        let includes_round_trip = !request.needs_quorum && page_delay.get_upper_bound().is_some();
         Self {
             request,
             voters: route.shard.descriptor.replicas.map(Voter::new).into(),
             order: ranks.map(|(_, index)| index),
             // The slowest replica does not set the delay, so it is hedged even if it is always slow.
-            hedge_delay: reply_times.into_iter().flatten().take(QUORUM_SIZE).last(),
+            hedge_delay: reply_times
+                .into_iter()
+                .flatten()
+                .take(QUORUM_SIZE)
+                .last()
+                .or(includes_round_trip.then_some(0)),
+            page_delay: page_delay.get_upper_bound().unwrap_or(0).max(min_page_delay),
+            vote_latency: None,
             known_head: route.heads.get_latest(),
             page: None,
             divergent_head: None,
@@ -110,15 +125,21 @@ impl<'a, E: Environment> Fetch<'a, E> {
     async fn run(&mut self) -> Result<Option<ProvedPage>> {
         loop {
             self.send_requests();
-            match self.exchange.wait_for_event(self.compute_wake_time()).await {
-                Event::Sealed => return Ok(None),
-                Event::Deadline => return Err(self.create_error()),
-                Event::Wake => self.mark_overdue_calls(),
-                Event::Reply(call, result) => {
-                    if let Err(answer) = self.handle_reply(&call, result).await {
-                        self.handle_failure(call.purpose.voter_index, answer)?;
+            let mut event = self.exchange.wait_for_event(self.compute_wake_time()).await;
+            // Replies usually arrive together, and one round of planning then covers them all.
+            loop {
+                match event {
+                    Event::Sealed => return Ok(None),
+                    Event::Deadline => return Err(self.create_error()),
+                    Event::Wake => self.mark_overdue_calls(),
+                    Event::Reply(call, result) => {
+                        if let Err(answer) = self.handle_reply(&call, result).await {
+                            self.handle_failure(call.purpose.voter_index, answer)?;
+                        }
                     }
                 }
+                let Some(next) = self.exchange.take_ready_reply() else { break };
+                event = next;
             }
             if self.is_page_acceptable() {
                 if let Some(evidence) = self.find_active_fork().filter(|_| self.request.needs_quorum) {

@@ -163,7 +163,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
 
     fn compute_hedge_time(&self, call: &Call<Purpose>) -> Timestamp {
         let delay = self.hedge_delay.unwrap_or(DEFAULT_HEDGE_DELAY_US).max(MIN_HEDGE_DELAY_US);
-        let delay = delay + call.purpose.min_counter.map_or(0, |_| self.request.estimate_transfer_time());
+        let delay = delay + call.purpose.min_counter.map_or(0, |_| self.page_delay);
         match call.purpose.state {
             CallState::Expected => call.sent_at + delay,
             CallState::Late => call.sent_at + delay * UNBUDGETED_DELAY_FACTOR,
@@ -183,14 +183,36 @@ impl<'a, E: Environment> Fetch<'a, E> {
         if self.list_expected_calls().next().is_none() {
             self.exchange.start_discovery();
         }
+        // If all members are late, the cause is load or the network, and one more request cannot help.
+        let is_straggler = !self.request.needs_quorum || self.vote_latency.is_some();
         for index in 0..self.exchange.calls.len() {
             if self.compute_hedge_time(&self.exchange.calls[index]) <= self.exchange.now {
                 let state = &mut self.exchange.calls[index].purpose.state;
-                let is_hedged =
-                    *state == CallState::Late || self.exchange.client.view().hedge_budget.try_spend();
+                let is_hedged = *state == CallState::Late
+                    || (is_straggler && self.exchange.client.view().hedge_budget.try_spend());
                 *state = if is_hedged { CallState::Overdue } else { CallState::Late };
             }
         }
+    }
+
+    pub(super) fn record_latency(&mut self, call: &Call<Purpose>) {
+        let latency = self.exchange.now.saturating_sub(call.sent_at);
+        let Some(health) = self.get_health(call.purpose.voter_index) else { return };
+        health.record_success();
+        if call.purpose.min_counter.is_some() {
+            let (page_delay, _) = self.request.get_page_delay(self.exchange.client.view());
+            let round_trip =
+                self.vote_latency.or(self.request.needs_quorum.then_some(latency)).or(self.hedge_delay);
+            return page_delay.record_latency(latency.saturating_sub(round_trip.unwrap_or(0)));
+        }
+        health.round_trip.record_latency(latency);
+        if self.vote_latency.is_none() {
+            self.hedge_delay = Some(self.hedge_delay.unwrap_or(2 * latency).max(latency + latency / 4));
+            let late_calls =
+                self.exchange.calls.iter_mut().filter(|call| call.purpose.state == CallState::Late);
+            late_calls.for_each(|call| call.purpose.state = CallState::Expected);
+        }
+        self.vote_latency = self.vote_latency.max(Some(latency));
     }
 
     pub(super) fn record_overdue_calls(&self) {

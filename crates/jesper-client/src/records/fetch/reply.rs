@@ -35,16 +35,7 @@ impl<E: Environment> Fetch<'_, E> {
             }
             _ => return Err(Violation::UnexpectedResponse.into()),
         };
-        let latency = self.exchange.now.saturating_sub(call.sent_at);
-        if let Some(health) = self.get_health(voter_index) {
-            health.record_success();
-            if min_counter.is_none()
-                || (self.request.estimate_transfer_time() == 0 && !self.request.needs_quorum)
-            {
-                health.record_latency(latency);
-                self.hedge_delay.get_or_insert(2 * latency);
-            }
-        }
+        self.record_latency(call);
         vote.map_or(Ok(()), |vote| self.voters[voter_index].record_vote(vote))
     }
 

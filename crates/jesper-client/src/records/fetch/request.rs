@@ -5,7 +5,10 @@ use jesper_types::{
     wire::{Content, Record},
 };
 
-use crate::{Answer, ProvedPage, records::page::Layout};
+use crate::{
+    Answer, ProvedPage,
+    records::{health::LatencyEstimate, page::Layout, view::PoolView},
+};
 
 const TIME_PER_CHUNK_US: u64 = 250_000;
 const TIME_PER_ENTRY_US: u64 = 50;
@@ -28,10 +31,16 @@ impl PageRequest<'_> {
         }
     }
 
-    /// Returns how much longer than a vote the page may take before it is hedged.
-    pub(super) fn estimate_transfer_time(&self) -> u64 {
-        let is_chunk = self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes());
-        if is_chunk { TIME_PER_CHUNK_US } else { u64::from(self.query.limit - 1) * TIME_PER_ENTRY_US }
+    /// Returns the estimate of how much longer than a vote this page takes, and a lower limit for it.
+    pub(super) fn get_page_delay<'a>(&self, view: &'a PoolView) -> (&'a LatencyEstimate, u64) {
+        let [point, range, chunk] = &view.page_delays;
+        match self.query.limit {
+            2.. => (range, u64::from(self.query.limit) * TIME_PER_ENTRY_US),
+            _ if self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes()) => {
+                (chunk, TIME_PER_CHUNK_US)
+            }
+            _ => (point, 0),
+        }
     }
 
     /// Ends `page` before its first missing value. Fails if it would then make no progress.
