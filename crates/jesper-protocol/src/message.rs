@@ -178,7 +178,10 @@ impl PeerMessage {
             Self::Shard(_, ShardMessage::Append { commit, .. }) => {
                 count_value_bytes(commit) > BULK_COMMIT_BYTES
             }
-            Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { .. }, .. }) => true,
+            Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { index, page, .. }, .. }) => {
+                // A small transfer avoids dialing a second connection. The pages of a longer one must stay in order.
+                *index > 0 || !page.is_last || page.byte_count() > BULK_COMMIT_BYTES
+            }
             Self::Audit(_, AuditMessage::Answer { .. } | AuditMessage::Value(..)) => true,
             _ => false,
         }

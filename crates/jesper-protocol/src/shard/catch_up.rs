@@ -118,9 +118,18 @@ impl LocalShard {
             sources = self.list_peers(context);
             sources.retain(|node| !context.is_down(node));
         }
-        if let Some(&source) = sources.choose(&mut context.rng) {
+        if let Some(source) = self.select_source(context, &sources) {
             self.send_fetch(context, source);
         }
+    }
+
+    /// Prefers a node of this lab, which saves wide-area round trips, unless a fetch has just failed.
+    pub(super) fn select_source(&self, context: &mut Context, sources: &[NodeId]) -> Option<NodeId> {
+        let local = sources.iter().find(|node| node.lab == context.me.node.lab);
+        local
+            .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT))
+            .or_else(|| sources.choose(&mut context.rng))
+            .copied()
     }
 
     pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
@@ -189,6 +198,7 @@ impl LocalShard {
         if self.catch_up.fetch.as_ref().is_some_and(|fetch| {
             context.has_elapsed(fetch.sent_at, timeout) || context.is_down(&fetch.source)
         }) {
+            self.catch_up.failed_at = context.now;
             self.cancel_fetch(context);
         }
     }

@@ -7,7 +7,7 @@ use jesper_types::{
     sabotage::{Rule, is_enforced},
     *,
 };
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 
 use super::{
     LocalShard,
@@ -337,7 +337,7 @@ impl LocalShard {
             promise.member != context.me && !is_ignored && promise.last_head.as_ref().is_some_and(is_needed)
         });
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
-        let Some(source) = sources.into_iter().choose(&mut context.rng) else { return };
+        let Some(source) = self.select_source(context, &sources) else { return };
         if let Some(candidate) = &mut self.candidate {
             candidate.fetched_at = context.now;
         }

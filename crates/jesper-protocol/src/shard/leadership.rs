@@ -76,10 +76,12 @@ impl LocalShard {
         if !self.queue.is_empty() {
             let preferred = Self::find_preferred_writer(context, self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
-            // The previous writer keeps serving while a returning node copies a large index.
-            let previous = self.find_reported_writer().filter(|node| {
-                self.catch_up.is_importing() && context.liveness.has_recent_contact(node, context.now)
-            });
+            // The previous writer keeps serving until this node has the index and sends its `Prepare`.
+            let head = self.find_reported_head().or(self.get_voting_head(context));
+            let previous = head
+                .filter(|head| head.counter.term >= self.vote.term())
+                .map(|head| head.signer.node)
+                .filter(|node| node.lab == context.me.node.lab && *node != context.me.node);
             let hint = if self.leadership.is_preferred { previous } else { preferred };
             hint.inspect(|node| context.probe(*node));
             if context.is_stopping
@@ -126,12 +128,9 @@ impl LocalShard {
         }
     }
 
-    /// Returns the signer of the highest head that a member has reported.
-    pub(super) fn find_reported_writer(&self) -> Option<NodeId> {
+    /// Returns the highest head that a member has reported. It is not verified.
+    fn find_reported_head(&self) -> Option<&Signed<Head>> {
         let heads = self.comparison.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
-        heads
-            .max_by_key(|head| head.counter)
-            .map(|head| head.signer.node)
-            .filter(|node| node.lab == self.descriptor().owner)
+        heads.max_by_key(|head| head.counter)
     }
 }
