@@ -28,6 +28,7 @@ pub(super) struct LatencyEstimate {
     /// The smoothed latency in microseconds, or 0 before the first sample.
     latency: AtomicU64,
     deviation: AtomicU64,
+    minimum: AtomicU64,
 }
 
 /// A token bucket that operations fill and that hedges or retries drain.
@@ -74,9 +75,17 @@ impl LatencyEstimate {
         (latency > 0).then(|| latency + 4 * self.deviation.load(Relaxed))
     }
 
+    /// Returns the lowest sample, which shows distance rather than load.
+    pub fn get_minimum(&self) -> Option<u64> {
+        Some(self.minimum.load(Relaxed)).filter(|&minimum| minimum > 0)
+    }
+
     /// Smooths `sample` with the gains of TCP's retransmission timer.
     pub fn record_latency(&self, sample: u64) {
         let sample = sample.max(1);
+        if self.get_minimum().is_none_or(|minimum| sample < minimum) {
+            self.minimum.store(sample, Relaxed);
+        }
         let (latency, deviation) = match self.latency.load(Relaxed) {
             0 => (sample, sample / 4),
             old => ((7 * old + sample) / 8, (3 * self.deviation.load(Relaxed) + old.abs_diff(sample)) / 4),

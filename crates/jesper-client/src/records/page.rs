@@ -31,7 +31,7 @@ pub struct ProvedPage {
     /// The query that `proof` answers.
     pub query: Query,
     pub proof: Proof,
-    /// The records of proved leaves past `covered`, whose values did not fit in the page.
+    /// The records of proved leaves past `covered`.
     pub(crate) excess_records: Vec<Record>,
 }
 
@@ -117,7 +117,7 @@ impl ProvedPage {
     pub(crate) fn truncate_at(&mut self, index: usize) {
         self.next_start = Some(self.records[index].header.key.as_bytes().to_vec());
         self.covered.end.clone_from(&self.next_start);
-        self.excess_records = self.records.split_off(index);
+        self.excess_records.splice(..0, self.records.split_off(index));
     }
 }
 

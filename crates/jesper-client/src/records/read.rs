@@ -1,8 +1,12 @@
 //! Point and range reads: routing, consistency levels and watermarks around single-page fetches.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
-use futures::{Stream, stream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    future::{Either, ready, select},
+    stream,
+};
 use jesper_types::{
     Counter, Key, KeyRange, LabId, Query, Timestamp,
     wire::{Content, MAX_PAGE_ENTRIES},
@@ -72,19 +76,56 @@ impl<E: Environment> RecordClient<E> {
         limit: u64,
         options: ReadOptions,
     ) -> impl Stream<Item = Result<Verified<ProvedPage>>> + Send + Unpin + use<E> {
-        Box::pin(stream::try_unfold(
+        let batches = stream::try_unfold(
             (self.clone(), Some(range), limit),
             move |(client, range, limit)| async move {
                 let Some(range) = range.filter(|range| limit > 0 && !range.is_empty()) else {
-                    return Ok(None);
+                    return Ok::<_, Error>(None);
                 };
-                let page =
-                    client.read_range(owner, &range, limit.try_into().unwrap_or(u32::MAX), options).await?;
-                let remainder = page.next_start.clone().map(|start| KeyRange { start, end: range.end });
-                let limit = limit - page.records.len() as u64;
-                Ok(Some((page, (client, remainder, limit))))
+                let pages = client
+                    .read_next_pages(owner, &range, limit.try_into().unwrap_or(u32::MAX), options)
+                    .await?;
+                let remainder =
+                    pages[pages.len() - 1].next_start.clone().map(|start| KeyRange { start, end: range.end });
+                let limit = limit - pages.iter().map(|page| page.records.len() as u64).sum::<u64>();
+                Ok(Some((stream::iter(pages).map(Ok), (client, remainder, limit))))
             },
-        ))
+        );
+        Box::pin(batches.try_flatten())
+    }
+
+    /// Returns one or two consecutive pages. Over wide-area links, a short scan that may cross into
+    /// the next shard reads that shard at the same time.
+    async fn read_next_pages(
+        &self,
+        owner: LabId,
+        range: &KeyRange,
+        limit: u32,
+        options: ReadOptions,
+    ) -> Result<Vec<Verified<ProvedPage>>> {
+        let route = self.find_route(owner, &range.start).await?;
+        let first = pin!(self.read_range(owner, range, limit, options));
+        let prefetches = limit <= MAX_PAGE_ENTRIES && route.is_distant() == Some(true);
+        let Some(start) =
+            route.shard.descriptor.range.end.as_ref().filter(|end| prefetches && range.contains(end))
+        else {
+            return Ok(vec![first.await?]);
+        };
+        let remainder = KeyRange { start: start.clone(), end: range.end.clone() };
+        let (first, second) =
+            match select(first, Box::pin(self.read_range(owner, &remainder, limit, options))).await {
+                Either::Left((first, second)) => (first?, Either::Left(second)),
+                Either::Right((second, first)) => (first.await?, Either::Right(ready(second))),
+            };
+        let missing_count = limit as usize - first.records.len();
+        if missing_count == 0 || first.next_start.as_ref() != Some(start) {
+            return Ok(vec![first]);
+        }
+        let mut second = second.await?.into_inner();
+        if second.records.len() > missing_count {
+            second.truncate_at(missing_count);
+        }
+        Ok(vec![first, Verified::new(second)])
     }
 
     pub(super) async fn read_query(

@@ -62,10 +62,13 @@ impl<'a, E: Environment> Submission<'a, E> {
         let exchange = Exchange::new(client, route, request.key.as_bytes(), deadline);
         let last_writer = route.last_writer.lock().map(|(node, _)| node);
         let target = last_writer.or_else(|| {
+            // The signer of a seal continues as the writer of the successors.
+            let base_signer = route.shard.base().map(|base| base.signer.node);
             let signer = route
                 .heads
                 .get_latest()
                 .map(|head| head.signer.node)
+                .or(base_signer)
                 .filter(|node| exchange.membership.is_active(node));
             signer.or_else(|| exchange.membership.list_writers(&route.shard.descriptor).first().copied())
         });
@@ -81,7 +84,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 Event::Wake => continue,
                 Event::Deadline => return Err(self.create_error()),
                 Event::Sealed => {
-                    self.attempts.has_lost_attempt = self.has_open_attempt();
+                    *self.attempts = Attempts::new(self.has_open_attempt());
                     return Ok(None);
                 }
             };

@@ -15,6 +15,9 @@ use super::{
     health::{LatencyEstimate, NodeHealth, RequestBudget},
 };
 
+/// Above this round trip, one more request is cheaper than one more round.
+const DISTANT_ROUND_TRIP_US: u64 = 20_000;
+
 pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
     pub batcher: SignatureBatcher,
@@ -117,6 +120,14 @@ impl PoolView {
         let shard = shard.clone();
         drop(routes);
         Some(self.routes.write().create_route(shard))
+    }
+}
+
+impl Route {
+    /// Returns whether a replica is across a wide-area link, or `None` before any has been measured.
+    pub fn is_distant(&self) -> Option<bool> {
+        let round_trips = self.replica_health.iter().filter_map(|health| health.round_trip.get_minimum());
+        round_trips.max().map(|round_trip| round_trip > DISTANT_ROUND_TRIP_US)
     }
 }
 

@@ -8,7 +8,7 @@ use jesper_types::{wire::*, *};
 
 use crate::fake_pool::{FakePool, create_key};
 
-pub const ROUND_TRIP_US: u64 = 10_000;
+pub const ROUND_TRIP_US: u64 = 25_000;
 pub const ALLOW_STALE: ReadOptions =
     ReadOptions { consistency: Consistency::AllowStale, headers_only: false, include_deleted: false };
 

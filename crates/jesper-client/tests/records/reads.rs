@@ -191,6 +191,12 @@ fn range_pages_tile_shards_and_end_before_a_missing_value() {
     assert!(pages.windows(2).all(|pair| pair[0].covered.end.as_ref() == Some(&pair[1].covered.start)));
     assert_eq!(list_names(scan(2).iter().flat_map(|page| &page.records)), ["a", "c"]);
 
+    let started_at = client.environment().get_time();
+    let tail = KeyRange { start: create_key("b").as_bytes().into(), ..range.clone() };
+    let prefetched = client.scan_range(pool.owner(), tail, 1, ReadOptions::default()).try_collect::<Vec<_>>();
+    assert_eq!(run_operation(&client, prefetched, |_, request| pool.respond(request)).unwrap().len(), 2);
+    assert_eq!(client.environment().get_time() - started_at, ROUND_TRIP_US);
+
     let proof = RangeProof {
         range: range.clone(),
         limit: None,
@@ -256,4 +262,18 @@ fn change_scan_returns_each_change_once_across_a_split() {
     pool.put("d", "added");
     assert_eq!(scan(&mut pool), ["a", "d"]);
     assert_eq!(scan(&mut pool), [""; 0]);
+}
+
+#[test]
+fn prefetched_page_is_cut_at_the_limit() {
+    let mut pool = FakePool::new();
+    pool.split("b");
+    let client = create_client(&pool);
+    read_value(&client, "a", ReadOptions::default(), |_, request| pool.respond(request)).unwrap();
+    let pages =
+        client.scan_range(pool.owner(), KeyRange::full(), 2, ReadOptions::default()).try_collect::<Vec<_>>();
+    let pages = run_operation(&client, pages, |_, request| pool.respond(request)).unwrap();
+    assert_eq!(list_names(pages.iter().flat_map(|page| &page.records)), ["a", "b"]);
+    assert_eq!(list_names(&client.export_page(&pages[1]).excess_records), ["c"]);
+    assert_eq!(pages[1].next_start.as_deref(), Some(create_key("c").as_bytes()));
 }

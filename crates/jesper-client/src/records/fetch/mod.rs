@@ -33,7 +33,7 @@ impl<E: Environment> RecordClient<E> {
         self.view().hedge_budget.record_operation();
         let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
         let result = fetch.run().await;
-        fetch.record_overdue_calls();
+        fetch.record_overdue_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
             Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
         }

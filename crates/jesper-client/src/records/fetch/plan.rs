@@ -128,9 +128,14 @@ impl<'a, E: Environment> Fetch<'a, E> {
                     .list_calls_to(index)
                     .all(|purpose| purpose.min_counter.is_none_or(|pending| pending > min_counter))
         };
-        // A replica that reported the commit is alive and holds it.
+        // A replica that reported the commit is alive and holds it. After a wide-area round trip, so does
+        // any that voted. There, a page that waits for its pending commits can return after two round
+        // trips and still be below another vote, so the first page never waits.
+        let is_near = self.exchange.route.is_distant() == Some(false);
         let lacks_commit = |&index: &usize| {
-            self.voters[index].vote.is_none_or(|vote| self.page.is_some() && vote.counter < min_counter)
+            self.voters[index]
+                .vote
+                .is_none_or(|vote| is_near && self.page.is_some() && vote.counter < min_counter)
         };
         let Some(index) = self.order.into_iter().filter(is_available).min_by_key(lacks_commit) else {
             return;
@@ -140,7 +145,8 @@ impl<'a, E: Environment> Fetch<'a, E> {
             query: self.request.query.clone(),
             content: self.request.content,
             min_counter,
-            waits_for_pending: self.request.needs_quorum
+            waits_for_pending: is_near
+                && self.request.needs_quorum
                 && self.page.is_none()
                 && self.voters[index].vote.is_none(),
             watermark_sequence: self.request.watermark.map(|head| head.counter.sequence),
@@ -215,10 +221,16 @@ impl<'a, E: Environment> Fetch<'a, E> {
         self.vote_latency = self.vote_latency.max(Some(latency));
     }
 
-    pub(super) fn record_overdue_calls(&self) {
+    pub(super) fn record_overdue_calls(&self, served: Option<Counter>) {
+        let is_unserved = |counter: Option<Counter>| served.is_some() && counter > served;
         for call in self.exchange.calls.iter().filter(|call| call.purpose.state == CallState::Overdue) {
-            if let Some(health) = self.get_health(call.purpose.voter_index) {
-                health.record_failure(self.exchange.now);
+            // A wait for a commit that the quorum did not need is the fault of those who reported it.
+            let is_at_fault = |&index: &usize| match is_unserved(call.purpose.min_counter) {
+                true => is_unserved(self.voters[index].vote.map(|vote| vote.counter)),
+                false => index == call.purpose.voter_index,
+            };
+            for index in (0..REPLICA_COUNT).filter(is_at_fault) {
+                self.exchange.route.replica_health[index].record_failure(self.exchange.now);
             }
         }
     }
