@@ -75,11 +75,13 @@ fn assert_nothing_leaks(mut node: TestNode) {
     node.disk.set_capacity(u64::MAX);
     node.ledger.list_shards().iter().for_each(|shard_id| node.ledger.drop_shard(shard_id));
     node.run_for_seconds(5);
+    // A little garbage does not trigger a checkpoint, so this adds enough.
+    node.ledger.put_metadata(b"filler", vec![0; 4096]);
+    node.run_for_seconds(2);
     assert_eq!(node.ledger.get_statistics().index_bytes, 0);
     let files = node.disk.list_files().unwrap();
-    let packed_bytes: u64 =
-        files.iter().filter(|file| file.name.ends_with(".packed")).map(|file| file.length).sum();
-    assert!(packed_bytes < 200, "at least one record or value remains in {files:?}");
+    let mut segments = files.iter().filter(|file| file.name.contains('.'));
+    assert!(segments.all(|file| file.name.ends_with("-0.packed")), "live bytes remain in {files:?}");
 }
 
 fn run_driver(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), StoreError> {
