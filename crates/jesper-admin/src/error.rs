@@ -38,6 +38,8 @@ pub enum AdminError {
     NotDevPool(PathBuf),
     #[error("the pool directory has no node named {0:?}; `jesper dev status` lists the names")]
     UnknownDevNode(String),
+    #[error("the nodes are running, but a shard is not readable")]
+    NotReadable(#[source] jesper_client::Error),
     #[error("invalid pool layout: {0}")]
     InvalidLayout(String),
     #[error("node {node} {failure}; the end of {} is:\n{log_tail}", log_path.display())]

@@ -1,4 +1,4 @@
-//! Administration without a network: lab directories, node configs, founding a pool, and local pools of node
+//! Administration: lab directories, node configs, founding a pool, and local pools of node
 //! processes for development and tests.
 
 mod dev;

@@ -9,16 +9,14 @@ pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 other error, 2 usage,
 4 refused or unavailable (a write may still take effect), 5 version conflict, 6 verification failed, 7 fork, \
 8 quota or permission.";
 
-/// The documented non-zero exit codes.
+/// The exit codes that commands select themselves. The libraries' errors carry their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExitCode {
     Other = 1,
     Usage = 2,
     Absent = 3,
     Unavailable = 4,
-    Conflict = 5,
     VerificationFailed = 6,
-    Fork = 7,
     Denied = 8,
 }
 

@@ -3,6 +3,7 @@
 mod layout;
 mod pool;
 mod process;
+mod readiness;
 
 pub use layout::{DevHosts, DevLayout, compute_uneven_node_counts, find_free_loopback_ports};
 pub use pool::DevPool;

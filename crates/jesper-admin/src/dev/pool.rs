@@ -94,8 +94,11 @@ impl DevPool {
             .ok_or_else(|| AdminError::UnknownDevNode(name.into()))
     }
 
+    /// Starts all stopped nodes. At the pool's first start, it also waits until every lab has a certified head.
     pub fn start_all(&self) -> Result<(), AdminError> {
-        self.start_nodes(&self.nodes)
+        let is_first_start = !self.nodes.iter().any(|node| node.get_log_path().exists());
+        self.start_nodes(&self.nodes)?;
+        if is_first_start { self.wait_until_readable(START_TIMEOUT) } else { Ok(()) }
     }
 
     /// Starts those of `nodes` that are stopped, and waits until each accepts connections.

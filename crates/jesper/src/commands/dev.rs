@@ -1,6 +1,7 @@
 //! `jesper dev`: runs a pool for development, with a process per node.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{DevHosts, DevLayout, DevNode, DevPool, POOL_FILE_NAME, compute_uneven_node_counts};
@@ -10,6 +11,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::pool_settings::{SettingsArguments, parse_byte_count};
 use crate::context::{Context, block_on};
+
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -179,7 +182,10 @@ async fn run_in_foreground(pool: DevPool, context: &Context) -> Result<()> {
 
 fn start_pool(pool: &DevPool, context: &Context) -> Result<()> {
     pool.start_all()?;
-    report_pool(pool, "ready", context)
+    // A restarted pool can have lost shards or revoked the admin key, and must keep running regardless.
+    let readiness = pool.wait_until_readable(context.timeout.unwrap_or(RESTART_TIMEOUT));
+    let readiness = readiness.map_err(|error| eprintln!("warning: {:#}", anyhow::Error::new(error)));
+    report_pool(pool, if readiness.is_ok() { "ready" } else { "running" }, context)
 }
 
 fn report_pool(pool: &DevPool, state: &str, context: &Context) -> Result<()> {
