@@ -3,7 +3,7 @@
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
 use jesper_types::{
-    NodeId, Timestamp,
+    KeyRange, NodeId, Operation, Timestamp,
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
@@ -14,10 +14,16 @@ use super::{
 };
 use crate::{Answer, Error, Result, Violation};
 
-/// The next node is tried when the current one has saved none of the shard's writes for this time.
-const FAILOVER_TIMEOUT_US: u64 = 1_000_000;
-/// The next node is tried after this time even if the current one saves other writes.
+/// A node that has shown no activity for this time is probed with a small request.
+const SILENCE_TIMEOUT_US: u64 = 500_000;
+/// The next node is tried if the probe stays unanswered for this time.
+const PROBE_TIMEOUT_US: u64 = 600_000;
+/// The next node is tried after this time even if the current one is active.
 const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
+/// The probe and attempt timeouts grow by their own length per this many KiB of value.
+const TIMEOUT_SCALE_KIB: u64 = 1024;
+/// Per earlier failure, a value is sent again at most at this rate.
+const RESEND_BYTES_PER_US: u64 = 4;
 
 /// What is known about a write's attempts, across shards.
 pub(super) struct Attempts {
@@ -34,11 +40,20 @@ struct Failure {
 }
 
 pub(super) struct Submission<'a, E: Environment> {
-    exchange: Exchange<'a, E, ()>,
+    exchange: Exchange<'a, E, Purpose>,
     request: &'a WriteRequest,
     attempts: &'a mut Attempts,
     /// The node of the current or next attempt.
     target: Option<NodeId>,
+    last_probe_result: Option<(NodeId, Timestamp)>,
+    /// The earliest time of the next attempt on any node.
+    resend_at: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Attempt,
+    Probe,
 }
 
 impl Attempts {
@@ -72,7 +87,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 .filter(|node| exchange.membership.is_active(node));
             signer.or_else(|| exchange.membership.list_writers(&route.shard.descriptor).first().copied())
         });
-        Self { exchange, request, attempts, target }
+        Self { exchange, request, attempts, target, last_probe_result: None, resend_at: 0 }
     }
 
     /// Returns the saved write, or `None` if the shard has successors.
@@ -80,7 +95,14 @@ impl<'a, E: Environment> Submission<'a, E> {
         loop {
             let wake_at = self.send_attempt();
             let (node, result) = match self.exchange.wait_for_event(wake_at).await {
-                Event::Reply(call, result) => (call.node, result),
+                Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),
+                Event::Reply(call, result) => {
+                    if matches!(result, Err(Answer::Unreachable(_))) && self.target == Some(call.node) {
+                        self.select_next_target();
+                    }
+                    self.last_probe_result = Some((call.node, self.exchange.now));
+                    continue;
+                }
                 Event::Wake => continue,
                 Event::Deadline => return Err(self.create_error()),
                 Event::Sealed => {
@@ -106,21 +128,66 @@ impl<'a, E: Environment> Submission<'a, E> {
             self.exchange.start_discovery();
             self.select_next_target();
         }
-        let Some(node) = self.target else { return now + FAILOVER_TIMEOUT_US };
-        let retry_at = self.attempts.find_failure(node).map(|failure| failure.retry_at);
-        if let Some(wake_at) = self.get_failover_time(node).max(retry_at).filter(|&time| time > now) {
-            return wake_at;
+        let Some(node) = self.target else { return now + SILENCE_TIMEOUT_US };
+        if self.get_failover_time(node) > Some(now) {
+            let wake_times = [self.probe_if_silent(node), self.get_failover_time(node)];
+            return wake_times.into_iter().flatten().fold(Timestamp::MAX, Ord::min);
         }
-        self.exchange.send_request(node, Request::Write(self.request.clone()), ());
-        now + FAILOVER_TIMEOUT_US
+        let retry_at =
+            self.attempts.find_failure(node).map_or(0, |failure| failure.retry_at).max(self.resend_at);
+        if retry_at > now {
+            return retry_at;
+        }
+        self.exchange.send_request(node, Request::Write(self.request.clone()), Purpose::Attempt);
+        now + SILENCE_TIMEOUT_US
+    }
+
+    /// Returns when `node` must be probed, or `None` if a probe is outstanding.
+    fn probe_if_silent(&mut self, node: NodeId) -> Option<Timestamp> {
+        let probe_at = self.get_last_activity(node)? + SILENCE_TIMEOUT_US;
+        if probe_at > self.exchange.now {
+            return Some(probe_at);
+        }
+        if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
+            let range = KeyRange::point(self.request.key.as_bytes());
+            self.exchange.send_request(
+                node,
+                Request::Freshness { shard: self.request.shard, range },
+                Purpose::Probe,
+            );
+        }
+        None
     }
 
     /// Returns when the latest open attempt on `node` times out.
     fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
-        let sent_at = self.exchange.calls.iter().rfind(|call| call.node == node)?.sent_at;
-        let last_writer = *self.exchange.route.last_writer.lock();
-        let saved_at = last_writer.filter(|(writer, _)| *writer == node).map_or(0, |(_, time)| time);
-        Some((sent_at.max(saved_at) + FAILOVER_TIMEOUT_US).min(sent_at + MAX_ATTEMPT_TIME_US))
+        let scale_timeout =
+            |timeout: u64| timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB;
+        let probe_at = self.get_last_activity(node)? + SILENCE_TIMEOUT_US;
+        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
+        let limit = self.get_send_time(node, Purpose::Attempt)? + scale_timeout(MAX_ATTEMPT_TIME_US);
+        Some(probed_at.map_or(limit, |time| limit.min(time + scale_timeout(PROBE_TIMEOUT_US))))
+    }
+
+    /// Returns when `node`, which has an open attempt, last got it, answered a probe or saved any write.
+    fn get_last_activity(&self, node: NodeId) -> Option<Timestamp> {
+        let sent_at = self.get_send_time(node, Purpose::Attempt)?;
+        let events = [*self.exchange.route.last_writer.lock(), self.last_probe_result];
+        Some(
+            events
+                .into_iter()
+                .flatten()
+                .filter(|event| event.0 == node)
+                .fold(sent_at, |latest, (_, time)| latest.max(time)),
+        )
+    }
+
+    fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
+        self.exchange
+            .calls
+            .iter()
+            .rfind(|call| (call.node, call.purpose) == (node, purpose))
+            .map(|call| call.sent_at)
     }
 
     fn select_next_target(&mut self) {
@@ -176,6 +243,8 @@ impl<'a, E: Environment> Submission<'a, E> {
         };
         let count = self.attempts.find_failure(node).map_or(0, |failure| failure.count);
         let retry_at = self.exchange.compute_retry_time(count, &answer);
+        let total_count: u64 = self.attempts.failures.iter().map(|failure| u64::from(failure.count)).sum();
+        self.resend_at = self.exchange.now + total_count * self.get_value_size() / RESEND_BYTES_PER_US;
         self.attempts.failures.retain(|failure| failure.node != node);
         self.attempts.failures.push(Failure { node, answer: answer.clone(), count: count + 1, retry_at });
 
@@ -208,7 +277,12 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     fn has_open_attempt(&self) -> bool {
-        self.attempts.has_lost_attempt || !self.exchange.calls.is_empty()
+        self.attempts.has_lost_attempt
+            || self.exchange.calls.iter().any(|call| call.purpose == Purpose::Attempt)
+    }
+
+    fn get_value_size(&self) -> u64 {
+        if let Operation::Put { value, .. } = &self.request.operation { value.len() as u64 } else { 0 }
     }
 
     fn create_error(&self) -> Error {

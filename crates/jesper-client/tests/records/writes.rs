@@ -50,7 +50,7 @@ fn write_follows_a_split_and_returns_receipts() {
 fn write_fails_over_from_a_silent_writer_and_remembers_the_new_one() {
     let mut pool = FakePool::new();
     let (client, silent_node) = (create_client(&pool), pool.signer.node);
-    for expected_latency in [1_000_000 + ROUND_TRIP_US, ROUND_TRIP_US] {
+    for expected_latency in [1_100_000 + ROUND_TRIP_US, ROUND_TRIP_US] {
         let started_at = client.environment().get_time();
         let react = |node, request: &Request| {
             if node == silent_node { Reaction::Ignore } else { pool.respond(request).into() }
@@ -139,4 +139,18 @@ fn certificate_must_have_a_quorum_and_cover_this_write() {
         write_edited("mine", |saved| Arc::make_mut(&mut saved.certificate).certified.receipts.truncate(3)),
         VerifyError::MissingReceipts { actual: 3, required: 4 }.into()
     );
+}
+
+#[test]
+fn value_is_not_sent_again_while_its_writer_answers_probes() {
+    let mut pool = FakePool::new();
+    let (client, mut attempt_count) =
+        (create_client(&pool).with_timeout(std::time::Duration::from_secs(7)), 0);
+    let result = run_operation(&client, client.put(create_key("a"), vec![0; 1 << 20]), |_, request| {
+        let Request::Write(_) = request else { return pool.respond(request).into() };
+        attempt_count += 1;
+        Reaction::Ignore
+    });
+    assert!(matches!(result, Err(Error::OutcomeUnknown(_))));
+    assert_eq!(attempt_count, 1);
 }
