@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A saved value is on three replicas, so one copy survives this many faulty labs.
-const MAX_FAULTY_LABS: usize = 2;
+pub const MAX_FAULTY_LABS: usize = 2;
 const MAX_ADDED_NODES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]

@@ -155,6 +155,7 @@ impl Simulation {
                     member,
                     last_head: shard.base().cloned(),
                     earlier_terms: Vec::new(),
+                    branch: Vec::new(),
                 };
                 ShardMessage::Promise(Box::new(node.key.sign(pool_id, promise)))
             }

@@ -30,6 +30,8 @@ pub struct Promise {
     pub last_head: Option<Signed<Head>>,
     /// Per writer node, the highest term promised to it before this promise.
     pub earlier_terms: Vec<(Member, Term)>,
+    /// On a forked shard: the hashes from the member's last certified head up to `last_head`.
+    pub branch: Vec<Hash>,
 }
 
 /// A promise with the log path from its `last_head` to the head that cites it. The path is empty

@@ -156,6 +156,7 @@ impl Core {
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
         parent.settle_seal(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
+        let discarded_heads = std::mem::take(&mut parent.discarded_heads);
         parent.close(context, &moved);
         context.ledger.derive_successors(&id, &succession.seal.successors);
         LocalShard::delete_vote(context, &id);
@@ -167,6 +168,7 @@ impl Core {
         }
         for shard in successors {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
+            local.discarded_heads = discarded_heads.clone();
             if !is_recovering {
                 local.skip_recovery();
             }

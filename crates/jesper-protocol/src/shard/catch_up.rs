@@ -241,10 +241,7 @@ impl LocalShard {
             if Some(target.head.counter) <= self.get_last_counter(context) {
                 return Err(Rejection::Conflict.to_string());
             }
-            // The import discards the tail, which may be one side of a fork. The peers can tell.
-            if self.get_settled_length(context) < self.get_state(context).next_sequence() {
-                self.probe_members(context);
-            }
+            self.remember_tail(context, 0);
             context.ledger.begin_import(&self.shard.id, target, tree_root);
         }
         context.counters.transferred_bytes += page.byte_count() as u64;

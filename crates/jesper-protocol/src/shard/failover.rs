@@ -12,7 +12,7 @@ use rand::Rng;
 use super::{
     LocalShard,
     placement::is_gone,
-    validation::{REPLICA_MAJORITY, is_valid_base},
+    validation::{REPLICA_MAJORITY, find_majority_head, is_majority_head, is_valid_base},
 };
 use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::ShardMessage};
 
@@ -103,6 +103,7 @@ impl LocalShard {
             self.probe_members(context);
             return None;
         }
+        let majority_length = self.find_majority_length(context, candidate);
         let body = self
             .build_term_start(context, candidate)
             .filter(|_| !candidate.ignores_owner_heads)
@@ -111,6 +112,8 @@ impl LocalShard {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
             self.start_writer(context, term);
+        } else if let Some(length) = majority_length {
+            self.truncate_tail(context, length);
         } else {
             self.fetch_promised_head(context);
         }
@@ -248,7 +251,8 @@ impl LocalShard {
                 .as_deref()
                 .filter(|head| !self.has_head(context, head) && is_enforced(Rule::AdoptHighestHead))
         });
-        if !is_valid_base(adopted.map(|head| &head.payload), reports.collect()) {
+        let base = adopted.map(|head| &head.payload);
+        if !is_valid_base(base, reports.collect()) && !is_majority_head(base, &promises) {
             return None;
         }
         let prove_head = |head: &Signed<Head>| {
@@ -317,6 +321,18 @@ impl LocalShard {
             |member| is_gone(context, member) || candidate.promises.get(member).is_some_and(is_behind);
         (1..REPLICA_MAJORITY).contains(&self.count_remaining_replicas(context))
             && self.descriptor().replicas.iter().all(lacks_head)
+    }
+
+    /// Returns the length of the log up to the majority head, if this node holds a branch beyond that head.
+    fn find_majority_length(&self, context: &Context, candidate: &Candidate) -> Option<u64> {
+        let promises = Vec::from_iter(
+            self.descriptor().replicas.iter().filter_map(|replica| candidate.promises.get(replica)),
+        );
+        let (sequence, hash) = find_majority_head(&promises)?;
+        context.ledger.get_head_hash(&self.shard.id, sequence).filter(|own| *own == hash)?;
+        Some(sequence + 1).filter(|length| {
+            (self.get_settled_length(context)..self.get_state(context).next_sequence()).contains(length)
+        })
     }
 
     fn fetch_promised_head(&mut self, context: &mut Context) {

@@ -7,7 +7,18 @@ use jesper_types::{
 };
 
 use super::LocalShard;
-use crate::{context::Context, gossip::Gossip};
+use crate::{SECOND, context::Context, gossip::Gossip, message::PeerMessage};
+
+const MAX_DISCARDED_HEADS: usize = 32;
+const DISCARDED_HEAD_LIFETIME: u64 = 30 * SECOND;
+const DISCARDED_HEAD_INTERVAL: u64 = 2 * SECOND;
+
+/// Uncertified heads that recently left the log. Each may be one side of a fork.
+#[derive(Clone, Default)]
+pub(crate) struct DiscardedHeads {
+    heads: Vec<(Signed<Head>, Timestamp)>,
+    compared_at: Timestamp,
+}
 
 impl LocalShard {
     /// Publishes and returns evidence if `head`, of this shard or an ancestor, contradicts the log.
@@ -17,6 +28,11 @@ impl LocalShard {
         gossip: &mut Gossip,
         head: &Signed<Head>,
     ) -> Option<Evidence> {
+        for (discarded, _) in &self.discarded_heads.heads {
+            if (discarded.shard, discarded.counter) == (head.shard, head.counter) {
+                self.compare_head_pair(context, gossip, discarded, head);
+            }
+        }
         let Counter { term, sequence } = head.counter;
         let state = self.get_state(context);
         let head_hash = context
@@ -66,6 +82,53 @@ impl LocalShard {
         if first.payload != second.payload && is_enforced(Rule::CompareHeads) {
             publish_fork(context, gossip, [first.clone(), second.clone()], Conflict::SameCounter);
         }
+    }
+
+    /// Remembers the tail's heads from `first_sequence` on, which are about to leave the log.
+    pub(super) fn remember_tail(&mut self, context: &Context, first_sequence: u64) {
+        let state = self.get_state(context);
+        let sequences = first_sequence.max(self.get_settled_length(context))..state.next_sequence();
+        let heads = &mut self.discarded_heads.heads;
+        for head in sequences.filter_map(|sequence| state.get_tail_head(sequence)) {
+            if heads.len() < MAX_DISCARDED_HEADS && heads.iter().all(|(known, _)| known != head) {
+                heads.push((head.clone(), context.now));
+            }
+        }
+    }
+
+    /// Compares the discarded heads with the log that replaced them, and has the co-replicas do the same.
+    pub(super) fn tick_forks(&mut self, context: &mut Context, gossip: &mut Gossip) {
+        if self.catch_up.is_importing()
+            || !context.poll_interval(&mut self.discarded_heads.compared_at, DISCARDED_HEAD_INTERVAL)
+        {
+            return;
+        }
+        for (head, discarded_at) in std::mem::take(&mut self.discarded_heads.heads) {
+            self.compare_head(context, gossip, &head);
+            if self.has_head(context, &head) || self.find_fork(head.counter.term).is_some() {
+                continue;
+            }
+            for peer in self.list_peers(context) {
+                context.send(peer, PeerMessage::CompareHead(Box::new(head.clone())));
+            }
+            if !context.has_elapsed(discarded_at, DISCARDED_HEAD_LIFETIME) {
+                self.discarded_heads.heads.push((head, discarded_at));
+            }
+        }
+    }
+
+    /// Returns the `branch` of this member's promise.
+    pub(super) fn list_branch_hashes(&self, context: &Context) -> Vec<Hash> {
+        if self.find_stopping_fork(context).is_none() {
+            return Vec::new();
+        }
+        if !self.has_base(context) {
+            return Vec::from_iter(self.shard.base().map(|base| base.compute_hash()));
+        }
+        let first_sequence = self.get_settled_length(context).saturating_sub(1);
+        (first_sequence..)
+            .map_while(|sequence| context.ledger.get_head_hash(&self.shard.id, sequence))
+            .collect()
     }
 
     pub(super) fn find_fork(&self, term: Term) -> Option<&Evidence> {

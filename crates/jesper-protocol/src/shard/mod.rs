@@ -41,6 +41,7 @@ pub(crate) struct LocalShard {
     waiting_reads: Vec<WaitingRead>,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
+    pub discarded_heads: forks::DiscardedHeads,
     is_divergent: bool,
     leadership: Leadership,
     queue: WriteQueue,
@@ -62,6 +63,7 @@ impl LocalShard {
             exports: Exports::default(),
             waiting_reads: Vec::new(),
             forks: Vec::new(),
+            discarded_heads: Default::default(),
             is_divergent: false,
             leadership: Leadership::default(),
             queue: WriteQueue::default(),
@@ -132,6 +134,7 @@ impl LocalShard {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
         self.tick_comparison(context);
         self.tick_catch_up(context);
+        self.tick_forks(context, gossip);
         self.tick_exports(context);
         self.tick_tail(context, gossip);
         self.tick_reads(context);

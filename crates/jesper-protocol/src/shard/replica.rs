@@ -191,6 +191,7 @@ impl LocalShard {
     pub(super) fn truncate_tail(&mut self, context: &mut Context, next_sequence: u64) {
         self.cancel_import(context);
         self.stop_writer(context, "a later term replaced the commit");
+        self.remember_tail(context, next_sequence);
         context.ledger.truncate_tail(&self.shard.id, next_sequence);
         self.tail.certified.take_if(|certified| certified.head.counter.sequence >= next_sequence);
         self.tail.requested_sequence = 0;
@@ -296,8 +297,7 @@ impl LocalShard {
         let head = succession.certificate.head();
         self.cancel_fetch(context);
         if !self.has_head(context, head) {
-            // The tail is about to be discarded, and it may be one side of a fork. The peers can tell.
-            self.probe_members(context);
+            self.remember_tail(context, 0);
             self.settle_tail(context);
             if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
                 .contains(&head.counter.sequence)

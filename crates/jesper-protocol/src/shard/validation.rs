@@ -1,6 +1,6 @@
 //! The rules that a commit must satisfy before the ledger replays it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{
     sabotage::{Rule, is_enforced},
@@ -110,8 +110,10 @@ impl LocalShard {
                     let reported = cited.promise.last_head.as_deref();
                     reported.filter(|reported| head.verify_ancestor(reported, &cited.path).is_err())
                 });
-                let is_valid = indexes.len() == start.promises.len()
-                    && is_valid_base(adopted.map(|adopted| &*adopted.head), reports.collect());
+                let adopted = adopted.map(|adopted| &*adopted.head);
+                let promises = Vec::from_iter(start.promises.iter().map(|cited| &cited.promise));
+                let is_valid = indexes.len() == promises.len()
+                    && (is_valid_base(adopted, reports.collect()) || is_majority_head(adopted, &promises));
                 is_valid
                     .then_some(())
                     .ok_or(VerifyError::InvalidTermStart("too few promises support the adopted head"))
@@ -242,16 +244,32 @@ pub(super) fn opens_term(commit: &Commit) -> bool {
 /// one entry per promise: the reported head, or `None` if `adopted` extends it.
 pub(super) fn is_valid_base(adopted: Option<&Head>, reports: Vec<Option<&Head>>) -> bool {
     let adopted_term = adopted.map(|head| head.counter.term);
-    let opposing: Vec<&Head> =
-        reports.iter().flatten().copied().filter(|head| Some(head.counter.term) >= adopted_term).collect();
-    if reports.len() - opposing.len() >= REPLICA_MAJORITY {
-        return true;
+    let opposing = reports.iter().flatten().filter(|head| Some(head.counter.term) >= adopted_term);
+    reports.len() - opposing.count() >= REPLICA_MAJORITY
+}
+
+/// After a fork into three or more branches, returns the sequence and hash of the last head that can be
+/// saved: three replicas hold it, or one has its certificate. It needs the promises of all five replicas.
+pub(super) fn find_majority_head(promises: &[&Signed<Promise>]) -> Option<(u64, Hash)> {
+    let mut holder_counts = BTreeMap::new();
+    for promise in promises {
+        let Some(last_head) = &promise.last_head else { continue };
+        let first_sequence =
+            last_head.counter.sequence.checked_sub(promise.branch.len().checked_sub(1)? as u64)?;
+        for (sequence, hash) in (first_sequence..=last_head.counter.sequence).zip(&promise.branch) {
+            *holder_counts.entry((sequence, *hash)).or_insert(0) +=
+                if sequence == first_sequence && sequence > 0 { REPLICA_MAJORITY } else { 1 };
+        }
     }
-    // After a fork into three or more branches, all five must show that no other branch has three
-    // holders. A sibling of the adopted head differs from its log in that one head only.
-    let is_minority_sibling = |head: &&Head| {
-        adopted.is_some_and(|adopted| (adopted.counter, adopted.log_root) == (head.counter, head.log_root))
-            && opposing.iter().filter(|other| *other == head).count() < REPLICA_MAJORITY
-    };
-    reports.len() == REPLICA_COUNT && opposing.iter().all(is_minority_sibling)
+    let (head, _) = holder_counts.into_iter().rfind(|(_, count)| *count >= REPLICA_MAJORITY)?;
+    (promises.len() == REPLICA_COUNT).then_some(head)
+}
+
+/// Returns whether `adopted` is the majority head, and no promise reports a later term.
+pub(super) fn is_majority_head(adopted: Option<&Head>, promises: &[&Signed<Promise>]) -> bool {
+    adopted.is_some_and(|adopted| {
+        let mut heads = promises.iter().filter_map(|promise| promise.last_head.as_ref());
+        heads.all(|head| head.counter.term <= adopted.counter.term)
+            && find_majority_head(promises) == Some((adopted.counter.sequence, adopted.compute_hash()))
+    })
 }

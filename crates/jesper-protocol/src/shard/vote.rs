@@ -64,6 +64,7 @@ impl LocalShard {
             member: context.me,
             last_head: self.get_voting_head(context).cloned(),
             earlier_terms: self.vote.earlier.clone(),
+            branch: self.list_branch_hashes(context),
         };
         context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
     }

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     client::{Action, Call, Read},
     config::Threat,
+    faults::MAX_FAULTY_LABS,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -132,8 +133,8 @@ impl Simulation {
 
     fn find_incomplete_copy(&self, chains: &Chains) -> CheckResult<Option<String>> {
         let directory = self.merge_directories()?;
-        let mut shards =
-            self.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()));
+        let shards = self.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()));
+        let mut shards = shards.filter(|shard| !self.has_lost_base(shard, &directory));
         Ok(shards.find_map(|shard| {
             shard.descriptor.replicas.iter().find_map(|replica| {
                 let problem = self.check_copy(&shard, replica, chains).err()?;
@@ -143,6 +144,25 @@ impl Simulation {
                 ))
             })
         }))
+    }
+
+    /// Returns whether faults destroyed every copy of the state from which `shard` starts. That takes three
+    /// faulty replicas, so it happens only to an idle lab's shard, where the owner lab can be the third.
+    fn has_lost_base(&self, shard: &Shard, directory: &Directory) -> bool {
+        let Some((base, parent)) =
+            shard.base().and_then(|base| Some((base, directory.get_shard(&base.shard)?)))
+        else {
+            return false;
+        };
+        let replicas =
+            parent.descriptor.replicas.iter().map(|replica| &self.nodes[self.node_indexes[&replica.node]]);
+        let faulty =
+            replicas.filter(|node| node.has_lost_data || self.config.threat == Threat::LyingLab(node.lab));
+        let mut holders = self
+            .list_cores()
+            .filter(|(_, core)| core.ledger().get_head_hash(&shard.id, base.counter.sequence).is_some());
+        faulty.count() > MAX_FAULTY_LABS
+            && holders.all(|(index, _)| self.nodes[index].id.lab == shard.descriptor.owner)
     }
 
     fn check_copy(&self, shard: &Shard, replica: &Member, chains: &Chains) -> Result<(), &'static str> {

@@ -117,10 +117,11 @@ fn signature_digests_are_pinned() {
         member: MEMBER,
         last_head: Some(head.clone()),
         earlier_terms: vec![(MEMBER, COUNTER.term)],
+        branch: vec![[9; 32]],
     };
     let promise_text = format!(
         "b1*32 {TERM_BYTES} a1*16 a2*32 00*8 {MEMBER_BYTES} 01 {head_text} {SIGNATURE_BYTES} \
-         01000000 {MEMBER_BYTES} {TERM_BYTES}"
+         01000000 {MEMBER_BYTES} {TERM_BYTES} 01000000 09*32"
     );
     let receipt = ReceiptPayload { head_hash: [0xf1; 32], member: MEMBER };
     for (digest, domain, text) in [
