@@ -17,6 +17,11 @@ The message counts are derived, not measured, for 50,000 commits a second and 25
 | Compare only the latest heads | as below | Misses a fork at 7 that is followed by 8. |
 | **Each replica reports its last head to one co-replica every 1.5 s, and the receiver compares it with its log at that sequence** | at most 83,000, and 0 when idle | Chosen. |
 
+On 60 one-core machines, two thirds of the CPU went to the network path, and a single write to an idle shard was
+followed by about 50 messages of comparison. A replica whose heads keep getting certified is on the majority's branch
+unless two members lie, so it now sends one message per 4.5 s. The other branch gets no certificates and keeps the
+1.5 s interval.
+
 ## What is kept
 
 Keeping every signed head costs about 400 bytes per commit, and a learner would have to copy them all. A node instead

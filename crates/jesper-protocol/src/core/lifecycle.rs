@@ -15,7 +15,7 @@ use crate::{MILLISECOND, SECOND, message::PeerMessage, shard::LocalShard};
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
 const MAX_LINEAGE_REQUESTS: usize = 1024;
-const BACKGROUND_PROBE_INTERVAL: u64 = SECOND;
+const BACKGROUND_PROBE_INTERVAL: u64 = 2 * SECOND;
 const SPLIT_TIMEOUT: u64 = 10 * SECOND;
 
 #[derive(Default)]

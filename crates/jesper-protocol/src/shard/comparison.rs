@@ -17,6 +17,8 @@ use crate::{
 };
 
 const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
+/// A healthy member sends one message in this many rounds.
+const HEALTHY_ROUND_COUNT: u64 = 3;
 const RECOVERY_PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 const RECOVERY_REPORT_COUNT: usize = 3;
 /// A learner keeps its copy for this long after the last request to follow the shard.
@@ -31,6 +33,9 @@ pub(super) struct Comparison {
     has_lost_receipted_head: bool,
     sent_at: Timestamp,
     sent_counter: Option<Counter>,
+    /// The certified counter in the previous round.
+    certified_counter: Option<Counter>,
+    round: u64,
     rotation_index: usize,
     learn_requested_at: Timestamp,
 }
@@ -43,6 +48,8 @@ impl Comparison {
             has_lost_receipted_head: false,
             sent_at: 0,
             sent_counter: None,
+            certified_counter: None,
+            round: 0,
             rotation_index: 0,
             learn_requested_at: now,
         }
@@ -182,6 +189,8 @@ impl LocalShard {
         let (last_counter, certified_counter) =
             (self.get_last_counter(context), self.get_certified_counter(context));
         let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
+        let has_new_certificate =
+            std::mem::replace(&mut self.comparison.certified_counter, certified_counter) < certified_counter;
         if self.awaits_resumption(context) {
             return self.probe_members(context);
         }
@@ -200,10 +209,21 @@ impl LocalShard {
             !context.is_down(node)
                 && !(agrees(node) && certified_counter == last_counter && self.has_base(context))
         });
-        if is_changing && !peers.is_empty() {
-            self.comparison.rotation_index += 1;
-            let offset = self.get_replica_index(context).map_or(0, usize::from);
-            self.send_report(context, peers[(self.comparison.rotation_index + offset) % peers.len()]);
+        // A member that keeps receiving certificates is on the majority's branch, so it has little to learn.
+        let is_healthy = self.can_vote(context)
+            && certified_counter.is_some()
+            && (has_new_certificate && is_changing || certified_counter == last_counter);
+        self.comparison.round += 1;
+        if peers.is_empty() || (is_healthy && !self.comparison.round.is_multiple_of(HEALTHY_ROUND_COUNT)) {
+            return;
+        }
+        self.comparison.rotation_index += 1;
+        let offset = self.get_replica_index(context).map_or(0, usize::from);
+        let next_peer = peers[(self.comparison.rotation_index + offset) % peers.len()];
+        if is_changing {
+            self.send_report(context, next_peer);
+        } else if is_healthy {
+            self.send_probe(context, next_peer);
         } else {
             for peer in peers {
                 context.probe(peer);

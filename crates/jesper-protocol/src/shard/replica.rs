@@ -219,6 +219,9 @@ impl LocalShard {
         from: NodeId,
         notice: &CertificateNotice,
     ) {
+        if from.lab == self.descriptor().owner && notice.counter.term >= self.vote.term() {
+            self.note_gap(context, notice.counter);
+        }
         let Some(head) = self.get_state(context).get_tail_head(notice.counter.sequence) else { return };
         if head.counter != notice.counter
             || head.signer.node != from

@@ -19,7 +19,9 @@ const MAX_QUEUE_LENGTH: usize = 8192;
 const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
 const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
-const QUEUE_TIMEOUT: u64 = 3 * SECOND;
+const NO_QUORUM_TIMEOUT: u64 = 3 * SECOND;
+/// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
+const SLOW_WRITE_TIMEOUT: u64 = 20 * SECOND;
 const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
 const RECENT_REQUEST_INTERVAL: u64 = 5 * SECOND;
 
@@ -186,10 +188,24 @@ impl LocalShard {
     }
 
     pub(super) fn tick_queue(&mut self, context: &mut Context) {
-        while self.queue.0.front().is_some_and(|write| context.has_elapsed(write.received_at, QUEUE_TIMEOUT))
+        while self
+            .queue
+            .0
+            .front()
+            .is_some_and(|write| context.has_elapsed(write.received_at, self.get_write_timeout(context)))
             && let Some(write) = self.queue.pop_write(context)
         {
             context.refuse(write.token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+    }
+
+    /// Returns how long a write may stay queued, and how long it may stay uncertified.
+    pub(super) fn get_write_timeout(&self, context: &Context) -> u64 {
+        let reachable = self.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node));
+        if self.writer.is_some() && reachable.count() + 1 >= QUORUM_SIZE {
+            SLOW_WRITE_TIMEOUT
+        } else {
+            NO_QUORUM_TIMEOUT
         }
     }
 

@@ -21,7 +21,6 @@ const COMMITS_PER_ROUND_TRIP: u64 = 3;
 const MAX_COMMIT_INTERVAL: u64 = 40 * MILLISECOND;
 const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
 const CERTIFICATE_DELAY: u64 = SECOND;
-const COMMIT_TIMEOUT: u64 = 5 * SECOND;
 
 pub(super) struct Writer {
     pub term: Term,
@@ -274,6 +273,7 @@ impl LocalShard {
     }
 
     pub(super) fn tick_writer(&mut self, context: &mut Context) {
+        let timeout = self.get_write_timeout(context);
         let Some(writer) = &mut self.writer else { return };
         writer.recent_requests.handle_tick(context);
         let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| {
@@ -282,10 +282,8 @@ impl LocalShard {
         if writer.is_stalled(context)
             && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
         {
-            let expired = writer
-                .pipeline
-                .iter_mut()
-                .filter(|pending| context.has_elapsed(pending.signed_at, COMMIT_TIMEOUT));
+            let expired =
+                writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, timeout));
             for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
                 context.refuse(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
             }
