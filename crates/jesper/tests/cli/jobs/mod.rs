@@ -34,13 +34,11 @@ impl JobPool {
         layout.node_options.jobs.allow_native = true;
         customize(&mut layout);
         let pool = TestPool::start_with(&layout);
-        let create_client = |lab_index| {
-            let config = ClientConfig::load(&pool.get_client_config_path(lab_index)).unwrap();
-            RecordClient::new(config.load_membership().unwrap(), config.lab, &config.secret_key)
-        };
+
         let load_config =
             |lab_index| NodeConfig::load(&pool.list_lab_nodes(lab_index).next().unwrap().directory).unwrap();
-        let clients = (0..layout.node_counts.len()).map(create_client).collect();
+        let clients =
+            (0..layout.node_counts.len()).map(|lab_index| create_client(&pool, lab_index)).collect();
         let node_configs = (0..layout.node_counts.len()).map(load_config).collect();
         Self { runtime: tokio::runtime::Runtime::new().unwrap(), pool, clients, node_configs }
     }
@@ -92,6 +90,11 @@ impl Deref for JobPool {
     fn deref(&self) -> &TestPool {
         &self.pool
     }
+}
+
+fn create_client(pool: &TestPool, lab_index: usize) -> RecordClient {
+    let config = ClientConfig::load(&pool.get_client_config_path(lab_index)).unwrap();
+    RecordClient::new(config.load_membership().unwrap(), config.lab, &config.secret_key)
 }
 
 /// Returns the size of a measurement from the environment variable `name`.

@@ -41,7 +41,7 @@ fn measure_recount() {
             scope.spawn(move || save_receipts(pool, lab_index, 0..receipt_count as u32 / 6));
         }
     });
-    for core_count in [1, 2, 4, 8].repeat(3) {
+    for core_count in [1, 2, 4, 8].repeat(read_size("ROUND_COUNT", 3)) {
         let mut command = Command::new("taskset");
         command.args([
             "-c",

@@ -12,7 +12,7 @@ use jesper_jobs::{Attempt, TallyReport, fetch_tally, recount_receipts, run_attem
 use jesper_types::{Key, LabId, WorkReceipt};
 use tokio::{task::JoinSet, time::sleep_until};
 
-use super::{JobPool, read_size};
+use super::{JobPool, create_client, read_size};
 use crate::harness::wait_until;
 
 const LAB_COUNT: usize = 10;
@@ -99,7 +99,7 @@ impl Storm {
 }
 
 /// Returns the p99 latency of open-loop 1 KiB writes.
-async fn measure_write_p99(client: &RecordClient, duration: Duration) -> Duration {
+async fn measure_write_p99(client: RecordClient, duration: Duration) -> Duration {
     let (started_at, mut writes) = (Instant::now(), JoinSet::new());
     for index in 0..duration.div_duration_f64(PROBE_INTERVAL) as u32 {
         let (client, due_at) = (client.clone(), started_at + PROBE_INTERVAL * index);
@@ -130,12 +130,17 @@ fn run_storm(nodes_per_lab: usize, task_rate: usize, duration: Duration) {
         replicas.into_iter().filter(is_running).count() >= 3
             && pool.list_lab_nodes(*lab_index).all(|node| is_running(&node))
     };
-    let observer = &pool.clients[(1..LAB_COUNT).find(is_available).unwrap()];
+    let observer_index = (1..LAB_COUNT).find(is_available).unwrap();
+    let observer = &pool.clients[observer_index];
+    // The writer is another user, so it shares no thread or connection with the storm's clients.
+    let (probe_runtime, probe_client) =
+        (tokio::runtime::Runtime::new().unwrap(), create_client(&pool, observer_index));
+    probe_runtime.block_on(measure_write_p99(probe_client.clone(), PROBE_INTERVAL * 10));
     killed_nodes.iter().for_each(|node| node.kill().unwrap());
 
     let mut outage_reports = Vec::new();
     for (phase, count_attempts) in
-        [("one attempt", (|_| 1) as fn(usize) -> usize), ("storm", |task| 6 + task % 6)]
+        [("no tasks", (|_| 0) as fn(usize) -> usize), ("one attempt", |_| 1), ("storm", |task| 6 + task % 6)]
     {
         pool.runtime.block_on(async {
             let load = tokio::spawn(storm.clone().send_tasks(task_rate, duration, count_attempts));
@@ -143,7 +148,8 @@ fn run_storm(nodes_per_lab: usize, task_rate: usize, duration: Duration) {
                 tokio::time::sleep(duration / 2).await;
                 <[_; 2]>::from(tokio::join!(fetch_tally(observer), recount_receipts(observer))).map(Result::unwrap)
             };
-            let (write_p99, reports) = tokio::join!(measure_write_p99(observer, duration), read_counts);
+            let (write_p99, reports) = tokio::join!(probe_runtime.spawn(measure_write_p99(probe_client.clone(), duration)), read_counts);
+let write_p99 = write_p99.unwrap();
             let unanswered_count = storm.list_unanswered_tasks().len();
             let answered_count = storm.receipts.lock().unwrap().len() - unanswered_count;
             println!("{phase}: write p99 {write_p99:.1?}; {answered_count} tasks answered and {unanswered_count} pending in total");
