@@ -32,6 +32,9 @@ pub struct RunArguments {
     /// Use the running dev pool in this directory, or create the pool there [default: a temporary pool]
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: Option<PathBuf>,
+    /// Do not write the --preload records, because an earlier run on this pool has
+    #[arg(long, requires = "directory")]
+    skip_preload: bool,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
@@ -95,7 +98,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         .create_namespaces(workload.list_writing_labs().map(|lab| (lab, &*workload.namespace)).collect())
         .await?;
 
-    let mut history = preload_records(&executor, &workload).await?;
+    let mut history =
+        if arguments.skip_preload { Vec::new() } else { preload_records(&executor, &workload).await? };
     let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
     pool.fetch_routes(&Vec::from_iter(BTreeSet::from_iter(readers))).await;
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
