@@ -16,7 +16,7 @@ const RUN_TIME: Duration = Duration::from_secs(3);
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<_> = std::env::args().collect();
     let [_, config_path, concurrency, cases @ ..] = &arguments[..] else {
