@@ -51,6 +51,8 @@ because it prewrites no zeros. The price is our own recovery and compaction code
 | Prewritten zeros (`experiments/sync-cost`, CPU per 2 KiB sync, median and range of 5) | 259 µs (187–325) | 150 µs (108–219) |
 | Zeros in 4 KiB writes, not one of 512 KiB (first case above, 3 alternating runs) | 100–128 µs, 157 bytes accounted per byte | 55–102 µs, 6.2 |
 | Replay inserts leaves in batches, not one tree version per commit (3.3 million records, 917 MB of one-update commits; one warm and one cold restart each) | 10.7 and 11.0 s | 4.3 and 5.2 s |
+| Header hashes in SIMD lanes (`measure_store --record-count 120000`, µs per applied insert, 3 alternating runs) | 7.1, 7.1, 5.7 | 7.0, 6.1, 5.1 |
+| Value hashes in SIMD lanes (the same) | 6.0, 6.0, 5.8 | 3.9, 3.8, 4.1 |
 | The exporter no longer verifies its own proofs to find the resume key (550,000 keys, one run each) | 2.7 s | 2.4 s, within the noise |
 
 ## Wrong guesses and failures
@@ -66,6 +68,9 @@ because it prewrites no zeros. The price is our own recovery and compaction code
   at 3.3 million records. The reserve now includes it.
 - Reclaiming at 1/8 of the disk use allowed, by calculation, 1.6 times the value bytes with one update per
   commit. At 1/32 the measured ratio is 1.41.
+- Reclaiming eagerly looked free on one node. With 120 nodes on one disk and shards moving, each dropped shard
+  caused a checkpoint and compactions that copied 7 bytes per byte freed: 1.1 GB/s of writes for 15 MB/s of
+  load. A node now tolerates 32 MiB of garbage, and a drop alone triggers nothing.
 - The leak check tolerated 200 bytes, and failed once that threshold changed, on 378 bytes of freed entries
   that were too few to trigger a checkpoint. It now forces a checkpoint and requires zero live bytes.
 - Eight durability steps were removed one at a time (four syncs, the sync marker, truncating a torn tail,
@@ -73,7 +78,8 @@ because it prewrites no zeros. The price is our own recovery and compaction code
 
 ## Remaining cost
 
-The store's own code is a small part of the profile. BLAKE3 takes 23% of the samples, tree code more than
+The store's own code is a small part of the profile.
+Before the SIMD lanes, BLAKE3 took 23% of the samples, tree code more than
 20%, and copies and CRC about 10%. An overwrite adds one `pread` for the previous header. With one
 update per sync, the kernel's `fdatasync` path costs more than everything else together. An index
 transfer does one random `pread` per key at the source.

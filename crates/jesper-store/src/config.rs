@@ -14,6 +14,8 @@ pub struct StoreConfig {
     pub prewrite_bytes: usize,
     /// The least log growth between two checkpoints that growth alone triggers.
     pub checkpoint_interval_bytes: u64,
+    /// Less garbage than this triggers no checkpoint, and only cheap compactions.
+    pub tolerated_garbage_bytes: u64,
     /// The least time from a purge or another release of space to the checkpoint that reclaims it.
     pub reclaim_delay: Duration,
     /// Bytes that one background step encodes or copies.
@@ -34,6 +36,7 @@ impl Default for StoreConfig {
             segment_bytes: 32 << 20,
             prewrite_bytes: 512 << 10,
             checkpoint_interval_bytes: 64 << 20,
+            tolerated_garbage_bytes: 32 << 20,
             reclaim_delay: Duration::from_secs(2),
             step_bytes: 512 << 10,
             transfer_page_bytes: 1 << 20,
@@ -52,6 +55,7 @@ impl StoreConfig {
             segment_bytes: 8 << 10,
             prewrite_bytes: 2 << 10,
             checkpoint_interval_bytes: 16 << 10,
+            tolerated_garbage_bytes: 1 << 10,
             reclaim_delay: Duration::from_millis(500),
             step_bytes: 4 << 10,
             transfer_page_bytes: 4 << 10,

@@ -121,6 +121,17 @@ impl Mutation {
         counter: RecordCounter,
         timestamp: Timestamp,
     ) -> Result<RecordHeader, MutationError> {
+        self.derive_header_with_hash(hash_value(self.value()), current, counter, timestamp)
+    }
+
+    /// Like [`Self::derive_header`], for a caller that has hashed many values at once.
+    pub fn derive_header_with_hash(
+        &self,
+        value_hash: Hash,
+        current: Option<(&RecordHeader, Hash)>,
+        counter: RecordCounter,
+        timestamp: Timestamp,
+    ) -> Result<RecordHeader, MutationError> {
         let previous = current.map(|(_, hash)| hash);
         let current = current.map(|(header, _)| header);
         let is_put = matches!(self.operation, Operation::Put { .. });
@@ -140,7 +151,7 @@ impl Mutation {
             previous,
             is_live: is_put,
             is_amendment: false,
-            value_hash: hash_value(value),
+            value_hash,
             value_size: value.len() as u32,
             metadata: Vec::new(),
             author: self.author,

@@ -22,8 +22,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(3);
 pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
 const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
-/// Garbage is worth a checkpoint once it exceeds these fractions of the disk use and of a segment.
+/// Garbage is worth a checkpoint once it exceeds this fraction of the disk use.
 const RECLAIM_DISK_DIVISOR: u64 = 32;
+/// When space is short, this fraction of a segment is enough.
 const RECLAIM_SEGMENT_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,8 +46,8 @@ pub struct StoreStatistics {
 #[derive(Default)]
 pub(super) struct Background {
     pub last_checkpoint: CheckpointInfo,
-    /// The release queue has freed something since the last checkpoint started.
-    pub has_released_records: bool,
+    /// The release queue has freed purged or expired values since the last checkpoint started.
+    pub has_removed_values: bool,
     pub statistics: StoreStatistics,
     task: Option<Task>,
     /// Monotonic time since the ledger was opened.
@@ -138,7 +139,7 @@ impl Ledger {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
-            self.background.has_released_records = false;
+            self.background.has_removed_values = false;
             self.background.reclaimable_since = None;
             Task::Checkpoint(self.start_checkpoint())
         })
@@ -161,7 +162,7 @@ impl Ledger {
                 }
             }
             (Task::Checkpoint(writer), _) => {
-                self.background.has_released_records = true;
+                self.background.has_removed_values = true;
                 self.abort_checkpoint(writer);
             }
             (Task::Compaction(_), _) => {}
@@ -172,12 +173,15 @@ impl Ledger {
 
     fn has_reclaimable_garbage(&self) -> bool {
         let garbage = self.log.pending_garbage();
-        let negligible_bytes = self.log.config().segment_bytes / RECLAIM_SEGMENT_DIVISOR;
-        let tolerated_bytes =
-            if self.has_space(negligible_bytes) { self.disk_bytes() / RECLAIM_DISK_DIVISOR } else { 0 };
-        self.background.has_released_records
+        let config = self.log.config();
+        let tolerated_bytes = if self.has_space(config.segment_bytes) {
+            config.tolerated_garbage_bytes.max(self.disk_bytes() / RECLAIM_DISK_DIVISOR)
+        } else {
+            config.segment_bytes / RECLAIM_SEGMENT_DIVISOR
+        };
+        self.background.has_removed_values
             || garbage.has_purged_values()
-            || garbage.byte_count() > tolerated_bytes.max(negligible_bytes)
+            || garbage.byte_count() > tolerated_bytes
     }
 
     fn is_checkpoint_due(&self) -> bool {

@@ -67,7 +67,7 @@ impl Ledger {
         for _ in 0..MAX_READS_PER_STEP {
             index += self.state.releases.range(index..).take_while(|release| self.is_pinned(release)).count();
             let Some(mut release) = self.state.releases.remove(index) else { return Ok(false) };
-            self.background.has_released_records = true;
+            self.background.has_removed_values |= matches!(release.work, ReleaseWork::Values { .. });
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
             let is_finished = self.advance_release(&mut release.work);

@@ -1,11 +1,11 @@
 //! Staging: deriving a commit's records, tree version and head without changing the shard.
 
 use foldhash::{HashMap, HashMapExt};
+use jesper_tree::Root;
 use jesper_tree::log::MerkleLog;
-use jesper_tree::{Hash, Root};
 use jesper_types::{
     CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
-    ShardId, Term, Timestamp,
+    ShardId, Term, Timestamp, hash_values,
 };
 
 use super::record::create_leaf;
@@ -31,7 +31,6 @@ pub(super) enum Predecessor {
 
 struct DerivedRecords {
     headers: Vec<RecordHeader>,
-    digests: Vec<Hash>,
     predecessors: Vec<Predecessor>,
 }
 
@@ -47,8 +46,9 @@ impl Ledger {
     ) -> Result<StagedCommit, CommitError> {
         let shard = &self.state.shards[shard_id];
         let counter = Counter { term, sequence: shard.next_sequence() };
-        let DerivedRecords { headers, digests, predecessors } =
+        let DerivedRecords { headers, predecessors } =
             self.derive_records(shard, body.mutations(), counter, timestamp)?;
+        let digests = RecordHeader::compute_hashes(headers.iter());
 
         // The locations are set when the records are appended.
         let updates = headers.iter().zip(&digests);
@@ -89,11 +89,11 @@ impl Ledger {
     ) -> Result<DerivedRecords, CommitError> {
         let mut derived = DerivedRecords {
             headers: Vec::with_capacity(mutations.len()),
-            digests: Vec::with_capacity(mutations.len()),
             predecessors: Vec::with_capacity(mutations.len()),
         };
         let keys: Vec<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
         let leaves = self.forest.get_many(shard.get_last_root(), &keys);
+        let value_hashes = hash_values(&mutations.iter().map(Mutation::value).collect::<Vec<_>>());
         let mut latest_indexes = HashMap::with_capacity(mutations.len());
         for (index, mutation) in mutations.iter().enumerate() {
             let key = keys[index];
@@ -102,7 +102,8 @@ impl Ledger {
             }
             let stored;
             let (predecessor, current) = if let Some(earlier) = latest_indexes.insert(key, index) {
-                (Predecessor::Staged(earlier), Some((&derived.headers[earlier], derived.digests[earlier])))
+                let header: &RecordHeader = &derived.headers[earlier];
+                (Predecessor::Staged(earlier), Some((header, header.compute_hash())))
             } else if let Some(leaf) = leaves[index] {
                 stored = self.read_record(leaf.location)?;
                 (Predecessor::Stored(Some(leaf.location)), Some((&stored.header, leaf.digest)))
@@ -111,7 +112,7 @@ impl Ledger {
             };
             let counter = RecordCounter { commit, index: index as u32 };
             let header = mutation
-                .derive_header(current, counter, timestamp)
+                .derive_header_with_hash(value_hashes[index], current, counter, timestamp)
                 .map_err(|error| reject_mutation(index, error))?;
             if let (Operation::Expire { byte_count, .. }, Some((current, _))) = (&mutation.operation, current)
             {
@@ -123,7 +124,6 @@ impl Ledger {
                     return Err(reject_mutation(index, MutationError::InvalidExpiry));
                 }
             }
-            derived.digests.push(header.compute_hash());
             derived.headers.push(header);
             derived.predecessors.push(predecessor);
         }

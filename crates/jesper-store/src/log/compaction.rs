@@ -12,6 +12,8 @@ use crate::StoreError;
 
 /// A segment is compacted when it holds at most this many live bytes per byte of garbage.
 const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 7;
+/// The same limit while all segments together hold less than `tolerated_garbage_bytes`.
+const CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 1;
 /// Less than `segment_bytes` divided by this is too little to compact, and always cheap enough to merge.
 const NEGLIGIBLE_SIZE_DIVISOR: u64 = 64;
 
@@ -66,8 +68,12 @@ impl SegmentLog {
 
     fn select_sources(&mut self) -> Option<Range<usize>> {
         let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
+        let garbage_bytes: u64 = self.segments.iter().map(|segment| segment.garbage_bytes).sum();
+        let is_tolerated = garbage_bytes < self.config.tolerated_garbage_bytes;
+        let max_ratio =
+            if is_tolerated { CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE } else { MAX_LIVE_BYTES_PER_GARBAGE_BYTE };
         let needs_compaction = |segment: &Segment| {
-            let threshold = negligible_bytes.max(segment.get_live_bytes() / MAX_LIVE_BYTES_PER_GARBAGE_BYTE);
+            let threshold = negligible_bytes.max(segment.get_live_bytes() / max_ratio);
             segment.purged_location.is_some() || segment.garbage_bytes > threshold
         };
         // A write that is in flight, or that is retried, must go to the same file.

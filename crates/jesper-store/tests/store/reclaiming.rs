@@ -66,3 +66,17 @@ fn a_writer_keeps_only_its_index_in_few_files_and_then_goes_idle() {
     node.run_for_seconds(10);
     assert_eq!(node.verify_contents()[&shard_id].chains.len(), 200);
 }
+
+#[test]
+fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
+    for (value_bytes, expected_count) in [(10, 0), (5000, 1)] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        node.commit(&shard_id, vec![create_put("a", generate_value(1, value_bytes))]);
+        node.run_for_seconds(2);
+        let initial_count = node.ledger.get_statistics().checkpoint_count;
+        node.ledger.drop_shard(&shard_id);
+        node.run_for_seconds(2);
+        assert_eq!(node.ledger.get_statistics().checkpoint_count - initial_count, expected_count);
+        assert!(node.disk.get_used_bytes() < 5000);
+    }
+}
