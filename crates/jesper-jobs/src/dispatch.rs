@@ -13,12 +13,14 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 
 use crate::{
+    backoff::compute_backoff,
     protocol::{Lease, LeaseReply, LeaseState, ServiceRequest, call_node},
     sandbox::{MAX_LOG_BYTES, TaskError},
 };
 
 /// A lease lasts at most this much longer than its time limit and the transfer of its data.
 const LEASE_OVERHEAD: Duration = Duration::from_secs(60);
+const MAX_RENEWAL_RETRIES: u32 = 2;
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// A worker's result for the leased task, with an output that matches it. The signature is unverified.
@@ -111,13 +113,7 @@ impl LeaseSession<'_> {
         let truncate_log = |log: Bytes| log.slice(log.len().saturating_sub(MAX_LOG_BYTES)..);
         let outcome = loop {
             match state {
-                LeaseState::Running => {
-                    let renewal = ServiceRequest::RenewLease { lease_id: self.lease.lease_id };
-                    state = call_node::<LeaseReply>(self.client, self.worker, &renewal)
-                        .await
-                        .map_err(describe_loss)?
-                        .state;
-                }
+                LeaseState::Running => state = self.renew_lease().await?.state,
                 LeaseState::Busy => break Err(LeaseError::Busy),
                 LeaseState::Declined(reason) => break Err(LeaseError::NotStarted(reason)),
                 LeaseState::Failed { error, log } => {
@@ -131,6 +127,19 @@ impl LeaseSession<'_> {
         };
         self.is_open = false;
         outcome
+    }
+
+    /// One broken connection must not end a long task.
+    async fn renew_lease(&self) -> Result<LeaseReply, LeaseError> {
+        let renewal = ServiceRequest::RenewLease { lease_id: self.lease.lease_id };
+        let mut failure_count = 0;
+        loop {
+            match call_node(self.client, self.worker, &renewal).await {
+                Err(_) if failure_count < MAX_RENEWAL_RETRIES => failure_count += 1,
+                result => return result.map_err(describe_loss),
+            }
+            tokio::time::sleep(compute_backoff(failure_count)).await;
+        }
     }
 
     async fn fetch_output(

@@ -224,7 +224,7 @@ impl SpecBuilder<'_> {
         let mut program = match source {
             ProgramSource::Shell(command) => Program {
                 runtime: Runtime::Native,
-                arguments: ["sh", "-c", command].map(String::from).into(),
+                arguments: ["sh", "-c", command, "sh"].map(String::from).into(),
                 files: Vec::new(),
             },
             ProgramSource::File(path) => {

@@ -1,6 +1,6 @@
-//! The job queue of a lab. Each directory node reads the queue and runs a job unless a directory
-//! node that ranks higher for it does. Two schedulers of one job waste work but are safe, because
-//! a task has one receipt key.
+//! The job queue of a lab. Each directory node reads the queue and starts each job that no other one
+//! runs. If two run a job, the one that ranks lower for it stops. Until then they waste work but are
+//! safe, because a task has one receipt key.
 
 mod job;
 mod task;
@@ -128,9 +128,12 @@ impl Scheduler {
         is_new: bool,
     ) {
         let compute_rank = |node: &NodeId| hash_object("jesper.scheduler", &(job, node));
-        nodes.retain(|node| compute_rank(node) > compute_rank(&self.node));
+        let ranks_higher = |node: &NodeId| compute_rank(node) > compute_rank(&self.node);
+        // A node that comes back does not take its job back, because that would restart the running tasks.
+        let is_running = self.running_jobs.lock().contains_key(&job);
+        nodes.retain(|node| if is_running { ranks_higher(node) } else { *node != self.node });
         // The higher nodes get one poll interval to start a new job.
-        if (is_new && !nodes.is_empty())
+        if (is_new && nodes.iter().any(ranks_higher))
             || find_scheduler(self.store.client.records(), &nodes, job).await.is_some()
         {
             self.running_jobs.lock().remove(&job);

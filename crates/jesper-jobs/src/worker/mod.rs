@@ -61,8 +61,8 @@ struct ActiveLease {
 struct FinishedRun {
     state: LeaseState,
     output: Bytes,
-    /// The slot stays taken while the output is in memory.
-    _slot: OwnedSemaphorePermit,
+    /// The slot stays taken while an output of several pages is in memory.
+    _slot: Option<OwnedSemaphorePermit>,
 }
 
 impl Worker {
@@ -238,6 +238,6 @@ impl Worker {
                 )
             }
         };
-        Arc::new(FinishedRun { state, output, _slot: slot })
+        Arc::new(FinishedRun { _slot: (output.len() > OUTPUT_PAGE_BYTES).then_some(slot), state, output })
     }
 }
