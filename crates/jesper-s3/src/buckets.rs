@@ -1,0 +1,124 @@
+//! Buckets: `NAMESPACE` is one of this lab's namespaces, and `OWNER.NAMESPACE` another lab's shared one.
+
+use jesper_client::{ObjectError, Visibility};
+use jesper_types::{Key, LabId};
+use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
+use s3s::validation::NameValidation;
+use s3s::{S3Result, s3_error};
+
+use crate::error::IntoS3Result;
+use crate::gateway::Gateway;
+
+pub(crate) struct BucketNames;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Bucket {
+    pub owner: LabId,
+    pub namespace: String,
+}
+
+impl NameValidation for BucketNames {
+    fn validate_bucket_name(&self, name: &str) -> bool {
+        split_name(name).is_ok()
+    }
+}
+
+impl Bucket {
+    pub fn build_key(&self, name: &str) -> S3Result<Key> {
+        Key::new(&self.namespace, name).map_s3_error()
+    }
+}
+
+impl Gateway {
+    /// Returns a bucket that exists and that this lab may read. A visibility never changes, so it is cached.
+    pub async fn open_bucket(&self, name: &str) -> S3Result<Bucket> {
+        let bucket = self.resolve_bucket(name).await?;
+        if bucket.owner == self.client.lab() {
+            self.client.get_visibility(&bucket.namespace).await.map_s3_error()?;
+        } else if !self.shared_buckets.read().await.contains(&bucket) {
+            self.check_bucket(name).await?;
+            self.shared_buckets.write().await.insert(bucket.clone());
+        }
+        Ok(bucket)
+    }
+
+    pub async fn open_own_bucket(&self, name: &str) -> S3Result<Bucket> {
+        self.require_ownership(self.open_bucket(name).await?)
+    }
+
+    pub async fn build_own_key(&self, bucket_name: &str, name: &str) -> S3Result<Key> {
+        self.open_own_bucket(bucket_name).await?.build_key(name)
+    }
+
+    /// Checks with a fresh read that the bucket exists and that this lab may read it.
+    pub async fn check_bucket(&self, name: &str) -> S3Result<()> {
+        let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
+        let namespace = self.client.get_namespace(owner, &namespace).await.map_s3_error()?;
+        if owner != self.client.lab() && namespace.visibility == Visibility::Private {
+            return Err(s3_error!(AccessDenied, "bucket {name} is another lab's private namespace"));
+        }
+        Ok(())
+    }
+
+    /// Creates a private namespace, unless the name exists with either visibility.
+    pub async fn create_namespace(&self, name: &str) -> S3Result<()> {
+        let Bucket { owner, namespace } = self.require_ownership(self.resolve_bucket(name).await?)?;
+        let result = match self.client.get_namespace(owner, &namespace).await {
+            Err(ObjectError::NamespaceNotFound(_)) => {
+                self.client.create_namespace(&namespace, Visibility::Private).await
+            }
+            result => result,
+        };
+        result.map(drop).map_s3_error()
+    }
+
+    pub async fn list_namespaces(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
+        let mut namespaces = self.client.list_namespaces(self.client.lab()).await.map_s3_error()?;
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        namespaces.retain(|namespace| {
+            namespace.name.starts_with(prefix) && Some(&namespace.name) > input.continuation_token.as_ref()
+        });
+        let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.max(1) as usize);
+        let continuation_token = (namespaces.len() > limit).then(|| namespaces[limit - 1].name.clone());
+        let buckets = namespaces.into_iter().take(limit).map(|namespace| dto::Bucket {
+            name: Some(namespace.name),
+            creation_date: Some(namespace.created_at.into()),
+            bucket_region: None,
+        });
+        Ok(ListBucketsOutput {
+            buckets: Some(buckets.collect()),
+            continuation_token,
+            prefix: input.prefix,
+            owner: None,
+        })
+    }
+
+    async fn resolve_bucket(&self, name: &str) -> S3Result<Bucket> {
+        let (owner_name, namespace) = split_name(name)?;
+        let owner = match owner_name {
+            Some(owner_name) => self.client.records().resolve_lab(owner_name).await.map_s3_error()?,
+            None => self.client.lab(),
+        };
+        Ok(Bucket { owner, namespace: namespace.into() })
+    }
+
+    fn require_ownership(&self, bucket: Bucket) -> S3Result<Bucket> {
+        if bucket.owner != self.client.lab() {
+            return Err(s3_error!(
+                AccessDenied,
+                "namespace {} belongs to another lab and is read-only",
+                bucket.namespace
+            ));
+        }
+        Ok(bucket)
+    }
+}
+
+fn split_name(name: &str) -> S3Result<(Option<&str>, &str)> {
+    let (owner, namespace) =
+        name.split_once('.').map_or((None, name), |(owner, namespace)| (Some(owner), namespace));
+    if namespace.starts_with('_') || Key::new(namespace, "").is_err() {
+        return Err(s3_error!(InvalidBucketName, "bucket {name:?} names a reserved or invalid namespace"));
+    }
+    Ok((owner, namespace))
+}

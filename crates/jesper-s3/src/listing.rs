@@ -1,0 +1,281 @@
+//! ListObjects, ListObjectsV2 and ListMultipartUploads.
+//!
+//! A page says that it is the last only if proofs cover the rest of the range. If any shard refuses,
+//! the whole request fails.
+
+use std::time::{Duration, Instant};
+
+use futures::TryStreamExt;
+use jesper_client::ObjectInfo;
+use jesper_types::{Key, KeyRange};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use s3s::dto::{
+    CommonPrefix, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput, ListObjectsInput,
+    ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, MultipartUpload, Object, ObjectStorageClass,
+};
+use s3s::{S3Result, s3_error};
+
+use crate::attributes::get_etag;
+use crate::error::IntoS3Result;
+use crate::gateway::Gateway;
+
+const MAX_PAGE_ENTRIES: usize = 1000;
+/// Each large common prefix costs a round trip, so a page is truncated after this time.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(5);
+/// The smallest number of keys that one read of a listing with a delimiter asks for.
+const MIN_SCAN_KEYS: usize = 64;
+const URL_ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+
+/// The parameters that all listings have.
+struct Selection<'a> {
+    prefix: &'a str,
+    delimiter: &'a str,
+    limit: usize,
+    is_url_encoded: bool,
+}
+
+/// Names in order, each with its item, or with `None` for a common prefix.
+struct Page<T> {
+    entries: Vec<(Vec<u8>, Option<T>)>,
+    /// The last name, if more may follow.
+    next_marker: Option<Vec<u8>>,
+}
+
+pub(crate) fn parse_page_limit(limit: Option<i32>) -> S3Result<usize> {
+    match limit {
+        None => Ok(MAX_PAGE_ENTRIES),
+        Some(limit @ ..0) => Err(s3_error!(InvalidArgument, "the page limit {limit} is negative")),
+        Some(limit) => Ok(MAX_PAGE_ENTRIES.min(limit as usize)),
+    }
+}
+
+impl Gateway {
+    pub async fn list_keys(&self, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
+        let selection =
+            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?;
+        let marker = input.marker.unwrap_or_default();
+        let page = self.scan_bucket(&input.bucket, &selection, marker.as_bytes()).await?;
+        Ok(ListObjectsOutput {
+            name: Some(input.bucket),
+            prefix: selection.encode_name(Some(selection.prefix))?,
+            delimiter: selection.encode_name(input.delimiter.as_ref())?,
+            marker: selection.encode_name(Some(marker))?,
+            max_keys: Some(selection.limit as i32),
+            contents: Some(selection.describe_objects(&page)?),
+            common_prefixes: Some(selection.describe_prefixes(&page)?),
+            is_truncated: Some(page.next_marker.is_some()),
+            next_marker: selection.encode_name(page.next_marker)?,
+            encoding_type: input.encoding_type,
+            request_charged: None,
+        })
+    }
+
+    pub async fn list_keys_v2(&self, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
+        let selection =
+            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?;
+        let marker = match input.continuation_token.as_deref() {
+            None | Some("") => input.start_after.clone().unwrap_or_default().into_bytes(),
+            Some(token) => hex::decode(token)
+                .map_err(|_| s3_error!(InvalidArgument, "invalid continuation-token {token:?}"))?,
+        };
+        let page = self.scan_bucket(&input.bucket, &selection, &marker).await?;
+        Ok(ListObjectsV2Output {
+            name: Some(input.bucket),
+            prefix: selection.encode_name(Some(selection.prefix))?,
+            delimiter: selection.encode_name(input.delimiter.as_ref())?,
+            start_after: selection.encode_name(input.start_after)?,
+            continuation_token: input.continuation_token,
+            max_keys: Some(selection.limit as i32),
+            key_count: Some(page.entries.len() as i32),
+            contents: Some(selection.describe_objects(&page)?),
+            common_prefixes: Some(selection.describe_prefixes(&page)?),
+            is_truncated: Some(page.next_marker.is_some()),
+            next_continuation_token: page.next_marker.map(hex::encode),
+            encoding_type: input.encoding_type,
+            request_charged: None,
+        })
+    }
+
+    pub async fn list_uploads(
+        &self,
+        input: ListMultipartUploadsInput,
+    ) -> S3Result<ListMultipartUploadsOutput> {
+        let selection =
+            Selection::new(&input.prefix, &input.delimiter, input.max_uploads, &input.encoding_type)?;
+        let bucket = self.open_own_bucket(&input.bucket).await?;
+        let mut pending = self.client.list_uploads(Some(&bucket.namespace)).await.map_s3_error()?;
+        pending.retain(|upload| {
+            !upload.is_aborted() && upload.key().name().starts_with(selection.prefix.as_bytes())
+        });
+        pending.sort_by_cached_key(|upload| (upload.key().clone(), upload.id().to_string()));
+        let marker = input.key_marker.as_deref().unwrap_or_default().as_bytes();
+        let mut page = Page { entries: Vec::new(), next_marker: None };
+        for upload in &pending {
+            let (name, id) = (upload.key().name(), upload.id().to_string());
+            let is_after_marker = match selection.find_common_prefix(name) {
+                Some(common_prefix) => common_prefix > marker,
+                None => {
+                    name > marker
+                        || (name == marker
+                            && input.upload_id_marker.as_ref().is_some_and(|marker| id > *marker))
+                }
+            };
+            if is_after_marker {
+                let (key, initiated) =
+                    (selection.encode_name(Some(name))?, Some(upload.get_update_time().into()));
+                selection.add_entry(
+                    &mut page,
+                    name,
+                    MultipartUpload { key, initiated, upload_id: Some(id), ..Default::default() },
+                );
+            }
+        }
+        Ok(ListMultipartUploadsOutput {
+            bucket: Some(input.bucket),
+            prefix: selection.encode_name(Some(selection.prefix))?,
+            delimiter: selection.encode_name(input.delimiter.as_ref())?,
+            key_marker: selection.encode_name(Some(marker))?,
+            upload_id_marker: input.upload_id_marker,
+            max_uploads: Some(selection.limit as i32),
+            common_prefixes: Some(selection.describe_prefixes(&page)?),
+            is_truncated: Some(page.next_marker.is_some()),
+            next_key_marker: selection.encode_name(page.next_marker)?,
+            next_upload_id_marker: page
+                .entries
+                .last()
+                .and_then(|(_, upload)| upload.as_ref()?.upload_id.clone()),
+            uploads: Some(page.entries.into_iter().filter_map(|(_, upload)| upload).collect()),
+            encoding_type: input.encoding_type,
+            request_charged: None,
+        })
+    }
+
+    /// Returns the objects and common prefixes after `marker`. It seeks past the keys of a common prefix.
+    async fn scan_bucket(
+        &self,
+        bucket_name: &str,
+        selection: &Selection<'_>,
+        marker: &[u8],
+    ) -> S3Result<Page<ObjectInfo>> {
+        let bucket = self.open_bucket(bucket_name).await?;
+        let deadline = Instant::now() + MAX_PAGE_DURATION;
+        let mut page = Page { entries: Vec::new(), next_marker: None };
+        let mut scan_limit = if selection.delimiter.is_empty() { selection.limit + 1 } else { MIN_SCAN_KEYS };
+        loop {
+            let previous_count = page.entries.len();
+            let range = selection
+                .build_range(&bucket.namespace, page.entries.last().map_or(marker, |(name, _)| name));
+            let objects: Vec<_> = self
+                .client
+                .list(bucket.owner, range, scan_limit as u64)
+                .try_collect()
+                .await
+                .map_s3_error()?;
+            let is_complete = objects.len() < scan_limit;
+            for info in objects {
+                selection.add_entry(&mut page, info.key().clone().name(), info);
+            }
+            if !is_complete && Instant::now() >= deadline {
+                page.mark_truncated();
+            }
+            if is_complete || page.next_marker.is_some() || selection.limit == 0 {
+                return Ok(page);
+            }
+            let missing_count = selection.limit + 1 - page.entries.len();
+            scan_limit = (16 * (page.entries.len() - previous_count)).min(missing_count).max(MIN_SCAN_KEYS);
+        }
+    }
+}
+
+impl<'a> Selection<'a> {
+    fn new(
+        prefix: &'a Option<String>,
+        delimiter: &'a Option<String>,
+        limit: Option<i32>,
+        encoding: &Option<EncodingType>,
+    ) -> S3Result<Self> {
+        if let Some(encoding) =
+            encoding.as_ref().map(EncodingType::as_str).filter(|&name| name != EncodingType::URL)
+        {
+            return Err(s3_error!(InvalidArgument, "encoding-type is {encoding:?}; expected url"));
+        }
+        Ok(Self {
+            prefix: prefix.as_deref().unwrap_or_default(),
+            delimiter: delimiter.as_deref().unwrap_or_default(),
+            limit: parse_page_limit(limit)?,
+            is_url_encoded: encoding.is_some(),
+        })
+    }
+
+    /// Returns the selected keys that follow `marker` and its common prefix.
+    fn build_range(&self, namespace: &str, marker: &[u8]) -> KeyRange {
+        let build_bound = |name: &[u8]| [&Key::get_namespace_range(namespace).start, name].concat();
+        let listed = match self.find_common_prefix(marker) {
+            Some(common_prefix) => KeyRange::prefix(build_bound(common_prefix)),
+            None => KeyRange::point(build_bound(marker)),
+        };
+        let start = listed.end.expect("a range inside a namespace is bounded");
+        KeyRange::prefix(build_bound(self.prefix.as_bytes())).intersect(&KeyRange { start, end: None })
+    }
+
+    fn find_common_prefix<'n>(&self, name: &'n [u8]) -> Option<&'n [u8]> {
+        let suffix = name.strip_prefix(self.prefix.as_bytes()).filter(|_| !self.delimiter.is_empty())?;
+        let offset =
+            suffix.windows(self.delimiter.len()).position(|window| window == self.delimiter.as_bytes())?;
+        Some(&name[..self.prefix.len() + offset + self.delimiter.len()])
+    }
+
+    fn add_entry<T>(&self, page: &mut Page<T>, name: &[u8], item: T) {
+        let entry = match self.find_common_prefix(name) {
+            Some(common_prefix) if page.entries.last().is_some_and(|(last, _)| last == common_prefix) => {
+                return;
+            }
+            Some(common_prefix) => (common_prefix.to_vec(), None),
+            None => (name.to_vec(), Some(item)),
+        };
+        if page.entries.len() < self.limit { page.entries.push(entry) } else { page.mark_truncated() }
+    }
+
+    fn describe_objects(&self, page: &Page<ObjectInfo>) -> S3Result<Vec<Object>> {
+        let describe_object = |info: &ObjectInfo| {
+            Ok(Object {
+                key: self.encode_name(Some(info.key().name()))?,
+                size: Some(info.size as i64),
+                e_tag: Some(get_etag(info)),
+                last_modified: Some(info.get_modified_time().into()),
+                storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+                ..Default::default()
+            })
+        };
+        page.entries.iter().filter_map(|(_, info)| info.as_ref()).map(describe_object).collect()
+    }
+
+    fn describe_prefixes<T>(&self, page: &Page<T>) -> S3Result<Vec<CommonPrefix>> {
+        let entries = page.entries.iter().filter(|(_, item)| item.is_none());
+        entries.map(|(name, _)| Ok(CommonPrefix { prefix: self.encode_name(Some(name))? })).collect()
+    }
+
+    /// A name that XML cannot carry fails the listing, because omitting or altering it would be a wrong answer.
+    fn encode_name(&self, name: Option<impl AsRef<[u8]>>) -> S3Result<Option<String>> {
+        let Some(name) = name.as_ref().map(AsRef::as_ref) else { return Ok(None) };
+        if self.is_url_encoded {
+            return Ok(Some(percent_encode(name, URL_ESCAPED).to_string()));
+        }
+        let is_xml_character =
+            |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+        match std::str::from_utf8(name) {
+            Ok(text) if text.chars().all(is_xml_character) => Ok(Some(text.into())),
+            _ => Err(s3_error!(
+                InvalidArgument,
+                "key \"{}\" is not valid in XML; list with encoding-type=url",
+                name.escape_ascii()
+            )),
+        }
+    }
+}
+
+impl<T> Page<T> {
+    fn mark_truncated(&mut self) {
+        self.next_marker = self.entries.last().map(|(name, _)| name.clone());
+    }
+}

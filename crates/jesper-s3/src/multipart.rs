@@ -1,0 +1,241 @@
+//! Multipart uploads. Their state is in the pool, so they survive a restart and can span gateways.
+
+use std::collections::BTreeMap;
+
+use hyper::HeaderMap;
+use jesper_client::{Metadata, Part, PutOptions, Upload};
+use s3s::dto::{
+    self, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, CopyPartResult,
+    CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
+    Part as ListedPart, UploadPartCopyInput, UploadPartCopyOutput, UploadPartInput, UploadPartOutput,
+};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+
+use crate::attributes::{Attributes, build_checksum_headers, collect_metadata, get_stored_etag};
+use crate::body::HashedBody;
+use crate::checksums::{
+    Algorithm, CHECKSUM_TYPE, build_with_checksums, collect_upload_settings, combine_part_digests,
+    get_upload_algorithm, list_checksums, list_requested_algorithms, verify_checksums,
+};
+use crate::error::IntoS3Result;
+use crate::gateway::Gateway;
+use crate::listing::parse_page_limit;
+use crate::read::stream_bytes;
+
+const MAX_PART_NUMBER: u32 = 10_000;
+/// The attribute by which a repeated CompleteMultipartUpload recognizes its own result.
+const UPLOAD_ID: &str = "s3-upload-id";
+
+impl Gateway {
+    pub async fn start_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
+        let S3Request { input, headers, .. } = request;
+        let key = self.build_own_key(&input.bucket, &input.key).await?;
+        let mut metadata = collect_metadata(&headers, input.metadata);
+        metadata.system.extend(collect_upload_settings(&headers)?);
+        let upload = self
+            .client
+            .create_upload(&key, PutOptions { metadata, ..Default::default() })
+            .await
+            .map_s3_error()?;
+        let output = CreateMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(upload.id().to_string()),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, build_checksum_headers(&upload.metadata().system)))
+    }
+
+    pub async fn write_part(
+        &self,
+        request: S3Request<UploadPartInput>,
+    ) -> S3Result<S3Response<UploadPartOutput>> {
+        let S3Request { input, headers, trailing_headers, .. } = request;
+        let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let algorithms = list_part_algorithms(&upload, &headers)?;
+        let body = HashedBody::from_request(input.body, headers, trailing_headers, &algorithms);
+        let digests = save_part(&upload, input.part_number, body).await?;
+        let output = UploadPartOutput { e_tag: get_stored_etag(&digests), ..Default::default() };
+        Ok(S3Response::with_headers(output, build_checksum_headers(&digests)))
+    }
+
+    pub async fn copy_part(&self, request: S3Request<UploadPartCopyInput>) -> S3Result<UploadPartCopyOutput> {
+        let S3Request { input, headers, .. } = request;
+        let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let source = self.open_copy_source(&input.copy_source, &headers).await?;
+        let size = source.info.size;
+        let bytes = match input.copy_source_range.as_deref().map(dto::Range::parse) {
+            None => 0..size,
+            Some(Ok(dto::Range::Int { first, last: Some(last) })) if last < size => first..last + 1,
+            Some(_) => {
+                return Err(s3_error!(
+                    InvalidArgument,
+                    "x-amz-copy-source-range must be bytes=FIRST-LAST within {size} bytes"
+                ));
+            }
+        };
+        let body = HashedBody::new(stream_bytes(&source, bytes), &list_part_algorithms(&upload, &headers)?);
+        let digests = save_part(&upload, input.part_number, body).await?;
+        let last_modified = Some(std::time::SystemTime::now().into());
+        let result = build_with_checksums!(
+            &digests,
+            CopyPartResult { e_tag: get_stored_etag(&digests), last_modified }
+        );
+        Ok(UploadPartCopyOutput { copy_part_result: Some(result), ..Default::default() })
+    }
+
+    pub async fn finish_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> S3Result<CompleteMultipartUploadOutput> {
+        let S3Request { input, headers, .. } = request;
+        let attributes = match self.open_upload(&input.bucket, &input.key, &input.upload_id).await {
+            Ok(upload) => self.commit_parts(&upload, &input, &headers).await?,
+            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
+                self.find_completed_upload(&input).await?.ok_or(error)?
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(build_with_checksums!(
+            &attributes,
+            CompleteMultipartUploadOutput {
+                bucket: Some(input.bucket),
+                key: Some(input.key),
+                e_tag: get_stored_etag(&attributes),
+                checksum_type: attributes.get(CHECKSUM_TYPE).cloned().map(Into::into),
+                ..Default::default()
+            }
+        ))
+    }
+
+    pub async fn list_upload_parts(&self, input: ListPartsInput) -> S3Result<ListPartsOutput> {
+        let limit = parse_page_limit(input.max_parts)?;
+        let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let saved_parts = upload.list_parts().await.map_s3_error()?;
+        let mut remaining =
+            saved_parts.iter().filter(|&(&number, _)| Some(number as i32) > input.part_number_marker);
+        let describe_part = |(&number, part): (&u32, &Part)| {
+            let (part_number, size) = (Some(number as i32), Some(part.size() as i64));
+            let e_tag = get_stored_etag(&part.metadata.system);
+            build_with_checksums!(
+                &part.metadata.system,
+                ListedPart { part_number, size, e_tag, last_modified: None }
+            )
+        };
+        let parts: Vec<_> = remaining.by_ref().take(limit).map(describe_part).collect();
+        Ok(ListPartsOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(input.upload_id),
+            max_parts: Some(limit as i32),
+            part_number_marker: input.part_number_marker,
+            is_truncated: Some(limit > 0 && remaining.next().is_some()),
+            next_part_number_marker: parts.last().and_then(|part| part.part_number),
+            parts: Some(parts),
+            ..Default::default()
+        })
+    }
+
+    pub async fn open_upload(&self, bucket_name: &str, name: &str, upload_id: &str) -> S3Result<Upload> {
+        let key = self.build_own_key(bucket_name, name).await?;
+        let id =
+            upload_id.parse().map_err(|_| s3_error!(NoSuchUpload, "{upload_id:?} is not an upload id"))?;
+        self.client.resume_upload(&key, id).await.map_s3_error()
+    }
+
+    async fn commit_parts(
+        &self,
+        upload: &Upload,
+        input: &CompleteMultipartUploadInput,
+        headers: &HeaderMap,
+    ) -> S3Result<Attributes> {
+        let requested =
+            input.multipart_upload.as_ref().and_then(|list| list.parts.as_deref()).unwrap_or_default();
+        let parts = select_parts(requested, upload.list_parts().await.map_s3_error()?)?;
+        let size: u64 = parts.iter().map(Part::size).sum();
+        if let Some(expected) = input.mpu_object_size.filter(|&expected| expected != size as i64) {
+            return Err(s3_error!(
+                InvalidRequest,
+                "x-amz-mp-object-size is {expected}, but the parts have {size} bytes"
+            ));
+        }
+        let Metadata { user, system } = upload.metadata().clone();
+        let mut system = combine_part_digests(system, &parts)
+            .ok_or_else(|| s3_error!(InvalidPart, "a part was not uploaded through a gateway"))?;
+        verify_checksums(headers, &system)?;
+        system.insert(UPLOAD_ID.into(), input.upload_id.clone());
+        let condition = self.resolve_write_condition(upload.key(), headers).await?;
+        let options =
+            PutOptions { condition, metadata: Metadata { user, system: system.clone() }, visibility: None };
+        upload.complete(&parts, options).await.map(|_| system).map_s3_error()
+    }
+
+    async fn find_completed_upload(
+        &self,
+        input: &CompleteMultipartUploadInput,
+    ) -> S3Result<Option<Attributes>> {
+        let key = self.build_own_key(&input.bucket, &input.key).await?;
+        match self.client.get_info(self.client.lab(), &key).await.map_s3_error() {
+            Ok(info) => {
+                Ok(Some(info.metadata.system)
+                    .filter(|system| system.get(UPLOAD_ID) == Some(&input.upload_id)))
+            }
+            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn list_part_algorithms(upload: &Upload, headers: &HeaderMap) -> S3Result<Vec<Algorithm>> {
+    Ok(list_requested_algorithms(headers)?
+        .into_iter()
+        .chain(get_upload_algorithm(&upload.metadata().system))
+        .collect())
+}
+
+async fn save_part(upload: &Upload, number: i32, mut body: HashedBody) -> S3Result<Attributes> {
+    if !(1..=MAX_PART_NUMBER).contains(&(number as u32)) {
+        return Err(s3_error!(InvalidArgument, "partNumber is {number}; expected 1 to {MAX_PART_NUMBER}"));
+    }
+    let mut part = upload.write_part(body.as_reader()).await.map_s3_error()?;
+    part.metadata.system = body.verify_digests().await?;
+    upload.save_part(number as u32, &part).await.map_s3_error()?;
+    Ok(part.metadata.system)
+}
+
+fn select_parts(requested: &[CompletedPart], mut saved_parts: BTreeMap<u32, Part>) -> S3Result<Vec<Part>> {
+    if requested.is_empty() {
+        return Err(s3_error!(MalformedXML, "the request lists no part"));
+    }
+    if !requested.is_sorted_by(|first, second| first.part_number < second.part_number) {
+        return Err(s3_error!(InvalidPartOrder, "the part numbers are not strictly ascending"));
+    }
+    let select_part = |expected: &CompletedPart| {
+        let number = expected.part_number.unwrap_or_default();
+        let part = saved_parts
+            .remove(&(number as u32))
+            .filter(|part| matches_digests(expected, &part.metadata.system));
+        part.ok_or_else(|| {
+            s3_error!(InvalidPart, "part {number} is not uploaded, or has another ETag or checksum")
+        })
+    };
+    requested.iter().map(select_part).collect()
+}
+
+fn matches_digests(part: &CompletedPart, digests: &Attributes) -> bool {
+    let checksums = [
+        &part.checksum_crc32,
+        &part.checksum_crc32c,
+        &part.checksum_crc64nvme,
+        &part.checksum_sha1,
+        &part.checksum_sha256,
+    ];
+    part.e_tag == get_stored_etag(digests)
+        && checksums
+            .into_iter()
+            .zip(list_checksums(digests))
+            .all(|(expected, actual)| expected.is_none() || *expected == actual)
+}

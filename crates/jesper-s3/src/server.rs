@@ -1,0 +1,125 @@
+//! The HTTP server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use jesper_client::Client;
+use s3s::auth::SimpleAuth;
+use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpError, HttpRequest, HttpResponse};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::access::RequestFilter;
+use crate::buckets::BucketNames;
+use crate::copy_source::EscapingRoute;
+use crate::gateway::Gateway;
+
+/// Further connections wait in the listen backlog.
+const MAX_CONNECTIONS: usize = 1024;
+/// Closes a connection that sends no complete request head for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The SigV4 key pair that every request must be signed with.
+pub struct Credentials {
+    pub access_key: String,
+    pub secret_key: String,
+}
+
+/// Serves S3 requests with the permissions of `client` until `shutdown` completes, then finishes
+/// the requests in flight.
+pub async fn serve_requests(
+    listener: TcpListener,
+    client: Client,
+    credentials: Credentials,
+    shutdown: impl Future<Output = ()>,
+) {
+    let service = build_service(client, credentials);
+    let (connections, permits) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let mut shutdown = std::pin::pin!(shutdown);
+    loop {
+        let (socket, permit) = tokio::select! {
+            accepted = accept_connection(&listener, permits.clone()) => accepted,
+            () = &mut shutdown => break,
+        };
+        let service = service.clone();
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(
+                TokioIo::new(socket),
+                service_fn(move |request| handle_request(service.clone(), request)),
+            );
+        let connection = connections.watch(connection);
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "a connection failed");
+            }
+            drop(permit);
+        });
+    }
+    drop(listener);
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+        tracing::warn!("requests were still in flight after the shutdown timeout of {SHUTDOWN_TIMEOUT:?}");
+    }
+}
+
+fn build_service(client: Client, credentials: Credentials) -> S3Service {
+    let mut config = S3Config::default();
+    // s3s would buffer a whole form upload in memory before the request filter refuses it.
+    config.post_object_max_file_size = 0;
+    let create_builder = || {
+        let mut builder = S3ServiceBuilder::new(Gateway::new(client.clone()));
+        builder.set_validation(BucketNames);
+        builder
+    };
+    let mut builder = create_builder();
+    builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+    builder.set_auth(SimpleAuth::from_single(credentials.access_key, credentials.secret_key));
+    builder.set_access(RequestFilter);
+    builder.set_route(EscapingRoute { unauthenticated_service: create_builder().build() });
+    builder.build()
+}
+
+async fn accept_connection(
+    listener: &TcpListener,
+    permits: Arc<Semaphore>,
+) -> (TcpStream, OwnedSemaphorePermit) {
+    let permit = permits.acquire_owned().await.expect("the semaphore is never closed");
+    loop {
+        match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+            Ok(socket) => return (socket, permit),
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+async fn handle_request(
+    service: S3Service,
+    request: HttpRequest<Incoming>,
+) -> Result<HttpResponse, HttpError> {
+    let expects_continue = request.headers().contains_key(EXPECT);
+    let is_empty = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length == "0");
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let mut response = service.call(request.map(Body::from)).await?;
+    tracing::debug!(%method, path = uri.path(), status = response.status().as_u16());
+    // botocore misreads the next response on a connection that sent no `100 Continue`.
+    if expects_continue && (is_empty || !response.status().is_success()) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    // Only XML bodies are buffered. A parser would turn a key's literal carriage return into a line feed.
+    if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    }
+    Ok(response)
+}
