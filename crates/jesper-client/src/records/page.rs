@@ -139,7 +139,10 @@ fn get_next_link(header: &RecordHeader, min_version: u64) -> Option<Hash> {
 }
 
 fn verify_entries(entries: &[ProvedEntry], records: &[Record]) -> Result<(), Violation> {
-    if entries.len() != records.len() && is_enforced(Rule::MatchProvedEntries) {
+    if !is_enforced(Rule::MatchProvedEntries) {
+        return Ok(());
+    }
+    if entries.len() != records.len() {
         return Err(Violation::RecordCount { actual: records.len(), expected: entries.len() });
     }
     let is_match = |(entry, Record { header, .. }): (&ProvedEntry, &Record)| {

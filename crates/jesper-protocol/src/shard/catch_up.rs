@@ -245,8 +245,12 @@ impl LocalShard {
             context.ledger.begin_import(&self.shard.id, target, tree_root);
         }
         context.counters.transferred_bytes += page.byte_count() as u64;
+        let had_base = self.has_base(context);
         let is_complete =
             context.ledger.import_page(&self.shard.id, page).map_err(|error| error.to_string())?;
+        if !had_base {
+            self.base_position = context.ledger.appended_position();
+        }
         if is_complete {
             self.tail = Default::default();
             self.receipt_last_head(context);

@@ -206,8 +206,8 @@ impl LocalShard {
         };
         let mut peers = self.list_peers(context);
         peers.retain(|node| {
-            !context.is_down(node)
-                && !(agrees(node) && certified_counter == last_counter && self.has_base(context))
+            let has_converged = agrees(node) && certified_counter == last_counter && self.has_base(context);
+            !context.is_down(node) && !has_converged
         });
         // A member that keeps receiving certificates is on the majority's branch, so it has little to learn.
         let is_healthy = self.can_vote(context)
@@ -264,7 +264,9 @@ impl LocalShard {
     }
 
     fn build_report(&self, context: &Context) -> Arc<Report> {
-        let last_head = self.get_state(context).last_head().filter(|_| self.has_base(context));
+        // Peers stop probing a member that agrees, and old replicas then drop their copies.
+        let is_durable = context.ledger.durable_position() >= self.base_position;
+        let last_head = self.get_state(context).last_head().filter(|_| is_durable && self.has_base(context));
         let last_receipt = self
             .tail
             .last_receipt
@@ -275,7 +277,7 @@ impl LocalShard {
             promised_term: self.vote.term(),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
-            certified: self.get_certified(context).cloned(),
+            certified: self.get_certified(context).filter(|_| is_durable).cloned(),
         })
     }
 

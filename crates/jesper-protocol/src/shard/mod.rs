@@ -33,6 +33,8 @@ use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
     pub shard: Arc<Shard>,
+    /// The ledger position from which a restart finds this shard, and its base if it has that.
+    base_position: u64,
     vote: Vote,
     tail: Tail,
     comparison: Comparison,
@@ -56,6 +58,7 @@ impl LocalShard {
             context.ledger.create_shard(&shard.descriptor, shard.descriptor.owner != context.me.node.lab);
         }
         let mut local = Self {
+            base_position: context.ledger.appended_position(),
             vote: Vote::load(context, &shard),
             tail: Tail::default(),
             comparison: Comparison::new(context.now),

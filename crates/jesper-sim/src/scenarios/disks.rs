@@ -49,6 +49,24 @@ pub fn restore_writer_from_backup(
     simulation.check_convictions()
 }
 
+/// Two processes start from copies of one directory, and the node's address alternates between them.
+pub fn run_two_copies_of_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    let (original, copy) = (writers[0], simulation.nodes.len());
+    simulation.config.threat = Threat::OldDisks(0);
+    simulation.add_node(0, original)?;
+    simulation.nodes[copy].backup = Some(simulation.nodes[original].disk.copy_disk());
+    simulation.restore_or_create_backup(copy);
+    for index in [copy, original].repeat(3) {
+        simulation.node_indexes.insert(simulation.nodes[index].id, index);
+        simulation.try_put()?;
+        simulation.run_for(SECOND)?;
+        simulation.try_put()?;
+    }
+    simulation.crash_node(copy, true);
+    simulation.nodes[copy].is_destroyed = true;
+    simulation.finish_run()
+}
+
 /// Every member recovers at once, so recovering members must answer each other.
 pub fn restart_whole_pool(simulation: &mut Simulation, _: Roles) -> CheckResult {
     simulation.require_put()?;

@@ -54,6 +54,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     disks::return_with_two_empty_disks,
     disks::return_with_old_disk,
     disks::restore_writer_from_backup,
+    disks::run_two_copies_of_writer,
     disks::restart_whole_pool,
     disks::lose_all_owner_disks,
     seals::fail_over_after_uncertified_seal,

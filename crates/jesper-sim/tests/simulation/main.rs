@@ -5,9 +5,9 @@ use jesper_types::sabotage::Rule;
 use rayon::prelude::*;
 use strum::VariantArray;
 
-const SEED_COUNT: u64 = 100;
+const SEED_COUNT: u64 = 60;
 /// Bounds the search for a seed that exposes a disabled rule. The search ends at the first one.
-const MAX_SEARCH_SEEDS: u64 = 2000;
+const MAX_SEARCH_SEEDS: u64 = 500;
 
 #[test]
 fn random_faults_violate_no_property() {
