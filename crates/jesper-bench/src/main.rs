@@ -4,6 +4,7 @@ mod check;
 mod compare;
 mod executor;
 mod forks;
+mod liar;
 mod measurement;
 mod pool;
 mod report;
@@ -58,6 +59,8 @@ enum Command {
         #[command(flatten)]
         options: CheckOptions,
     },
+    /// Run a node that lies, instead of `jesper node run`
+    Lie(liar::Arguments),
     /// Merge the reports of the parts of one run
     Merge {
         #[arg(required = true, value_name = "REPORT")]
@@ -119,6 +122,7 @@ async fn run_command(command: Command, json: bool) -> Result<()> {
             }
             require_no_violations(&violations)
         }
+        Command::Lie(arguments) => liar::run_lying_node(arguments),
         Command::Merge { reports } => {
             let mut merged = Report::default();
             for path in reports {

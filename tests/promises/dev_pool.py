@@ -1,0 +1,130 @@
+"""A pool of real processes whose nodes can fail and lie, with the history of all its clients."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from checker import check_history
+from command_client import CommandClient, find_binary, format_lab, parse_lab
+from history import Operation
+from key_checks import Violation
+from recorder import NAMESPACE, Workload, record_load, record_read_back, replay_trace
+
+WAIT_TIMEOUT_SECONDS = 120
+# `replay_trace` starts its load within one second.
+FAULT_DELAY_SECONDS = 1.5
+
+
+def wait_until(description: str, condition: Callable[[], object], timeout: float = WAIT_TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {timeout} s: {description}")
+        time.sleep(0.2)
+
+
+class DevPool:
+    def __init__(self, directory: Path, lab_count: int) -> None:
+        self.directory = directory
+        self.lab_count = lab_count
+        self.history: list[Operation] = []
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def start_pool(self, **limits: int) -> None:
+        options = [f"--limit={name}={value}" for name, value in limits.items()]
+        self.run_dev_command("up", "--detach", "--labs", self.lab_count, *options)
+        for lab in range(self.lab_count):
+            self.get_client(lab).run_command("namespace", "create", NAMESPACE, "--shared")
+
+    def stop_pool(self) -> None:
+        self.kill_extra_processes()
+        self.kill_nodes(*self.get_process_ids())
+
+    def get_client(self, lab: int = 0) -> CommandClient:
+        return CommandClient(self.directory, lab)
+
+    def run_dev_command(self, command: str, *arguments: object) -> list[dict[str, Any]]:
+        return self.get_client().run_command("dev", command, "--dir", self.directory, *arguments)
+
+    def get_status(self) -> dict[str, Any]:
+        return self.get_client().run_command("status")[0]
+
+    def list_problems(self, kind: str) -> list[dict[str, Any]]:
+        return [problem for problem in self.get_status()["problems"] if problem["kind"] == kind]
+
+    def wait_for_five_copies(self) -> None:
+        wait_until("every shard has five copies", lambda: list(self.get_status()["copy_counts"]) == ["5"])
+
+    def locate_shard(self, owner: int = 0) -> dict[str, Any]:
+        """Returns the writer and replicas of the owner's most used key."""
+        return self.get_client().run_command("locate", f"{format_lab(owner)}:{NAMESPACE}/key-000000")[0]
+
+    def get_node_directory(self, node: str) -> Path:
+        lab, name = node.split(".")
+        return self.directory / lab / "nodes" / name
+
+    def get_process_ids(self) -> dict[str, int]:
+        return {row["node"]: row["pid"] for row in self.run_dev_command("status") if row["pid"]}
+
+    def signal_nodes(self, number: signal.Signals, *nodes: str) -> None:
+        process_ids = self.get_process_ids()
+        for node in nodes:
+            os.kill(process_ids[node], number)
+
+    def kill_nodes(self, *nodes: str) -> None:
+        self.signal_nodes(signal.SIGKILL, *nodes)
+        wait_until(f"{nodes} have ended", lambda: self.get_process_ids().keys().isdisjoint(nodes))
+
+    def start_nodes(self, *nodes: str) -> None:
+        self.run_dev_command("start", *nodes)
+
+    def retire_nodes(self, *nodes: str) -> None:
+        for node in nodes:
+            self.get_client(parse_lab(node)).run_command("node", "retire", node.split(".")[1], "--force")
+
+    def start_extra_process(self, program: str, *arguments: object) -> Path:
+        """Starts a process that `jesper dev` does not know, and returns the path of its output."""
+        log_path = self.directory / f"process-{len(self.processes)}.log"
+        with log_path.open("wb") as log:
+            command = [str(find_binary(program)), *map(str, arguments)]
+            self.processes.append(subprocess.Popen(command, stdout=log, stderr=log))
+        return log_path
+
+    def kill_extra_processes(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+
+    def start_liar(self, node: str, *lies: str) -> Path:
+        self.kill_nodes(node)
+        log_path = self.start_extra_process("jesper-bench", "lie", "--dir", self.get_node_directory(node), *lies)
+        self.wait_for_five_copies()
+        return log_path
+
+    def run_trace(self, trace: list[Operation]) -> list[Operation]:
+        operations = replay_trace(self.directory, trace)
+        self.history += operations
+        return operations
+
+    def run_load(self, owners: Sequence[int] = (0,), **options: Any) -> list[Operation]:
+        operations = record_load(self.directory, Workload(self.lab_count, owners, **options))
+        self.history += operations
+        return operations
+
+    @contextmanager
+    def run_background_load(self, duration_seconds: float = 4, **options: Any) -> Iterator[None]:
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(self.run_load, duration_seconds=duration_seconds, **options)
+            time.sleep(FAULT_DELAY_SECONDS)
+            yield
+            load.result()
+
+    def list_violations(self) -> list[Violation]:
+        self.history += record_read_back(self.directory, self.history)
+        return check_history(self.history)

@@ -1,0 +1,213 @@
+"""Faults and lies on real processes under load. Every test ends with a check of its whole history."""
+
+import re
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from command_client import parse_lab
+from dev_pool import wait_until
+from history import ANSWERED_STATUSES
+from recorder import NAMESPACE
+
+OWNER_NODES = ("lab-00.n00", "lab-00.n01")
+HOT_KEY = {"namespace": NAMESPACE, "key": "key-000000"}
+FULL_LISTING = {"op": "range", "namespace": NAMESPACE, "start": "", "end": None}
+
+
+def assert_available(pool, **options):
+    """A task also needs its worker's lab, so only record operations must be answered."""
+    operations = [operation for operation in pool.run_load(**options) if "namespace" in operation]
+    assert [operation for operation in operations if operation["status"] not in ANSWERED_STATUSES] == []
+
+
+def assert_promises_kept(pool):
+    assert pool.list_violations() == []
+    recount, evidence = pool.history[-2:]
+    assert recount["is_complete_recount"]
+    assert evidence["status"] == "ok"
+
+
+def copy_node_directory(pool, node, destination):
+    pool.kill_nodes(node)
+    shutil.copytree(pool.get_node_directory(node), destination)
+    pool.start_nodes(node)
+
+
+def test_two_replicas_down_are_tolerated_and_three_are_named(start_pool):
+    pool = start_pool()
+    stopped = pool.locate_shard()["replicas"][:3]
+    with pool.run_background_load():
+        pool.kill_nodes(*stopped[:2])
+    assert_available(pool)
+    pool.kill_nodes(stopped[2])
+    requests = [HOT_KEY | {"op": "get"}, HOT_KEY | {"op": "put", "size": 16}, FULL_LISTING]
+    with ThreadPoolExecutor() as executor:
+        refusals = list(executor.map(pool.get_client().record_operation, requests))
+    for refusal in refusals:
+        assert refusal["exit_code"] == 4
+        assert all(node in refusal["error"] for node in stopped), refusal
+    pool.history += refusals
+    pool.start_nodes(stopped[0])
+    wait_until(
+        "the shard has a quorum", lambda: "lab-00" not in [row["owner"] for row in pool.list_problems("no_quorum")]
+    )
+    assert_available(pool)
+    pool.start_nodes(*stopped[1:])
+    assert_promises_kept(pool)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_another_node_replaces_the_writer(start_pool, fault):
+    pool = start_pool()
+    writer = pool.locate_shard()["writer"]
+    with pool.run_background_load():
+        pool.signal_nodes(fault, writer)
+    assert_available(pool)
+    with pool.run_background_load():
+        if fault == signal.SIGKILL:
+            pool.start_nodes(writer)
+        else:
+            pool.signal_nodes(signal.SIGCONT, writer)
+    assert_promises_kept(pool)
+
+
+def test_others_read_while_the_owner_is_offline(start_pool):
+    pool = start_pool()
+    with pool.run_background_load(duration_seconds=2):
+        pool.kill_nodes(*OWNER_NODES)
+    for request in (HOT_KEY | {"op": "get"}, HOT_KEY | {"op": "history"}, FULL_LISTING):
+        pool.history.append(pool.get_client(1).record_operation(request | {"owner": 0}))
+        assert pool.history[-1]["status"] in ANSWERED_STATUSES, pool.history[-1]
+    pool.start_nodes(*OWNER_NODES)
+    assert_promises_kept(pool)
+
+
+def test_lab_that_lost_every_disk_recovers(start_pool):
+    pool = start_pool(split_record_count=20)
+    with pool.run_background_load(owners=(0, 1)):
+        pool.kill_nodes(*OWNER_NODES)
+        for node in OWNER_NODES:
+            shutil.rmtree(pool.get_node_directory(node) / "data")
+        pool.start_nodes(*OWNER_NODES)
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert_promises_kept(pool)
+
+
+def test_restored_backups_convict_nobody(start_pool, tmp_path):
+    pool = start_pool()
+    pool.run_load()
+    for node in OWNER_NODES:
+        copy_node_directory(pool, node, tmp_path / node)
+    with pool.run_background_load(owners=(0, 1)):
+        pool.kill_nodes(*OWNER_NODES)
+        for node in OWNER_NODES:
+            shutil.rmtree(pool.get_node_directory(node) / "data")
+            shutil.move(tmp_path / node / "data", pool.get_node_directory(node))
+        pool.start_nodes(*OWNER_NODES)
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert_promises_kept(pool)
+
+
+def test_two_nodes_from_one_directory_convict_nobody(start_pool, tmp_path):
+    pool = start_pool()
+    writer, clone = pool.locate_shard()["writer"], tmp_path / "clone"
+    pool.kill_nodes(*set(OWNER_NODES) - {writer})
+    copy_node_directory(pool, writer, clone)
+    addresses = {row["node"]: row["address"] for row in pool.run_dev_command("status") if row["lab"] == "lab-00"}
+    original_address = addresses.pop(writer)
+    ((stopped_node, clone_address),) = addresses.items()
+    pool.retire_nodes(stopped_node)
+    config = (clone / "node.toml").read_text().replace(original_address, clone_address)
+    (clone / "node.toml").write_text(re.sub("metrics_address.*", "", config))
+    pool.start_extra_process("jesper", "node", "run", "--dir", clone)
+    # Open connections stay with one process while new clients reach the other, so both act as the writer.
+    for address in (clone_address, original_address):
+        with pool.run_background_load():
+            pool.get_client().run_command("node", "set", writer.split(".")[1], "--address", address)
+    assert pool.processes[0].poll() is None
+    pool.kill_extra_processes()
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert_promises_kept(pool)
+
+
+def test_forks_are_caught_during_splits_and_an_outage(start_pool):
+    pool = start_pool(split_record_count=20)
+    old_key = {"namespace": NAMESPACE, "key": "old"}
+    pool.history.append(pool.get_client(2).record_operation(old_key | {"op": "put", "size": 16}))
+    fork = HOT_KEY | {"op": "equivocate", "at_us": 0, "size": 16, "seed": 2}
+    trace = [
+        fork | {"lab": 0, "key": "never-read"},
+        fork | {"lab": 1},
+        fork | {"lab": 1, "op": "put", "at_us": 1000, "seed": 4},
+        # An odd seed forks at the counter of the key's current version.
+        fork | old_key | {"lab": 2, "seed": 3},
+        *(
+            fork | {"lab": 3, "op": "put", "key": f"new-{index}", "at_us": index * 2000, "seed": 6}
+            for index in range(200)
+        ),
+        fork | {"lab": 3, "at_us": 200_000},
+        fork | {"lab": 4},
+    ]
+    with pool.run_background_load(owners=range(6)):
+        stopped = pool.locate_shard(4)["replicas"][:2]
+        pool.kill_nodes(*stopped)
+        forks = [operation for operation in pool.run_trace(trace) if operation["op"] == "equivocate"]
+    assert [operation["status"] for operation in forks] == ["ok"] * 5
+    assert pool.get_client(7).record_operation(HOT_KEY | {"op": "get", "owner": 1})["status"] == "forked"
+    pool.start_nodes(*stopped)
+    pool.wait_for_five_copies()
+    for evidence in pool.get_client().run_command("evidence", "list"):
+        pool.get_client(parse_lab(evidence["offender"])).run_command("evidence", "resume", evidence["id"])
+    assert_available(pool, owners=range(6))
+    assert_promises_kept(pool)
+    assert pool.history[-1]["offenders"] == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("lie", ["stale-heads", "omitted-records", "rewritten-history", "forged-receipts"])
+def test_lying_replica_causes_no_wrong_answer(start_pool, lie):
+    pool = start_pool()
+    liar, lagging = pool.locate_shard()["replicas"][:2]
+    log_path = pool.start_liar(liar, lie)
+    assert_available(pool, operations_per_second=300)
+    with pool.run_background_load():
+        pool.kill_nodes(lagging)
+        time.sleep(0.5)
+        pool.start_nodes(lagging)
+    assert lie in log_path.read_text()
+    assert_promises_kept(pool)
+
+
+def test_audits_replace_a_replica_that_drops_values(start_pool):
+    pool = start_pool(audit_interval_ms=200)
+    liar = pool.locate_shard()["replicas"][0]
+    pool.start_liar(liar, "dropped-values")
+    put = {"op": "put", "lab": 0, "namespace": NAMESPACE, "size": 16}
+    pool.run_trace([put | {"at_us": index * 500, "key": f"audited-{index}", "seed": index} for index in range(2000)])
+    wait_until(f"{liar} is replaced", lambda: liar not in pool.locate_shard()["replicas"])
+    assert [problem["node"] for problem in pool.list_problems("failed_audit")] == [liar]
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert liar not in pool.locate_shard()["replicas"]
+    assert_promises_kept(pool)
+
+
+def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible_loss(start_pool):
+    pool = start_pool(lab_count=15, split_record_count=20)
+    pool.run_load(owners=range(3))
+    with pool.run_background_load(owners=range(15)):
+        destroyed = pool.locate_shard()["replicas"][:3]
+        pool.kill_nodes(*destroyed)
+        pool.retire_nodes(*destroyed)
+    pool.wait_for_five_copies()
+    key = f"{NAMESPACE}/key-000000"
+    losses = [problem for problem in pool.list_problems("possible_loss") if problem["owner"] == "lab-00"]
+    assert any(loss["start"] <= key and (loss["end"] is None or key < loss["end"]) for loss in losses)
+    assert_available(pool, owners=range(15))
+    assert_promises_kept(pool)
