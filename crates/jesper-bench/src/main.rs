@@ -7,6 +7,7 @@ mod forks;
 mod liar;
 mod measurement;
 mod pool;
+mod presplit;
 mod report;
 mod resources;
 mod run;
@@ -29,6 +30,9 @@ use crate::report::{Merge, Report};
 use crate::trace::{read_lines, write_lines};
 
 const MAX_PRINTED_VIOLATIONS: usize = 20;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Generates load for a Jesper pool, checks every answer against the promises, and compares with peers.
 #[derive(Parser)]

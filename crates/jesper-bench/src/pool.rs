@@ -92,19 +92,16 @@ impl Pool {
         Ok(NodeConfig::load(&local.directory)?.secret_key)
     }
 
-    /// Has the client of each of `labs` fetch every owner's routes, and returns the number of shards.
+    /// Gives the client of each of `labs` every owner's routes, and returns the number of shards.
     pub async fn fetch_routes(&self, labs: &[usize]) -> usize {
-        let pairs = labs.iter().flat_map(|&lab| self.clients.iter().map(move |owner| (lab, owner.lab())));
-        let count_shards = async |(lab, owner): (usize, _)| {
-            self.clients[lab]
-                .records()
-                .list_shards(owner, &KeyRange::full())
-                .await
-                .map_or(0, |shards| shards.len())
+        let observer = self.get_observer();
+        let count_shards = async |owner: &Client| {
+            let shards = observer.list_shards(owner.lab(), &KeyRange::full()).await;
+            labs.iter().for_each(|&lab| self.clients[lab].records().copy_routes_from(observer, owner.lab()));
+            shards.map_or(0, |shards| shards.len())
         };
-        let counts: Vec<_> =
-            stream::iter(pairs).map(count_shards).buffered(ROUTE_FETCH_CONCURRENCY).collect().await;
-        counts.iter().take(self.clients.len()).sum()
+        let counts = stream::iter(&self.clients).map(count_shards).buffer_unordered(ROUTE_FETCH_CONCURRENCY);
+        counts.collect::<Vec<_>>().await.iter().sum()
     }
 
     pub async fn apply_fault(self: &Arc<Self>, fault: &Fault) -> Result<()> {

@@ -15,6 +15,7 @@ use crate::measurement::{
     Measurement, Pacing, RECOVERY_POLL_INTERVAL, RECOVERY_TIMEOUT, TaskAudit, measure_trace,
 };
 use crate::pool::{Pool, PoolOptions};
+use crate::presplit::split_key_spaces;
 use crate::report::Report;
 use crate::scheduler::{get_time_us, run_closed_loop};
 use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_lines};
@@ -32,9 +33,9 @@ pub struct RunArguments {
     /// Use the running dev pool in this directory, or create the pool there [default: a temporary pool]
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: Option<PathBuf>,
-    /// Do not write the --preload records, because an earlier run on this pool has
-    #[arg(long, requires = "directory")]
-    skip_preload: bool,
+    /// First split the owners' key spaces into this many shards in total
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    shards: Option<u64>,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
@@ -98,8 +99,10 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         .create_namespaces(workload.list_writing_labs().map(|lab| (lab, &*workload.namespace)).collect())
         .await?;
 
-    let mut history =
-        if arguments.skip_preload { Vec::new() } else { preload_records(&executor, &workload).await? };
+    if let Some(shard_count) = arguments.shards {
+        split_key_spaces(&pool, &workload, shard_count).await?;
+    }
+    let mut history = preload_records(&executor, &workload).await?;
     let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
     pool.fetch_routes(&Vec::from_iter(BTreeSet::from_iter(readers))).await;
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };

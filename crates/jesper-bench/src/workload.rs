@@ -137,6 +137,12 @@ impl Workload {
         generator
     }
 
+    /// Returns the first key of each of an owner's shards, if the pool has about `shard_count` equal ones.
+    pub fn list_shard_boundaries(&self, shard_count: u64) -> impl Iterator<Item = String> {
+        let count = shard_count.div_ceil(self.get_lab_count() as u64).max(1);
+        (0..count).map(move |index| format!("data/{:016x}", u64::MAX / count * index))
+    }
+
     /// Returns the labs for which this part may write, some of them twice.
     pub fn list_writing_labs(&self) -> impl Iterator<Item = usize> {
         let generator = Generator::new(self.clone());

@@ -66,7 +66,10 @@ impl Connection {
             tokio::select! {
                 biased;
                 result = poll_fn(|context| self.poll_quantum(context)) => match result {
-                    Ok(()) => tokio::task::yield_now().await,
+                    Ok(()) => {
+                        self.dispatcher.guard.shared.counters.has_backlog.store(true, Relaxed);
+                        tokio::task::yield_now().await;
+                    }
                     Err(error) => return error,
                 },
                 () = &mut timer => {

@@ -94,6 +94,11 @@ impl Endpoint {
         }
     }
 
+    /// Returns whether, since the last call, a connection yielded with more to read or write at once.
+    pub fn take_has_backlog(&self) -> bool {
+        self.shared.counters.has_backlog.swap(false, std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn read_statistics(&self) -> Statistics {
         self.shared.counters.read_statistics()
     }

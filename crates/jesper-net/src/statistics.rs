@@ -1,6 +1,6 @@
 //! Traffic counters of one endpoint.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// A reading of an endpoint's counters. Byte counts include TLS record overhead and exclude handshakes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,6 +23,7 @@ pub(crate) struct Counters {
     pub queued_bytes: AtomicU64,
     pub open_connections: AtomicU64,
     pub rejected_connections: AtomicU64,
+    pub has_backlog: AtomicBool,
 }
 
 impl Counters {

@@ -1,32 +1,56 @@
 //! Decides how long the event loop sleeps between rounds, so that input accumulates in the sockets.
 //!
-//! A round has fixed costs: a signature, an fsync, a wake-up and a system call per peer. A node that receives
-//! many events from many senders therefore runs fewer, larger rounds. A quiet node never sleeps, and neither
-//! does one that serves a single sequential client, whose next request cannot arrive before the reply.
+//! A round has fixed costs: a signature, an fsync, a wake-up and a system call per peer. A node that saturates its
+//! own core forms large rounds by itself, but nodes that share cores only preempt each other. The interval therefore
+//! grows while the thread waits for a CPU, and falls to zero when it does not (journal/main-job-performance.md).
 
 use std::time::{Duration, Instant};
 
 use jesper_types::PublicKey;
 
 const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
-/// One client and the other members of its shard are fewer senders than this.
-const MIN_SENDER_COUNT: u32 = 8;
-/// The round interval grows linearly from zero to its maximum between these event rates per second.
+/// The interval grows while the thread spends more than this share of the time runnable without a CPU.
+const TOLERATED_WAIT_SHARE: f64 = 0.02;
+const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
+const MAX_DECAY_PER_WINDOW: f64 = 0.85;
+/// Lets multiplicative growth start from a zero interval, and decay reach it.
+const INTERVAL_OFFSET: Duration = Duration::from_millis(1);
+/// A write waits for up to four rounds.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(30);
+/// The allowed interval rises from zero to its maximum between these event rates per second.
 const MIN_EVENT_RATE: f64 = 500.0;
 const FULL_EVENT_RATE: f64 = 2500.0;
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(5);
+/// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
+const MIN_SENDER_COUNT: u32 = 8;
+/// Above this mean size, the cost per byte outweighs the cost per round.
+const MAX_BYTES_PER_EVENT: u64 = 16 << 10;
 
 pub struct BatchPacer {
     window_started_at: Instant,
-    event_count: u32,
+    event_count: u64,
     /// One bit per sender, chosen by its key. Collisions only underestimate the count.
     sender_bits: u128,
+    /// At the start of the window. A quiet node does not read them.
+    totals: Option<Totals>,
     round_interval: Duration,
+}
+
+/// Cumulative figures of the event loop's thread.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub cpu_wait: Duration,
+    pub network_bytes: u64,
 }
 
 impl BatchPacer {
     pub fn new(now: Instant) -> Self {
-        Self { window_started_at: now, event_count: 0, sender_bits: 0, round_interval: Duration::ZERO }
+        Self {
+            window_started_at: now,
+            event_count: 0,
+            sender_bits: 0,
+            totals: None,
+            round_interval: Duration::ZERO,
+        }
     }
 
     pub fn record_event(&mut self, sender: &PublicKey) {
@@ -35,16 +59,34 @@ impl BatchPacer {
     }
 
     /// Returns the least time from the start of this round, `now`, to the start of the next one.
-    pub fn compute_round_interval(&mut self, now: Instant) -> Duration {
+    pub fn compute_round_interval(&mut self, now: Instant, read_totals: impl FnOnce() -> Totals) -> Duration {
         let elapsed = now - self.window_started_at;
-        if elapsed >= MEASUREMENT_WINDOW {
-            let event_rate = f64::from(self.event_count) / elapsed.as_secs_f64();
-            let load = ((event_rate - MIN_EVENT_RATE) / (FULL_EVENT_RATE - MIN_EVENT_RATE)).clamp(0.0, 1.0);
-            let load = if self.sender_bits.count_ones() < MIN_SENDER_COUNT { 0.0 } else { load };
-            *self = Self { round_interval: MAX_ROUND_INTERVAL.mul_f64(load), ..Self::new(now) };
+        if elapsed < MEASUREMENT_WINDOW {
+            return self.round_interval;
         }
-        self.round_interval
+        let event_rate = self.event_count as f64 / elapsed.as_secs_f64();
+        let load = ((event_rate - MIN_EVENT_RATE) / (FULL_EVENT_RATE - MIN_EVENT_RATE)).clamp(0.0, 1.0);
+        let totals = (load > 0.0 && self.sender_bits.count_ones() >= MIN_SENDER_COUNT).then(read_totals);
+        let mut round_interval = Duration::ZERO;
+        if let Some((first, last)) = self.totals.zip(totals)
+            && last.network_bytes - first.network_bytes <= self.event_count * MAX_BYTES_PER_EVENT
+        {
+            let wait_share = last.cpu_wait.saturating_sub(first.cpu_wait).div_duration_f64(elapsed);
+            let factor =
+                (wait_share / TOLERATED_WAIT_SHARE).sqrt().clamp(MAX_DECAY_PER_WINDOW, MAX_GROWTH_PER_WINDOW);
+            let scaled =
+                (self.round_interval + INTERVAL_OFFSET).mul_f64(factor).saturating_sub(INTERVAL_OFFSET);
+            round_interval = scaled.min(MAX_ROUND_INTERVAL.mul_f64(load));
+        }
+        *self = Self { totals, round_interval, ..Self::new(now) };
+        round_interval
     }
+}
+
+/// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
+pub fn read_cpu_wait() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0))
 }
 
 #[cfg(test)]
@@ -52,17 +94,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_frequent_events_from_many_senders_add_delay() {
-        let mut now = Instant::now();
+    fn only_frequent_small_events_from_many_senders_on_a_contended_cpu_add_delay() {
+        let (mut now, mut totals) = (Instant::now(), Totals::default());
         let mut pacer = BatchPacer::new(now);
-        let mut run_window = |event_count: u32, sender_count: u32| {
-            (0..event_count)
-                .for_each(|index| pacer.record_event(&PublicKey([(index % sender_count) as u8; 32])));
-            now += MEASUREMENT_WINDOW;
-            pacer.compute_round_interval(now)
+        let mut run_windows = |event_count: u64, sender_count: u64, event_bytes: u64, cpu_wait_ms: u64| {
+            for _ in 0..30 {
+                (0..event_count)
+                    .for_each(|index| pacer.record_event(&PublicKey([(index % sender_count) as u8; 32])));
+                now += MEASUREMENT_WINDOW;
+                totals.cpu_wait += Duration::from_millis(cpu_wait_ms);
+                totals.network_bytes += event_count * event_bytes;
+                pacer.compute_round_interval(now, || totals);
+            }
+            pacer.round_interval
         };
-        assert_eq!(run_window(1000, 50), MAX_ROUND_INTERVAL);
-        assert_eq!(run_window(20, 20), Duration::ZERO);
-        assert_eq!(run_window(1000, 6), Duration::ZERO);
+        for (events, senders, bytes, wait_ms) in
+            [(20, 20, 100, 9), (1000, 6, 100, 9), (1000, 50, 1 << 20, 9), (1000, 50, 100, 1)]
+        {
+            assert_eq!(run_windows(1000, 50, 100, 9), MAX_ROUND_INTERVAL);
+            assert_eq!(run_windows(events, senders, bytes, wait_ms), Duration::ZERO);
+        }
     }
 }

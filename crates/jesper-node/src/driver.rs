@@ -12,7 +12,7 @@ use jesper_store::WriteBatch;
 use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
-use crate::batching::BatchPacer;
+use crate::batching::{BatchPacer, Totals, read_cpu_wait};
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::services::Services;
@@ -85,16 +85,16 @@ impl<I: Interceptor> Driver<I> {
             let round_started_at = Instant::now();
             self.inbox.take_events(&mut events);
             self.run_round(events.drain(..))?;
-            let round_interval = self.pacer.compute_round_interval(round_started_at);
-            let is_stopped = self.is_handover_finished();
-            if is_stopped || !round_interval.is_zero() {
+            let round_interval = self.pacer.compute_round_interval(round_started_at, || Totals {
+                cpu_wait: read_cpu_wait(),
+                network_bytes: count_network_bytes(&self.endpoint),
+            });
+            if self.is_handover_finished() {
                 run_ready_tasks().await;
-                if is_stopped {
-                    return Ok(());
-                }
-                // Blocking the whole thread is the purpose: arriving packets must not wake it.
-                thread::sleep(round_interval.saturating_sub(round_started_at.elapsed()));
-                tokio::task::yield_now().await;
+                return Ok(());
+            }
+            if !round_interval.is_zero() {
+                gather_input(&self.endpoint, round_started_at + round_interval).await;
             }
 
             let delay = Duration::from_micros(self.core.next_timeout().saturating_sub(get_system_time()));
@@ -229,6 +229,23 @@ impl<I: Interceptor> Driver<I> {
             since.elapsed() >= if is_drained { MIN_HANDOVER_DURATION } else { MAX_HANDOVER_DURATION }
         })
     }
+}
+
+/// Sleeps until `deadline` and then reads the sockets. Large transfers continue in the meantime.
+async fn gather_input(endpoint: &Endpoint, deadline: Instant) {
+    run_ready_tasks().await;
+    while endpoint.take_has_backlog() && Instant::now() < deadline {
+        tokio::task::yield_now().await;
+        run_ready_tasks().await;
+    }
+    // Blocking the whole thread is the purpose: arriving packets must not wake it.
+    thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    tokio::task::yield_now().await;
+}
+
+fn count_network_bytes(endpoint: &Endpoint) -> u64 {
+    let statistics = endpoint.read_statistics();
+    statistics.sent_bytes + statistics.received_bytes
 }
 
 /// Lets the connections write their queues. Unlike `yield_now`, it does not poll for new input first.

@@ -14,6 +14,9 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::context::Context;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Verifiable shared storage and batch compute for labs that do not trust each other.
 #[derive(Parser)]
 #[command(name = "jesper", version, after_help = exit::EXIT_CODE_HELP)]

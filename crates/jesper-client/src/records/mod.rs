@@ -131,6 +131,19 @@ impl<E: Environment> RecordClient<E> {
         self.view().read_directory(|directory| directory.get_lineage(shard))
     }
 
+    /// Adds the routes to the shards of `owner` that `source` has verified, which saves redirects.
+    pub fn copy_routes_from(&self, source: &Self, owner: LabId) {
+        assert_eq!(self.verifier().pool(), source.verifier().pool(), "source belongs to another pool");
+        let Some(root) = self.get_membership().get_lab(&owner).map(|lab| lab.first_descriptor.compute_id())
+        else {
+            return;
+        };
+        let range = jesper_types::KeyRange::full();
+        let successions =
+            source.view().read_directory(|directory| directory.list_descendants(&root, &range, usize::MAX));
+        successions.iter().for_each(|succession| self.view().add_trusted_succession(succession));
+    }
+
     fn view(&self) -> &PoolView {
         &self.shared.view
     }
