@@ -101,7 +101,8 @@ impl Fork {
         let overlaps = |branch: &Branch| {
             branch.descriptor.owner == descriptor.owner && branch.descriptor.range.overlaps(&descriptor.range)
         };
-        term == self.term() && self.branches.iter().all(overlaps)
+        // Evidence with one id can cite a later head of any successor, and must stop the same shards.
+        term == self.term() && self.branches.iter().any(overlaps)
     }
 
     fn list_conflicting_hashes(&self) -> [Hash; 2] {

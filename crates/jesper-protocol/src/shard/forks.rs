@@ -137,8 +137,12 @@ impl LocalShard {
 
     /// Returns the evidence of a fork that no later term has resumed.
     pub(super) fn find_stopping_fork(&self, context: &Context) -> Option<&Evidence> {
-        let is_current =
-            |fork: &Fork| Some(fork.term()) >= self.get_voting_head(context).map(|head| head.counter.term);
+        self.find_fork_since(self.get_voting_head(context).map(|head| head.counter))
+    }
+
+    /// Returns the evidence of a fork in the term of `counter` or in a later one.
+    pub(super) fn find_fork_since(&self, counter: Option<Counter>) -> Option<&Evidence> {
+        let is_current = |fork: &Fork| Some(fork.term()) >= counter.map(|counter| counter.term);
         self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_current))
     }
 

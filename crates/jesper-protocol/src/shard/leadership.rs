@@ -46,7 +46,8 @@ impl LocalShard {
     }
 
     pub fn handle_resume(&mut self, context: &mut Context, token: u64) {
-        if self.find_stopping_fork(context).is_some() {
+        // This node's last head may start a later term that no quorum ever accepted.
+        if self.find_fork_since(self.get_certified_counter(context)).is_some() {
             self.leadership.resume_requests.push((token, context.now));
         } else {
             context.reply(token, Response::Done);
@@ -123,6 +124,8 @@ impl LocalShard {
                 && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION)))
         {
             self.stop_writer(context, "a replica has promised a later term");
+        } else if self.find_fork(writer.term).is_some() {
+            self.stop_writer(context, "the term that continued from the seal has forked");
         } else if self.count_remaining_replicas(context) + 1 < writer.get_required_count() {
             self.stop_writer(context, "too few members remain, so the shard needs a forced seal");
         }
