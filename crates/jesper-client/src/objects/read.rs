@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
 use crate::{Consistency, ProvedPage, ReadOptions, Verified};
@@ -146,12 +147,32 @@ impl Client {
         limit: u64,
         include_deleted: bool,
     ) -> BoxStream<'static, ObjectResult<RecordHeader>> {
-        let options = ReadOptions { headers_only: true, include_deleted, ..ReadOptions::default() };
-        let pages = self.records.scan_range(owner, range, limit, options).err_into::<ObjectError>();
+        let pages = self.scan_headers(owner, range, limit, include_deleted);
         pages
             .map_ok(|page| stream::iter(page.into_inner().records).map(|record| Ok(record.header)))
             .try_flatten()
             .boxed()
+    }
+
+    /// As [`Self::list_headers`], in proved pages. A task reads each next page while the caller processes the
+    /// current one, so a slow caller cannot make a read time out.
+    pub fn scan_headers(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        limit: u64,
+        include_deleted: bool,
+    ) -> BoxStream<'static, ObjectResult<Verified<ProvedPage>>> {
+        let options = ReadOptions { headers_only: true, include_deleted, ..ReadOptions::default() };
+        let spawn_read =
+            |pages: BoxStream<'static, _>| AbortOnDropHandle::new(tokio::spawn(pages.into_future()));
+        let pages = self.records.scan_range(owner, range, limit, options).boxed();
+        let first_read = async move { spawn_read(pages).await }.boxed();
+        stream::try_unfold(first_read, move |read| async move {
+            let (page, pages) = read.await.map_err(std::io::Error::from)?;
+            Ok(page.transpose()?.map(|page| (page, spawn_read(pages).boxed())))
+        })
+        .boxed()
     }
 
     /// Returns every version of `key`, newest first. It is empty if the key was never written.

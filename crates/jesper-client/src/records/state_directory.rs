@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use jesper_types::{FileMode, Hash, PoolId, ShardId, Succession, decode, encode, hash_object};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::watermark::{Comparison, Watermark, compare_heads};
 use crate::{Error, Result};
@@ -31,8 +32,16 @@ pub(super) struct StateDirectory {
 struct WriteQueue {
     /// The highest head of the waiting operations.
     highest_head: Mutex<Option<Watermark>>,
+    /// A fair mutex would deadlock here: it can pass to a waiter that its caller has stopped polling,
+    /// such as a listing that feeds a full buffer of writes.
+    state: watch::Sender<QueueState>,
+}
+
+#[derive(Default)]
+struct QueueState {
     /// The head that this process last found or made durable.
-    durable_head: Arc<tokio::sync::Mutex<Option<Watermark>>>,
+    durable_head: Option<Watermark>,
+    is_writing: bool,
 }
 
 impl StateDirectory {
@@ -67,29 +76,52 @@ impl StateDirectory {
     ) -> Result<Option<Watermark>> {
         let queue = self.queues.lock().entry(lineage_ids[0]).or_default().clone();
         queue.raise_highest_head(&head);
-        let mut durable_head = queue.durable_head.clone().lock_owned().await;
-        if compare_heads(durable_head.as_ref(), &head, None) == Comparison::Covered {
-            return Ok(None);
-        }
+        let mut changes = queue.state.subscribe();
+        let is_first_write = loop {
+            let durable_head = changes.borrow_and_update().durable_head.clone();
+            if compare_heads(durable_head.as_ref(), &head, None) == Comparison::Covered {
+                return Ok(None);
+            }
+            let mut was_writing = false;
+            queue.state.send_if_modified(|state| {
+                was_writing = std::mem::replace(&mut state.is_writing, true);
+                false
+            });
+            if !was_writing {
+                break durable_head.is_none();
+            }
+            changes.changed().await.expect("the queue owns the sender");
+        };
         let directory = self.clone();
         let task = tokio::task::spawn_blocking(move || {
-            let path = directory.get_path(&lineage_ids[0], "head");
-            if durable_head.is_none() {
-                lineage.iter().try_for_each(|succession| directory.store_succession(succession))?;
-            }
-            let _lock = directory.lock_shard(&lineage_ids[0])?;
-            let stored = directory.load_watermark(&lineage_ids)?;
-            *durable_head = match compare_heads(stored.as_ref(), &head, linked.as_ref()) {
-                Comparison::Unlinked => return Ok(stored),
-                Comparison::Covered => stored,
-                Comparison::Newer => {
-                    let highest = queue.raise_highest_head(&head);
-                    let head =
-                        if highest.head.counter.term == head.head.counter.term { highest } else { head };
-                    write_file(&path, &head).map(|()| Some(head))?
+            let mut durable_head = None;
+            let write_head = || {
+                if is_first_write {
+                    lineage.iter().try_for_each(|succession| directory.store_succession(succession))?;
                 }
+                let _lock = directory.lock_shard(&lineage_ids[0])?;
+                let stored = directory.load_watermark(&lineage_ids)?;
+                durable_head = match compare_heads(stored.as_ref(), &head, linked.as_ref()) {
+                    Comparison::Unlinked => return Ok(stored),
+                    Comparison::Covered => stored,
+                    Comparison::Newer => {
+                        let highest = queue.raise_highest_head(&head);
+                        let head =
+                            if highest.head.counter.term == head.head.counter.term { highest } else { head };
+                        write_file(&directory.get_path(&lineage_ids[0], "head"), &head)
+                            .map(|()| Some(head))?
+                    }
+                };
+                Ok(None)
             };
-            Ok(None)
+            let result = write_head();
+            queue.state.send_modify(|state| {
+                *state = QueueState {
+                    durable_head: durable_head.or(state.durable_head.take()),
+                    is_writing: false,
+                };
+            });
+            result
         });
         task.await.map_err(|error| create_error(&self.path, io::Error::other(error)))?
     }

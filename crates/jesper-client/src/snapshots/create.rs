@@ -17,7 +17,7 @@ use crate::{
 
 const MAX_SNAPSHOT_NAME_BYTES: usize = 255;
 const MAX_READS_IN_FLIGHT: usize = 256;
-const PAGE_OPTIONS: ReadOptions =
+const CUT_OPTIONS: ReadOptions =
     ReadOptions { consistency: Consistency::Fresh, headers_only: true, include_deleted: true };
 
 impl Client {
@@ -66,7 +66,7 @@ impl Client {
         let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
         for (cut_index, cut) in cuts.iter().enumerate() {
             let sequence = cut.head.head.counter.sequence;
-            let mut pages = records.scan_range(owner, cut.query.range.clone(), u64::MAX, PAGE_OPTIONS);
+            let mut pages = self.scan_headers(owner, cut.query.range.clone(), u64::MAX, true);
             while let Some(page) = pages.try_next().await? {
                 let (proof, keys) = (records.export_page(&page), page.covered.clone());
                 let headers = page.into_inner().records.into_iter().map(|record| record.header);
@@ -127,7 +127,7 @@ impl Client {
     async fn read_range_cuts(&self, mut range: KeyRange) -> Result<Vec<PageProof>, Error> {
         let mut cuts = Vec::new();
         loop {
-            let page = self.records().read_range(self.lab(), &range, 1, PAGE_OPTIONS).await?;
+            let page = self.records().read_range(self.lab(), &range, 1, CUT_OPTIONS).await?;
             cuts.push(self.records().export_page(&page));
             match &page.query.range.end {
                 Some(end) if range.contains(end) => range.start.clone_from(end),

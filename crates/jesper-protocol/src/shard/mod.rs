@@ -41,6 +41,7 @@ pub(crate) struct LocalShard {
     catch_up: CatchUp,
     exports: Exports,
     waiting_reads: Vec<WaitingRead>,
+    history_cursors: Vec<reads::HistoryCursor>,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
     pub discarded_heads: forks::DiscardedHeads,
@@ -65,6 +66,7 @@ impl LocalShard {
             catch_up: CatchUp::default(),
             exports: Exports::default(),
             waiting_reads: Vec::new(),
+            history_cursors: Vec::new(),
             forks: Vec::new(),
             discarded_heads: Default::default(),
             is_divergent: false,

@@ -14,12 +14,22 @@ const MAX_WAITING_READS: usize = 8192;
 /// After this long without the writer's certificate, replicas try to certify the head among themselves.
 const CERTIFICATE_TIMEOUT: u64 = 300 * MILLISECOND;
 const READ_TIMEOUT: u64 = SECOND;
+const MAX_HISTORY_CURSORS: usize = 64;
 
 pub(super) struct WaitingRead {
     pub token: u64,
     request: ReadRequest,
     freshness: Option<Freshness>,
     received_at: Timestamp,
+}
+
+/// Where a full history page ended, so that the next page does not walk the chain again.
+#[derive(Clone, Copy)]
+pub(super) struct HistoryCursor {
+    /// The key's latest link at the time. The cursor applies only to a walk that reaches it.
+    latest: RecordLocation,
+    next: RecordLocation,
+    next_hash: Hash,
 }
 
 impl WaitingRead {
@@ -137,13 +147,14 @@ impl LocalShard {
         }
     }
 
-    fn serve_read(&self, context: &mut Context, read: &WaitingRead) {
+    fn serve_read(&mut self, context: &mut Context, read: &WaitingRead) {
         let request = &read.request;
-        let certified = self.get_certified(context).expect("a read is served only from a certified head");
+        let certified =
+            self.get_certified(context).expect("a read is served only from a certified head").clone();
         let sequence = certified.head.counter.sequence;
         let (proof, locations) = context.ledger.prove(&self.shard.id, sequence, &request.query);
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
-        let response = match read_records(context, &locations, request.content) {
+        let response = match read_records(context, &locations, request.content, &mut self.history_cursors) {
             Ok(records) => Response::Page(Box::new(Page {
                 head: request
                     .known_head
@@ -169,6 +180,7 @@ fn read_records(
     context: &Context,
     locations: &[RecordLocation],
     content: Content,
+    cursors: &mut Vec<HistoryCursor>,
 ) -> Result<Vec<Record>, ReadError> {
     let ledger = &context.ledger;
     let mut records = Vec::with_capacity(locations.len());
@@ -188,6 +200,7 @@ fn read_records(
     };
     let mut next = locations.first().copied();
     let mut latest = None;
+    let cursor = cursors.iter().rfind(|cursor| Some(cursor.next_hash) == start).copied();
     while let Some(location) = next.filter(|_| records.len() < MAX_PAGE_ENTRIES as usize) {
         let stored = ledger.read_record(location)?;
         let is_removed =
@@ -201,7 +214,15 @@ fn read_records(
                 value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
                 header: stored.header,
             });
+        } else if let Some(cursor) = cursor.filter(|cursor| cursor.latest == location) {
+            next = Some(cursor.next);
         }
+    }
+    if let Some((next, next_hash)) = next.zip(records.last().and_then(|record| record.header.previous)) {
+        if cursors.len() == MAX_HISTORY_CURSORS {
+            cursors.remove(0);
+        }
+        cursors.push(HistoryCursor { latest: locations[0], next, next_hash });
     }
     Ok(records)
 }

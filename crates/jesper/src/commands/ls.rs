@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof, ReadOptions};
+use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof};
 use jesper_types::{Key, KeyRange};
 
 use crate::context::{Context, block_on};
@@ -56,8 +56,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             return Ok(());
         }
-        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-        let mut pages = client.records().scan_range(owner, range.clone(), max_count, options);
+        let mut pages = client.scan_headers(owner, range.clone(), max_count, false);
         let (mut proved_pages, mut is_empty) = (Vec::new(), true);
         while let Some(page) = pages.try_next().await? {
             is_empty &= page.records.is_empty();

@@ -13,7 +13,9 @@ use crate::exit::ExitCode;
 use crate::output::escape_control_characters;
 use crate::rows::print_saved;
 
-const MAX_REMOVALS_IN_FLIGHT: usize = 256;
+const MAX_DELETES_IN_FLIGHT: usize = 4096;
+/// Each purge can have many chunk purges in flight.
+const MAX_PURGES_IN_FLIGHT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -88,7 +90,8 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
         };
         Ok((header.key, saved))
     });
-    let mut removals = std::pin::pin!(removals.try_buffered(MAX_REMOVALS_IN_FLIGHT));
+    let concurrency = if arguments.purge { MAX_PURGES_IN_FLIGHT } else { MAX_DELETES_IN_FLIGHT };
+    let mut removals = std::pin::pin!(removals.try_buffered(concurrency));
     let mut key_count = 0u64;
     while let Some((key, saved)) = removals.try_next().await? {
         key_count += 1;

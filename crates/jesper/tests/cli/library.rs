@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use jesper_client::{
     CHUNK_BYTES, Client, DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, Metadata, ObjectError, PutOptions,
 };
@@ -124,4 +125,30 @@ async fn failed_puts_and_purges_leave_no_chunks() {
     client.purge(&key).await.unwrap();
     assert_eq!(count_chunks(&client).await, 0);
     assert!(matches!(object.read_all().await, Err(ObjectError::Missing { version: 2, .. })));
+}
+
+#[tokio::test]
+async fn operations_that_are_no_longer_polled_block_no_others() {
+    let (_pool, client, key) = start_client().await;
+    for _ in 0..5 {
+        let mut puts = FuturesUnordered::from_iter((0..50).map(|_| client.put(&key, "")));
+        puts.try_next().await.unwrap();
+        let put = tokio::time::timeout(Duration::from_secs(30), client.put(&key, ""));
+        put.await.expect("the put is deadlocked").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_history_of_several_pages_is_complete_while_it_grows() {
+    let (_pool, client, key) = start_client().await;
+    client.put(&key, "first").await.unwrap();
+    for version_count in [1101, 2201, 3301] {
+        futures::future::try_join_all((0..1100).map(|_| client.put(&key, ""))).await.unwrap();
+        let history = client.get_history(client.lab(), &key).await.unwrap();
+        assert!(history.iter().map(|entry| entry.info.header.version).eq((1..=version_count).rev()));
+    }
+    let options = jesper_client::GetOptions { version: Some(1), ..Default::default() };
+    let (object, _) =
+        tokio::try_join!(client.get_with(client.lab(), &key, options), client.put(&key, "")).unwrap();
+    assert_eq!(object.read_all().await.unwrap(), "first");
 }

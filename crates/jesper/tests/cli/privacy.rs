@@ -60,3 +60,15 @@ async fn a_record_key_decrypts_exactly_one_version() {
     assert!(get_version(1).await.unwrap().read_all().await.unwrap() == value);
     assert!(matches!(get_version(2).await, Err(ObjectError::NoDataKey(_))));
 }
+
+#[test]
+fn a_refused_purge_leaves_a_large_value_readable() {
+    let pool = TestPool::start_with_namespaces();
+    let value = generate_bytes(1, CHUNK_BYTES);
+    pool.put_value("notes/large", &value);
+    pool.run_line(0, "user add alice --namespace notes --lab-dir pool/lab-00").assert_success();
+    let run_as_alice =
+        |command: &str| pool.run_line(0, &format!("--config pool/lab-00/users/alice/client.toml {command}"));
+    run_as_alice("rm --purge lab-00:notes/large").assert_failure(8, "purge permission");
+    assert!(run_as_alice("get lab-00:notes/large").assert_success().stdout == value);
+}

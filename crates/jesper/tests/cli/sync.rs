@@ -110,3 +110,13 @@ async fn an_interrupted_download_continues_and_a_damaged_one_is_discarded() {
     assert!(read_tree(&pool.get_path("damaged")).is_empty());
     assert_eq!(run_sync(&pool, 0, "lab-00:raw damaged"), [1, 0, 0]);
 }
+
+#[test]
+fn recursive_purge_finishes_while_its_listing_waits_for_the_writes() {
+    let pool = TestPool::start_with_namespaces();
+    (0..2500).for_each(|index| write_file(pool.get_path(&format!("source/{index}")), "x"));
+    write_file(pool.get_path("source/0.large"), generate_bytes(0, 4 * CHUNK_BYTES));
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw"), [2501, 0, 0]);
+    assert_eq!(pool.run_line(0, "rm -r --purge lab-00:raw").into_text().lines().count(), 2501);
+    assert_eq!(pool.list_field("ls lab-00:_chunks", "key"), json!([]));
+}
