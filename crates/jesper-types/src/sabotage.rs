@@ -1,5 +1,5 @@
 //! Switches with which the simulator disables safety rules to show that its checkers fail.
-//! Without the `simulation` feature every rule is enforced and the switches compile to nothing.
+//! Without the `simulation` feature, and in every release build, all rules are enforced at compile time.
 
 /// A safety rule that the simulator can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,15 @@ pub enum Rule {
     SignerContinuesTerm,
 }
 
+/// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,
+/// so the feature alone is not enough: the release profile, the only one with `panic = "abort"`, never has them.
+pub const HAS_SWITCHES: bool = cfg!(all(feature = "simulation", panic = "unwind"));
+
+#[cfg(not(feature = "simulation"))]
+pub(crate) const fn is_simulated() -> bool {
+    false
+}
+
 #[cfg(not(feature = "simulation"))]
 pub const fn is_enforced(_rule: Rule) -> bool {
     true
@@ -43,7 +52,7 @@ pub use switches::*;
 mod switches {
     use std::cell::Cell;
 
-    use super::Rule;
+    use super::{HAS_SWITCHES, Rule};
     use crate::{Hash, PublicKey};
 
     thread_local! {
@@ -52,12 +61,15 @@ mod switches {
     }
 
     pub fn is_enforced(rule: Rule) -> bool {
-        DISABLED_RULE.get() != Some(rule)
+        !HAS_SWITCHES || DISABLED_RULE.get() != Some(rule)
+    }
+
+    /// Returns whether the current thread runs a simulation.
+    pub(crate) fn is_simulated() -> bool {
+        HAS_SWITCHES && SIMULATES_SIGNATURES.get()
     }
 
     pub(crate) fn simulate_signature(key: &PublicKey, root: &Hash) -> Option<[u8; 64]> {
-        SIMULATES_SIGNATURES
-            .get()
-            .then(|| std::array::from_fn(|index| [&key.0, root][index / 32][index % 32]))
+        is_simulated().then(|| std::array::from_fn(|index| [&key.0, root][index / 32][index % 32]))
     }
 }

@@ -13,7 +13,9 @@ use sha2::{Digest, Sha512};
 
 use crate::{Hash, MAX_SIGNATURE_PATH_LENGTH, PoolId, PublicKey, Signable, Signature, Signed, VerifyError};
 
-const ROOT_CACHE_SIZE: usize = if cfg!(feature = "simulation") { 1 << 10 } else { 1 << 15 };
+const ROOT_CACHE_SIZE: usize = 1 << 15;
+/// A simulation creates a verifier for every client and every restart of a node.
+const SIMULATED_ROOT_CACHE_SIZE: usize = 1 << 10;
 const MAX_CACHED_KEYS: usize = 8192;
 
 /// Verifies signatures for one pool. It is shared between threads.
@@ -46,7 +48,9 @@ impl PublicKey {
 
 impl Verifier {
     pub fn new(pool: PoolId) -> Self {
-        let verified = (0..ROOT_CACHE_SIZE).map(|_| Mutex::new([0; 32])).collect();
+        let cache_size =
+            if crate::sabotage::is_simulated() { SIMULATED_ROOT_CACHE_SIZE } else { ROOT_CACHE_SIZE };
+        let verified = (0..cache_size).map(|_| Mutex::new([0; 32])).collect();
         Self { pool, verified, points: RwLock::default() }
     }
 
@@ -98,7 +102,7 @@ impl Verifier {
 
     fn get_cache_entry(&self, claim: &Claim) -> &Mutex<Hash> {
         let index = u16::from_le_bytes([claim.fingerprint[0], claim.fingerprint[1]]);
-        &self.verified[usize::from(index) % ROOT_CACHE_SIZE]
+        &self.verified[usize::from(index) % self.verified.len()]
     }
 
     fn get_point(&self, key: &PublicKey) -> Option<EdwardsPoint> {
