@@ -43,6 +43,18 @@ Every command and node parses all founding nodes. The first format had a TOML ta
 
 A binary format was not tried: founders must be able to read what they agree to.
 
+The remaining profile was flat (release build, 69 M instructions): 40% TOML parsing, 36% rechecking the id and the founders'
+placement, 14% building the membership. Clients therefore cache the checked config in their state directory. A cache keyed
+only by the file's hash would let whoever can write that directory replace the trust root, so it carries a MAC under the
+client's key. Loading the same pool (`jesper verify` of a file that is no proof, development build, busy shared machine):
+
+| Source | Instructions | CPU time, three alternating means of ten runs |
+|---|---|---|
+| `pool.toml` | 86 M | 24, 19, 22 ms |
+| The cache | 24 M (90 M for the run that writes it) | 9, 14, 10 ms |
+
+Membership updates are still verified by every command.
+
 ## Ports of development pools
 
 A port that was free at creation can be taken by another pool while its node is stopped, which fault tests do constantly.

@@ -49,10 +49,7 @@ impl StateDirectory {
         let path = std::path::absolute(root)
             .map_err(|error| create_error(root, error))?
             .join(format!("watermarks-{pool}"));
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&path)
-            .and_then(|()| path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory))
-            .map_err(|error| create_error(&path, error))?;
+        jesper_types::create_directory(&path).map_err(|error| create_error(&path, error))?;
         Ok(Self { path, queues: Mutex::default() })
     }
 
@@ -172,10 +169,6 @@ fn write_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
     let contents = encode(&(hash_object(CHECKSUM_DOMAIN, value), value));
     jesper_types::write_file(path, &contents, FileMode::Public)
         .map_err(|error| create_error(path, io::Error::other(error)))
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }
 
 fn create_error(path: &Path, error: io::Error) -> Error {

@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, FileMode, Membership, get_parent_directory, read_toml, write_toml};
+use super::{
+    ConfigError, FileMode, Membership, PoolConfig, get_parent_directory, get_updates_path, read_toml,
+    write_toml,
+};
 use crate::{DataKeys, LabId, SecretKey};
 
 const UPDATES_FILE_NAME: &str = "pool.updates";
+const CACHE_FILE_NAME: &str = "pool.cache";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,10 +52,11 @@ impl ClientConfig {
 
     /// Reads the pool config with the updates beside it and those in the state directory.
     pub fn load_membership(&self) -> Result<Membership, ConfigError> {
-        let mut membership = Membership::load(&self.pool)?;
-        if let Some(directory) = &self.state_directory {
-            membership.load_updates(&directory.join(UPDATES_FILE_NAME))?;
-        }
+        let Some(directory) = &self.state_directory else { return Membership::load(&self.pool) };
+        let config = PoolConfig::load_cached(&self.pool, &directory.join(CACHE_FILE_NAME), &self.secret_key)?;
+        let mut membership = Membership::new(&config);
+        membership.load_updates(&get_updates_path(&self.pool))?;
+        membership.load_updates(&directory.join(UPDATES_FILE_NAME))?;
         Ok(membership)
     }
 

@@ -6,11 +6,12 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::files::{parse_toml, read_text};
 use super::lab::sum_active_weights;
 use super::placement::{Candidate, select_replicas};
 use super::{
     Admission, ConfigError, FileMode, Limits, MembershipError, NodeList, TierTable,
-    compute_default_weight_cap, read_toml, write_toml,
+    compute_default_weight_cap, write_toml,
 };
 use crate::{FORMAT_VERSION, PoolId, REPLICA_COUNT, Slot, hash_object};
 
@@ -29,7 +30,7 @@ pub struct PoolSettings {
     pub tier_table: TierTable,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 #[non_exhaustive]
 pub struct PoolConfig {
@@ -67,7 +68,11 @@ impl PoolConfig {
 
     /// Reads `path` and checks that its id and first replicas follow from its contents.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let config: Self = read_toml(path)?;
+        Self::parse(&read_text(path)?, path)
+    }
+
+    pub(super) fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let config: Self = parse_toml(text, path)?;
         if config.format_version != FORMAT_VERSION {
             let reason =
                 format!("format_version is {}, but this build reads {FORMAT_VERSION}", config.format_version);

@@ -34,8 +34,15 @@ impl ConfigError {
 
 /// Parses the TOML file at `path`. An error names the line but does not quote it, because it may hold a secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    let text = fs::read_to_string(path).map_err(|error| ConfigError::Read { path: path.into(), error })?;
-    toml::from_str(&text).map_err(|error| {
+    parse_toml(&read_text(path)?, path)
+}
+
+pub(super) fn read_text(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|error| ConfigError::Read { path: path.into(), error })
+}
+
+pub(super) fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T, ConfigError> {
+    toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
         ConfigError::new_invalid(path, format!("line {line_number}: {}", error.message()))
@@ -57,7 +64,7 @@ pub fn write_toml(
 pub fn write_file(path: &Path, contents: &[u8], mode: FileMode) -> Result<(), ConfigError> {
     let replace_file = || {
         let directory = get_parent_directory(path);
-        fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode as u32))
             .tempfile_in(directory)?;
@@ -67,6 +74,14 @@ pub fn write_file(path: &Path, contents: &[u8], mode: FileMode) -> Result<(), Co
         File::open(directory)?.sync_all()
     };
     replace_file().map_err(|error| ConfigError::Write { path: path.into(), error })
+}
+
+/// Durably creates the directory `path` and its missing ancestors.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 /// Returns the directory against which the relative paths in the file at `path` resolve.

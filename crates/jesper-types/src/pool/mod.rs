@@ -5,6 +5,7 @@ mod access;
 mod admission;
 mod client_config;
 mod config;
+mod config_cache;
 mod files;
 mod generated;
 mod lab;

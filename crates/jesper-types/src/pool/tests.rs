@@ -278,3 +278,35 @@ fn pool_config_accepts_windows_text_and_rejects_edits() {
     );
     assert!(load_text(format!("colour = 1\n{text}")).unwrap_err().contains("line 1: unknown field `colour`"));
 }
+
+#[test]
+fn config_cache_is_used_only_if_current_intact_and_authentic() {
+    use std::{fs, os::unix::fs::MetadataExt};
+
+    let directory = tempfile::tempdir().unwrap();
+    let (path, cache_path) = (directory.path().join("pool.toml"), directory.path().join("state/pool.cache"));
+    let [first, second] =
+        [1, 2].map(|seed| GeneratedPool::new(seed, &[1; 6], PoolSettings::default()).config);
+    // Returns the config and whether the cache file was replaced.
+    let load_config = |key_byte| {
+        let get_inode = || fs::metadata(&cache_path).ok().map(|metadata| metadata.ino());
+        let inode = get_inode();
+        let config =
+            PoolConfig::load_cached(&path, &cache_path, &crate::SecretKey::from_seed([key_byte; 32]));
+        (config.unwrap(), get_inode() != inode)
+    };
+    first.save(&path).unwrap();
+    assert_eq!(load_config(1), (first.clone(), true));
+    assert_eq!(load_config(1), (first.clone(), false));
+    assert_eq!(load_config(2), (first.clone(), true));
+
+    fs::write(&cache_path, [&fs::read(&cache_path).unwrap()[..32], &crate::encode(&second)].concat())
+        .unwrap();
+    assert_eq!(load_config(2), (first, true));
+    second.save(&path).unwrap();
+    assert_eq!(load_config(2), (second.clone(), true));
+
+    fs::remove_file(&cache_path).unwrap();
+    fs::create_dir(&cache_path).unwrap();
+    assert_eq!(load_config(2), (second, false));
+}
