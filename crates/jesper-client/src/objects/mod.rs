@@ -4,6 +4,7 @@
 
 mod address;
 mod cipher;
+mod comparison;
 mod envelope;
 mod error;
 mod manifest;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 pub use address::{Address, AddressError, format_key};
 pub(crate) use cipher::Purpose;
+pub use comparison::compare_value_offline;
 pub(crate) use envelope::Envelope;
 pub use envelope::{MAX_OBJECT_METADATA_BYTES, Metadata, ObjectInfo};
 pub use error::{MissingState, ObjectError, ObjectResult};

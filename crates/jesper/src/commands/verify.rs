@@ -2,27 +2,32 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_client::{
     EXPORT_MAGIC, PROOF_FILE_MAGIC, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange,
-    SavedWrite, Violation,
+    SavedWrite, Violation, compare_value_offline,
 };
-use jesper_types::{ClientConfig, Membership, RecordHeader};
+use jesper_types::{ClientConfig, LabId, Membership, RecordHeader, wire::Record};
 use serde_json::{Value, json};
 
 use super::evidence::EvidenceSummary;
 use super::locate::{format_key_range, format_tree_key};
-use crate::context::Context;
+use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file from --proof, `evidence export`, `snapshot export` or `tier`
+    /// A file from --proof, --receipt, `evidence export`, `snapshot export` or `tier`
     file: PathBuf,
     /// The pool config to trust [default: the one that --config names]
     #[arg(long, value_name = "POOL_TOML")]
     pool: Option<PathBuf>,
+    /// Also check that VALUE_FILE holds exactly the proved value. This reads from the pool, with --config,
+    /// if the value is private, exceeds 4 GiB, or has 1 MiB or more and the proof is not from `get`
+    #[arg(long, value_name = "VALUE_FILE")]
+    value: Option<PathBuf>,
 }
 
 /// What a file proves, as a JSON object and as text.
@@ -40,6 +45,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let mut file = BufReader::new(File::open(&arguments.file).with_context(describe_read_error)?);
     let mut bytes = file.fill_buf().with_context(describe_read_error)?.to_vec();
     if bytes.starts_with(&EXPORT_MAGIC[..]) {
+        if arguments.value.is_some() {
+            return Err(create_claim_kind_error());
+        }
         return super::snapshot::verify_export(context, &arguments.file, membership, None, None);
     }
     // Any other file is rejected from its first bytes, however large it is.
@@ -47,20 +55,43 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         bytes.clear();
         file.read_to_end(&mut bytes).with_context(describe_read_error)?;
     }
-    let (mut value, text) =
-        verify_file(&bytes, membership).with_context(|| format!("verification of {path} failed"))?;
+    let (mut value, mut text) = verify_file(&bytes, membership, arguments.value.as_deref(), context)
+        .with_context(|| format!("verification of {path} failed"))?;
+    if let Some(value_path) = &arguments.value {
+        value["value_matches"] = true.into();
+        text += &format!("\n{} holds exactly that value", value_path.display());
+    }
     value["valid"] = true.into();
     context.print_result(&value, format!("Verified: {text}"))
 }
 
-fn verify_file(bytes: &[u8], membership: Membership) -> Result<Statement> {
+fn verify_file(
+    bytes: &[u8],
+    membership: Membership,
+    value_path: Option<&Path>,
+    context: &Context,
+) -> Result<Statement> {
     let file = ProofFile::from_bytes(bytes)?;
     let verifier = ProofVerifier::for_file(membership, &file)?;
     let membership = verifier.membership();
     Ok(match file.claim {
-        ProofClaim::Record(proof) => describe_record(&*verifier.verify_record(*proof)?, membership),
+        ProofClaim::Record(proof) => {
+            let page = verifier.verify_record(*proof)?;
+            if let Some(path) = value_path {
+                check_value(page.owner(), select_record(&page), path, context)?;
+            }
+            describe_record(&page, membership)
+        }
+        ProofClaim::StorageReceipt(proof) => {
+            let write = verifier.verify_receipt(*proof)?;
+            if let Some(path) = value_path {
+                let record = Record { header: write.header.clone(), value: None };
+                check_value(write.shard.descriptor.owner, Some(&record), path, context)?;
+            }
+            describe_receipt(&write, membership)
+        }
+        _ if value_path.is_some() => return Err(create_claim_kind_error()),
         ProofClaim::Range(proof) => describe_range(&*verifier.verify_range(proof)?, membership),
-        ProofClaim::StorageReceipt(proof) => describe_receipt(&*verifier.verify_receipt(*proof)?, membership),
         ProofClaim::Evidence(evidence) => {
             let summary = EvidenceSummary::new(&verifier.verify_evidence(evidence)?, membership);
             (
@@ -77,17 +108,54 @@ fn verify_file(bytes: &[u8], membership: Membership) -> Result<Statement> {
     })
 }
 
+fn create_claim_kind_error() -> anyhow::Error {
+    ExitCode::Usage.with_message("--value needs a file from `get --proof` or `put --receipt`")
+}
+
+/// Fails unless the file at `path` holds exactly the value of the verified `record`.
+fn check_value(owner: LabId, record: Option<&Record>, path: &Path, context: &Context) -> Result<()> {
+    let Some(Record { header, value }) = record.filter(|record| record.header.is_live) else {
+        return Err(
+            ExitCode::VerificationFailed.with_message("it proves an absence or a deletion, not a value")
+        );
+    };
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let is_equal = match compare_value_offline(header, value.as_deref(), &file)? {
+        Some(is_equal) => is_equal,
+        None => block_on(async {
+            let client = context.connect()?;
+            let object = client.open_object(client.describe_header(owner, header.clone())).await?;
+            Ok(object.compare_value(&file).await?)
+        })
+        .context("the proof holds no hashes of the plaintext, so --value must read it from the pool")?,
+    };
+    if !is_equal {
+        let message = format!(
+            "{} differs from version {} of {}",
+            path.display(),
+            header.version,
+            format_tree_key(header.key.as_bytes())
+        );
+        return Err(ExitCode::VerificationFailed.with_message(message));
+    }
+    Ok(())
+}
+
+/// Returns the version that the proof was requested for, or else the latest.
+fn select_record(page: &ProvedPage) -> Option<&Record> {
+    page.min_version.and_then(|version| page.find_version(version)).or(page.get_latest())
+}
+
 fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
     let address =
         format!("{}:{}", membership.get_lab_name(&page.owner()), format_tree_key(&page.query.range.start));
     let (head, head_text) = describe_head(page);
-    let Some(latest) = page.get_latest() else {
+    let Some((latest, Record { header, .. })) = page.get_latest().zip(select_record(page)) else {
         return (
             json!({ "kind": "absence", "address": address, "head": head }),
             format!("{address} was absent {head_text}"),
         );
     };
-    let header = &page.min_version.and_then(|version| page.find_version(version)).unwrap_or(latest).header;
     let (mut value, text) = describe_header("record", &address, header);
     value["head"] = head;
     value["latest_version"] = latest.header.version.into();

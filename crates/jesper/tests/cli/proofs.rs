@@ -1,6 +1,6 @@
 //! `verify`, `locate` and `evidence`.
 
-use jesper_client::{ReadOptions, RecordClient};
+use jesper_client::{CHUNK_BYTES, ReadOptions, RecordClient};
 use jesper_types::{Branch, ClientConfig, Conflict, Evidence, Fork, Head, Key, wire::Request};
 use serde_json::json;
 
@@ -61,6 +61,49 @@ fn proofs_verify_with_the_pool_stopped_and_fail_when_altered() {
     }
     verify_offline(&pool, "pool/pool.toml").assert_failure(6, "not a Jesper proof file");
     verify_offline(&pool, "missing.proof").assert_failure(1, "cannot read missing.proof");
+}
+
+#[test]
+fn value_option_accepts_only_the_proved_bytes() {
+    let pool = start_pool_with_records();
+    pool.run(0, &["namespace", "create", "private"]).assert_success();
+    for (address, size) in [
+        ("lab-00:raw/small", 10),
+        ("lab-00:raw/large", 2 * CHUNK_BYTES),
+        ("lab-00:private/small", 10),
+        ("lab-00:private/large", CHUNK_BYTES + 1),
+    ] {
+        let value: Vec<u8> = (0..size).map(|index| (index % 251) as u8).collect();
+        pool.run_with_stdin(0, &["put", "-", address, "--receipt", "put.proof"], &value).assert_success();
+        pool.run(0, &["get", address, "--length", "0", "--proof", "get.proof"]).assert_success();
+        pool.run_with_stdin(0, &["put", "-", address], b"next version").assert_success();
+        let truncated = &value[..size - 1];
+        let is_shared = address.contains(":raw/");
+        for (proof, is_offline) in [("get.proof", is_shared), ("put.proof", is_shared && size < CHUNK_BYTES)]
+        {
+            let arguments = ["verify", proof, "--pool", "pool/pool.toml", "--value", "copy"];
+            let run_offline = || run_jesper(&pool.get_path(""), &arguments);
+            for (contents, expected_code) in [
+                (&value[..], 0),
+                (truncated, 6),
+                (&[truncated, &[255]].concat(), 6),
+                (&[&value[..], &[0]].concat(), 6),
+                (b"next version", 6),
+            ] {
+                std::fs::write(pool.get_path("copy"), contents).unwrap();
+                let output = if is_offline { run_offline() } else { pool.run(0, &arguments) };
+                output.assert_exit_code(expected_code);
+            }
+            if !is_offline {
+                run_offline().assert_failure(2, "must read it from the pool");
+            }
+        }
+    }
+    pool.run(1, &["verify", "get.proof", "--value", "copy"]).assert_failure(8, "private namespace");
+    pool.run(1, &["get", "lab-00:raw/missing", "--proof", "absence.proof"]).assert_exit_code(3);
+    pool.run(1, &["verify", "absence.proof", "--value", "copy"]).assert_failure(6, "proves an absence");
+    pool.run(1, &["ls", "lab-00:raw/", "--proof", "range.proof"]).assert_success();
+    pool.run(1, &["verify", "range.proof", "--value", "copy"]).assert_failure(2, "--value needs");
 }
 
 #[test]
