@@ -1,32 +1,32 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
 mod completions;
-mod status;
-mod user;
-mod node;
-mod node_run;
-mod pool;
-mod lab_session;
-mod lab;
+mod demo;
+mod dev;
 mod evidence;
 mod gc;
 mod get;
 mod history;
 mod job;
+mod lab;
+mod lab_session;
 mod locate;
 mod ls;
 mod namespace;
+mod node;
+mod node_run;
+mod pool;
+mod pool_settings;
 mod put;
 mod rm;
 mod s3;
 mod snapshot;
 mod stat;
+mod status;
 mod sync;
 mod tier;
+mod user;
 mod verify;
-mod pool_settings;
-mod demo;
-mod dev;
 
 use crate::context::Context;
 

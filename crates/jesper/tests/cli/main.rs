@@ -1,15 +1,15 @@
 //! End-to-end tests of the `jesper` binary.
 
+mod administration;
 mod data;
 mod demo;
 mod dev;
-mod administration;
 mod founding;
 mod harness;
-mod status;
 mod jobs;
 mod library;
 mod privacy;
 mod proofs;
 mod snapshots;
+mod status;
 mod sync;
