@@ -18,7 +18,8 @@ pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64
     let started_at = Instant::now();
     let keys = workload.list_shard_boundaries(shard_count).map(|name| Key::new(&workload.namespace, name));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
-    let owners = (0..workload.get_lab_count()).skip(workload.part as usize).step_by(workload.parts as usize);
+    let owners =
+        (0..workload.get_owner_count()).skip(workload.part as usize).step_by(workload.parts as usize);
     try_join_all(owners.map(async |owner| {
         let client = pool.get_client(owner)?.records();
         let split_and_move = async {

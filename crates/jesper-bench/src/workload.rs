@@ -55,6 +55,9 @@ pub struct Workload {
     /// Number of labs [default: 8, or all labs of an existing pool]
     #[arg(long)]
     pub labs: Option<usize>,
+    /// Only the first N labs own records [default: all]
+    #[arg(long, value_name = "N")]
+    pub owners: Option<std::num::NonZeroUsize>,
     /// Updates per second over all parts; reads and tasks come on top [default: 2000; bulk: 200]
     #[arg(long)]
     pub rate: Option<f64>,
@@ -114,6 +117,10 @@ impl Workload {
         self.labs.unwrap_or(8)
     }
 
+    pub fn get_owner_count(&self) -> usize {
+        self.owners.map_or(usize::MAX, usize::from).min(self.get_lab_count())
+    }
+
     /// Returns this part's share of the preloaded records, all scheduled at time 0.
     pub fn generate_preload(&self) -> impl Iterator<Item = TraceLine> + use<> {
         let mut generator = Generator::new(Self { seed: !self.seed, ..self.clone() });
@@ -139,7 +146,7 @@ impl Workload {
 
     /// Returns the first key of each of an owner's shards, if the pool has about `shard_count` equal ones.
     pub fn list_shard_boundaries(&self, shard_count: u64) -> impl Iterator<Item = String> {
-        let count = shard_count.div_ceil(self.get_lab_count() as u64).max(1);
+        let count = shard_count.div_ceil(self.get_owner_count() as u64).max(1);
         (0..count).map(move |index| format!("data/{:016x}", u64::MAX / count * index))
     }
 
@@ -169,7 +176,7 @@ impl Workload {
     }
 
     fn get_preloaded_keys_per_owner(&self) -> u64 {
-        self.preload.div_ceil(self.get_lab_count() as u64).max(1)
+        self.preload.div_ceil(self.get_owner_count() as u64).max(1)
     }
 }
 
@@ -224,7 +231,7 @@ impl Generator {
             rng,
             clock_us: 0.0,
             duration_us: workload.duration.as_micros() as u64,
-            cumulative_owner_shares: compute_cumulative_shares(workload.get_lab_count(), busiest_share),
+            cumulative_owner_shares: compute_cumulative_shares(workload.get_owner_count(), busiest_share),
             key_ranks: Zipf::new(key_count as f64, key_exponent).expect("key_count is positive"),
             append_counts: vec![0; workload.get_lab_count()],
             task_count: 0,
