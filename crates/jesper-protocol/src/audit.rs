@@ -33,6 +33,8 @@ const RETRY_INTERVAL: u64 = 2 * SECOND;
 const AUDIT_DEADLINE: u64 = 3 * SECOND;
 /// A challenge fails after this many unanswered attempts while the peer is reachable.
 const MAX_ATTEMPT_COUNT: u64 = 30;
+/// A node stays suspect for this long after its last failed audit.
+const FAILED_AUDIT_LIFETIME: u64 = 24 * 3600 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Auditor {
@@ -55,6 +57,7 @@ struct Challenge {
 impl Auditor {
     pub fn handle_tick(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         let now = context.now;
+        context.failed_audits.retain(|_, suspicion| now.abs_diff(suspicion.since) < FAILED_AUDIT_LIFETIME);
         self.withheld.retain(|_, (_, time)| now.abs_diff(*time) < AUDIT_DEADLINE);
         context.withheld_transfers.retain(|_, time| now.abs_diff(*time) < AUDIT_DEADLINE / 3);
         if context.poll_interval(&mut self.retried_at, RETRY_INTERVAL) {
@@ -116,7 +119,8 @@ impl Auditor {
                 if local.descriptor().has_replica_node(&node)
                     && let Some((stored, _)) = read_value(context, &shard, &record)
                 {
-                    self.challenges.remove(&(shard, node));
+                    // Replacing an overdue challenge would restart its deadline, so that it never fails.
+                    self.challenges.retain(|key, pending| *key != (shard, node) || pending.attempt_count > 1);
                     self.start_challenge(context, local, node, vec![stored.header]);
                 }
             }

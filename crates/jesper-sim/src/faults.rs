@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_store::MemoryDisk;
+use jesper_store::{Disk, MemoryDisk};
 use jesper_types::{NodeEntry, NodeList, NodeState, SecretKey, wire::Request};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -116,10 +116,7 @@ impl Simulation {
             Fault::FullDisk => {
                 node.disk.set_capacity(node.disk.get_used_bytes() + choose_value(rng, [0, 20_000, 1 << 40]))
             }
-            Fault::BitFlip => {
-                (node.has_flipped_bits, node.has_lost_data) = (true, true);
-                node.disk.flip_random_bit();
-            }
+            Fault::BitFlip => self.flip_disk_bit(index),
             Fault::EmptyDisk => {
                 let disk = MemoryDisk::new(rng.random());
                 self.replace_disk(index, disk, duration);
@@ -216,6 +213,23 @@ impl Simulation {
         self.run_for(50 * MILLISECOND)?;
         self.restart_node(index, false, max_delay);
         Ok(())
+    }
+
+    /// A flip in the last batch passes for a torn write if a power loss also drops the unsynced marker
+    /// after it. That is an undetected rollback, so only the lab that counts as the liar may suffer it.
+    fn flip_disk_bit(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        if self.config.threat != Threat::OldDisks(node.lab) {
+            if node.process.is_none() || node.has_failing_disk {
+                return;
+            }
+            let sync_files = || {
+                node.disk.list_files()?.iter().try_for_each(|file| node.disk.open_file(&file.name)?.sync())
+            };
+            sync_files().expect("the disk is not failing");
+        }
+        (node.has_flipped_bits, node.has_lost_data) = (true, true);
+        node.disk.flip_random_bit();
     }
 
     fn replace_disk(&mut self, index: usize, disk: MemoryDisk, max_delay: u64) {

@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, builder::PossibleValuesParser};
 use jesper_sim::{Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
-use jesper_types::sabotage::Rule;
+use jesper_types::sabotage::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
 
 #[global_allocator]
@@ -35,6 +35,12 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if !HAS_SWITCHES {
+        eprintln!(
+            "error: the simulator does not work in the release profile; build it with --profile simulation"
+        );
+        return ExitCode::from(2);
+    }
     let seeds = (0..arguments.count)
         .into_par_iter()
         .with_max_len(1)

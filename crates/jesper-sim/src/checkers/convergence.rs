@@ -1,9 +1,9 @@
 //! The last phase of a run: after healing, the pool must serve every call and restore five copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_client::ReadOptions;
-use jesper_types::{Directory, KeyRange, LabId, Member, Shard};
+use jesper_types::{Directory, Key, KeyRange, LabId, Member, Shard};
 
 use super::{
     CheckResult,
@@ -12,7 +12,7 @@ use super::{
     history::{Chains, check_history},
 };
 use crate::{
-    client::{Action, Call, Read},
+    client::{Action, Read},
     config::Threat,
     faults::MAX_FAULTY_LABS,
     scheduler::{MILLISECOND, SECOND},
@@ -29,11 +29,12 @@ impl Simulation {
         self.check_convictions()?;
         self.check_stored_forks()?;
         self.heal_faults()?;
+        let directory = self.merge_directories()?;
         if matches!(self.config.threat, Threat::LyingLab(_))
             && self.nodes.iter().all(|node| !node.has_lost_data)
         {
             // Four honest replicas are up, so the liar cannot prevent progress.
-            self.write_to_each_shard(0)?;
+            self.write_to_each_shard(0, &directory)?;
             self.read_final_chains()?;
         }
         self.nodes.iter_mut().for_each(|node| node.liar = None);
@@ -47,8 +48,9 @@ impl Simulation {
                 self.wait_for_call(index)?;
             }
         }
+        let directory = self.merge_directories()?;
         for lab in 0..self.config.owner_count {
-            self.write_to_each_shard(lab)?;
+            self.write_to_each_shard(lab, &directory)?;
         }
         let chains = self.read_final_chains()?;
 
@@ -83,50 +85,67 @@ impl Simulation {
         Ok(directory)
     }
 
-    /// Repeats the action from `create_action` until it succeeds.
-    pub fn retry_call(
+    /// Makes one call per key, concurrently, and repeats each until it succeeds. Returns their history indexes.
+    pub fn retry_calls(
         &mut self,
         client: usize,
         owner: LabId,
-        create_action: impl Fn(&mut Self) -> Action,
-    ) -> CheckResult<&Call> {
+        keys: &[Key],
+        create_action: fn(&mut Self, Key) -> Action,
+    ) -> CheckResult<BTreeMap<Key, usize>> {
+        let mut succeeded = BTreeMap::new();
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
             simulation.resume_forked_shards();
-            let action = create_action(simulation);
-            let kind = if matches!(action, Action::Write(_)) { "write" } else { "read" };
-            let call = simulation.run_call(client, owner, action)?;
-            let failure = call.get_error().map(|error| format!("a {kind} still fails: {error}"));
-            Ok(failure.or_else(|| call.is_labelled_stale().then(|| "a read is still stale".into())))
+            let mut calls = Vec::new();
+            for key in keys.iter().filter(|key| !succeeded.contains_key(*key)) {
+                let action = create_action(simulation, key.clone());
+                calls.push((key, simulation.start_call(client, owner, action)?));
+            }
+            let mut failure = None;
+            for (key, index) in calls {
+                let call = simulation.wait_for_call(index)?;
+                match call.get_error() {
+                    Some(error) => failure = Some(format!("call {index} still fails: {error}")),
+                    None if call.is_labelled_stale() => {
+                        failure = Some(format!("call {index} is still stale"))
+                    }
+                    None => drop(succeeded.insert(key.clone(), index)),
+                }
+            }
+            Ok(failure)
         })?;
-        Ok(self.history.last().expect("a call was made"))
+        Ok(succeeded)
     }
 
-    fn write_to_each_shard(&mut self, lab: usize) -> CheckResult {
-        let (client, owner, directory) =
-            (self.add_client(lab), self.pool.labs[lab].id, self.merge_directories()?);
+    pub fn create_put_action(&mut self, key: Key) -> Action {
+        Action::Write(self.create_put(key))
+    }
+
+    fn write_to_each_shard(&mut self, lab: usize, directory: &Directory) -> CheckResult {
+        let (client, owner) = (self.add_client(lab), self.pool.labs[lab].id);
         let mut keys = Vec::from_iter((0..self.config.key_count).map(create_key));
         keys.dedup_by_key(|key| directory.find_shard(&owner, key.as_bytes()).map(|shard| shard.id));
-        for key in keys {
-            self.retry_call(client, owner, |simulation| Action::Write(simulation.create_put(key.clone())))?;
-        }
-        Ok(())
+        self.retry_calls(client, owner, &keys, Self::create_put_action).map(drop)
     }
 
     /// Reads the history of every key that a client tried to write, through a client without state.
     fn read_final_chains(&mut self) -> CheckResult<Chains> {
-        let keys: BTreeSet<_> = self
-            .history
-            .iter()
-            .filter_map(|call| Some((call.owner, call.get_write()?.key.clone())))
-            .collect();
+        let mut written_keys: BTreeMap<LabId, BTreeSet<Key>> = BTreeMap::new();
+        for call in &self.history {
+            written_keys
+                .entry(call.owner)
+                .or_default()
+                .extend(call.get_write().map(|write| write.key.clone()));
+        }
         let client = self.add_client(self.pool.labs.len() - 1);
+        let create_read = |_: &mut Self, key| Action::Read(Read::History(key), ReadOptions::default());
         let mut chains = Chains::new();
-        for (owner, key) in keys {
-            let call = self.retry_call(client, owner, |_| {
-                Action::Read(Read::History(key.clone()), ReadOptions::default())
-            })?;
-            let records = &call.get_page().expect("the read succeeded").records;
-            chains.insert((owner, key), records.iter().rev().map(|record| record.header.clone()).collect());
+        for (owner, keys) in written_keys {
+            for (key, index) in self.retry_calls(client, owner, &Vec::from_iter(keys), create_read)? {
+                let records = &self.history[index].get_page().expect("the read succeeded").records;
+                chains
+                    .insert((owner, key), records.iter().rev().map(|record| record.header.clone()).collect());
+            }
         }
         Ok(chains)
     }

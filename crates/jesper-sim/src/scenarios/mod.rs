@@ -8,7 +8,7 @@ mod seals;
 
 use jesper_client::ReadOptions;
 use jesper_protocol::PeerMessage;
-use jesper_types::REPLICA_COUNT;
+use jesper_types::{Key, REPLICA_COUNT};
 
 use crate::{
     Options, Statistics,
@@ -93,23 +93,27 @@ impl Scenario {
 impl Simulation {
     fn try_put(&mut self) -> CheckResult<&Call> {
         self.reset_client(0);
-        let action = create_put_action(self);
+        let action = self.create_put_action(create_key(0));
         self.run_call(0, self.pool.labs[0].id, action)
     }
 
     fn try_get(&mut self) -> CheckResult<&Call> {
         self.reset_client(0);
-        self.run_call(0, self.pool.labs[0].id, create_get_action())
+        self.run_call(0, self.pool.labs[0].id, create_get_action(create_key(0)))
     }
 
     fn require_put(&mut self) -> CheckResult<&Call> {
-        self.reset_client(0);
-        self.retry_call(0, self.pool.labs[0].id, create_put_action)
+        self.require_call(Self::create_put_action)
     }
 
     fn require_get(&mut self) -> CheckResult<&Call> {
+        self.require_call(|_, key| create_get_action(key))
+    }
+
+    fn require_call(&mut self, create_action: fn(&mut Self, Key) -> Action) -> CheckResult<&Call> {
         self.reset_client(0);
-        self.retry_call(0, self.pool.labs[0].id, |_| create_get_action())
+        self.retry_calls(0, self.pool.labs[0].id, &[create_key(0)], create_action)?;
+        Ok(self.history.last().expect("a call was made"))
     }
 
     /// Isolates every node except `connected`.
@@ -148,10 +152,6 @@ impl Simulation {
     }
 }
 
-fn create_put_action(simulation: &mut Simulation) -> Action {
-    Action::Write(simulation.create_put(create_key(0)))
-}
-
-fn create_get_action() -> Action {
-    Action::Read(Read::Get(create_key(0)), ReadOptions::default())
+fn create_get_action(key: Key) -> Action {
+    Action::Read(Read::Get(key), ReadOptions::default())
 }
