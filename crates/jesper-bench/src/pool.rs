@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use crate::resources::{UsageSamples, fetch_sent_bytes};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
+const CONNECT_CONCURRENCY: usize = 512;
 const ROUTE_FETCH_CONCURRENCY: usize = 32;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -102,6 +103,18 @@ impl Pool {
         };
         let counts = stream::iter(&self.clients).map(count_shards).buffer_unordered(ROUTE_FETCH_CONCURRENCY);
         counts.collect::<Vec<_>>().await.iter().sum()
+    }
+
+    /// Has the client of each of `labs` send one trivial request to every node. Nodes may be down.
+    pub async fn connect_to_all_nodes(&self, labs: &[usize]) {
+        let nodes: Vec<_> = self.get_observer().get_membership().list_nodes().collect();
+        let pairs = labs.iter().flat_map(|&lab| nodes.iter().map(move |&node| (lab, node)));
+        let connect = async |(lab, node): (usize, NodeId)| {
+            let request =
+                jesper_types::wire::Request::Routes { shard: Default::default(), range: KeyRange::full() };
+            let _ = self.clients[lab].records().call_node(node, request).await;
+        };
+        stream::iter(pairs).for_each_concurrent(CONNECT_CONCURRENCY, connect).await;
     }
 
     pub async fn apply_fault(self: &Arc<Self>, fault: &Fault) -> Result<()> {

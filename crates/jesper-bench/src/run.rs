@@ -36,6 +36,15 @@ pub struct RunArguments {
     /// First split the owners' key spaces into this many shards in total
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
     shards: Option<u64>,
+    /// Do not write the --preload records, because an earlier run on this pool has
+    #[arg(long, requires = "directory")]
+    skip_preload: bool,
+    /// Connect to every node before the measurement, as long-running clients have
+    #[arg(long)]
+    warm_connections: bool,
+    /// First split the owners' key spaces into this many shards in total
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    shards: Option<u64>,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
@@ -104,7 +113,11 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     }
     let mut history = preload_records(&executor, &workload).await?;
     let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
-    pool.fetch_routes(&Vec::from_iter(BTreeSet::from_iter(readers))).await;
+    let readers = Vec::from_iter(BTreeSet::from_iter(readers));
+    pool.fetch_routes(&readers).await;
+    if arguments.warm_connections {
+        pool.connect_to_all_nodes(&readers).await;
+    }
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
     if let Some(start_at) = arguments.pacing.start_at {
         ensure!(

@@ -4,6 +4,7 @@
 //! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance.
 
 mod batching;
+mod contention;
 mod driver;
 mod inbox;
 mod interceptor;

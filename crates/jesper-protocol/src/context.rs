@@ -61,6 +61,7 @@ pub(crate) struct Context {
     pub transfer_budget: i64,
     /// The value bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
+    pub min_commit_interval: u64,
     pub is_stopping: bool,
 }
 
@@ -93,6 +94,7 @@ impl Context {
             penalized_labs: Default::default(),
             transfer_budget: 0,
             pending_write_bytes: 0,
+            min_commit_interval: 0,
             is_stopping: false,
         }
     }

@@ -158,6 +158,11 @@ impl Core {
         self.context.set_tiers(tiers);
     }
 
+    /// Sets the least time between two commits of one shard that are in flight together.
+    pub fn set_min_commit_interval(&mut self, interval: std::time::Duration) {
+        self.context.min_commit_interval = interval.as_micros() as u64;
+    }
+
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
     pub fn begin_shutdown(&mut self, now: Timestamp) {
         (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);

@@ -133,7 +133,9 @@ impl LocalShard {
     /// Returns when the queued writes may be committed, unless they wait for a certificate.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
-        let interval = (writer.latency / COMMITS_PER_ROUND_TRIP).min(MAX_COMMIT_INTERVAL);
+        let interval = (writer.latency / COMMITS_PER_ROUND_TRIP)
+            .min(MAX_COMMIT_INTERVAL)
+            .max(context.min_commit_interval);
         let previous = writer.pipeline.back().filter(|pending| {
             !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval)
         });
