@@ -18,7 +18,7 @@ async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_fr
     let target = Target { key: node.id.key.0, address: membership.get_node_address(&node.id).unwrap() };
 
     let outsider = RecordClient::new((*membership).clone(), client.lab(), &SecretKey::generate());
-    assert_error_contains(outsider.get_node_status(node.id).await, "not a member of the pool");
+    assert_error_contains(outsider.get_node_status(node.id).await, "is not in the node list");
 
     let other_pool = Identity::new(member.secret_key.seed(), [9; 32], member.lab.to_credential());
     let response =

@@ -27,7 +27,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum NodeCommand {
     /// Run a node in the foreground until SIGTERM or SIGINT
-    Run(super::node_run::Arguments),
+    Run(Box<super::node_run::Arguments>),
     /// Create a node's directory and add the node to the lab
     Add(Box<AddArguments>),
     /// Change a node's advertised address or weight, or cancel its drain
@@ -105,7 +105,7 @@ struct NodeChanges {
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     match arguments.command {
-        NodeCommand::Run(arguments) => super::node_run::run(arguments, context),
+        NodeCommand::Run(arguments) => super::node_run::run(*arguments, context),
         NodeCommand::Add(arguments) => block_on(add_node(*arguments, context)),
         NodeCommand::Set { node, changes } => block_on(change_node(node, changes, context)),
         NodeCommand::Drain { node, wait } => block_on(drain_node(node, wait, context)),

@@ -27,14 +27,16 @@ pub fn run(arguments: Arguments, _: &Context) -> Result<()> {
 }
 
 pub(super) fn start_logging(filter: Targets) {
-    let format = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
+    let format = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal());
     // A full disk fails writes to a log file, and reporting that on stderr would panic.
     tracing_subscriber::registry().with(format.log_internal_errors(false)).with(filter).init();
 }
 
 pub(super) async fn wait_for_stop_signal() {
-    let [mut terminate, mut interrupt] =
-        [SignalKind::terminate(), SignalKind::interrupt()].map(|kind| signal(kind).expect("the signal can be handled"));
+    let [mut terminate, mut interrupt] = [SignalKind::terminate(), SignalKind::interrupt()]
+        .map(|kind| signal(kind).expect("the signal can be handled"));
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
