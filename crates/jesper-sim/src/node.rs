@@ -229,6 +229,12 @@ impl Simulation {
             return self.handle_store_error(index, &error);
         }
         process.core.flush(node_time);
+        let is_first_incarnation = process.core.ledger().incarnation() == 0;
+        ensure!(
+            is_first_incarnation || node.has_lost_data,
+            Robustness,
+            "Node({index}) took a new incarnation on an intact disk"
+        );
         if let Some(batch) = process.core.ledger_mut().take_write_batch() {
             let latency =
                 self.rng.random_range(self.config.fsync_latency / 2..=2 * self.config.fsync_latency);

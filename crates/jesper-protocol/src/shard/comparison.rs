@@ -29,8 +29,8 @@ pub(super) struct Comparison {
     pub reports: BTreeMap<NodeId, (Arc<Report>, Timestamp)>,
     /// While recovering: the certified counter in each member's first report.
     recovery: Option<BTreeMap<NodeId, Option<Counter>>>,
-    /// A valid receipt of this member names a head that it does not have.
-    has_lost_receipted_head: bool,
+    /// A valid receipt of this member names a head whose commit it no longer has.
+    pub has_lost_receipted_head: bool,
     sent_at: Timestamp,
     sent_counter: Option<Counter>,
     /// The certified counter in the previous round.

@@ -83,6 +83,7 @@ impl LocalShard {
             }
             Some(_) => FetchReply::Refused,
         };
+        self.comparison.has_lost_receipted_head |= self.has_unrepairable_tail(context);
         self.send(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 
@@ -108,6 +109,13 @@ impl LocalShard {
             }
             self.send_pages(context, node);
         }
+    }
+
+    /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
+    pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
+        let tail_length = self.get_state(context).next_sequence() - self.get_settled_length(context);
+        self.writer.as_ref().is_some_and(|writer| writer.is_stalled(context))
+            && (self.list_tail_commits(context).len() as u64) < tail_length
     }
 
     fn send_pages(&mut self, context: &mut Context, to: NodeId) {

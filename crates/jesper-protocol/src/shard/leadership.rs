@@ -56,6 +56,9 @@ impl LocalShard {
 
     /// Ends this node's term or campaign because its incarnation changed.
     pub fn resign(&mut self, context: &mut Context) {
+        if self.has_unrepairable_tail(context) {
+            self.discard_copy(context);
+        }
         self.stop_writer(context, "the writer's disk was older than its own statements");
         self.abandon_campaign(context);
         self.tail.last_receipt = None;

@@ -53,6 +53,8 @@ pub fn restore_writer_from_backup(
 pub fn run_two_copies_of_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     let (original, copy) = (writers[0], simulation.nodes.len());
     simulation.config.threat = Threat::OldDisks(0);
+    // Each copy's disk lacks what the other one writes.
+    simulation.nodes[original].has_lost_data = true;
     simulation.add_node(0, original)?;
     simulation.nodes[copy].backup = Some(simulation.nodes[original].disk.copy_disk());
     simulation.restore_or_create_backup(copy);
