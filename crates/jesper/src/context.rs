@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use tokio::runtime::Builder;
 
 use crate::exit::ExitCode;
 
@@ -36,7 +37,19 @@ impl Context {
 
 /// Runs `future` to completion on a new multi-threaded runtime.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
+    run_runtime(&mut Builder::new_multi_thread(), future)
+}
+
+/// As [`block_on`], for a command that mostly waits. Starting a thread per core would dominate its run time.
+pub fn block_on_io<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    const MAX_IO_THREADS: usize = 4;
+    let thread_count =
+        std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_IO_THREADS));
+    run_runtime(Builder::new_multi_thread().worker_threads(thread_count), future)
+}
+
+fn run_runtime<T>(builder: &mut Builder, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = builder.enable_all().build().context("cannot start the async runtime")?;
     let result = runtime.block_on(future);
     // A blocking read of stdin must not delay the exit.
     runtime.shutdown_background();

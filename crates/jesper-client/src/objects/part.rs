@@ -169,7 +169,9 @@ impl Upload {
 pub(super) async fn read_chunk(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
     let mut buffer = Vec::with_capacity(CHUNK_BYTES + ENCRYPTION_OVERHEAD).limit(CHUNK_BYTES);
     while buffer.has_remaining_mut() && reader.read_buf(&mut buffer).await? > 0 {}
-    Ok(buffer.into_inner().into())
+    let buffer = buffer.into_inner();
+    // Hundreds of concurrent small values must not each keep a chunk's allocation.
+    Ok(if buffer.len() < CHUNK_BYTES / 2 { Bytes::copy_from_slice(&buffer) } else { buffer.into() })
 }
 
 /// Removes the oldest task if it has finished or if no further task may start.

@@ -23,13 +23,12 @@ pub(super) struct WaitingRead {
     received_at: Timestamp,
 }
 
-/// Where a full history page ended, so that the next page does not walk the chain again.
+/// Where a full history page ended, so that a later page does not walk the chain again.
 #[derive(Clone, Copy)]
 pub(super) struct HistoryCursor {
     /// The key's latest link at the time. The cursor applies only to a walk that reaches it.
     latest: RecordLocation,
     next: RecordLocation,
-    next_hash: Hash,
 }
 
 impl WaitingRead {
@@ -200,7 +199,7 @@ fn read_records(
     };
     let mut next = locations.first().copied();
     let mut latest = None;
-    let cursor = cursors.iter().rfind(|cursor| Some(cursor.next_hash) == start).copied();
+    let (mut has_jumped, mut skipped) = (false, None);
     while let Some(location) = next.filter(|_| records.len() < MAX_PAGE_ENTRIES as usize) {
         let stored = ledger.read_record(location)?;
         let is_removed =
@@ -214,15 +213,19 @@ fn read_records(
                 value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
                 header: stored.header,
             });
-        } else if let Some(cursor) = cursor.filter(|cursor| cursor.latest == location) {
-            next = Some(cursor.next);
+        } else if !has_jumped && let Some(cursor) = cursors.iter().rfind(|cursor| cursor.latest == location) {
+            has_jumped = true;
+            skipped = next.replace(cursor.next);
+        } else {
+            // If `start` does not follow the cursor, it is among the skipped links.
+            next = next.or_else(|| skipped.take());
         }
     }
-    if let Some((next, next_hash)) = next.zip(records.last().and_then(|record| record.header.previous)) {
+    if let Some(next) = next {
         if cursors.len() == MAX_HISTORY_CURSORS {
             cursors.remove(0);
         }
-        cursors.push(HistoryCursor { latest: locations[0], next, next_hash });
+        cursors.push(HistoryCursor { latest: locations[0], next });
     }
     Ok(records)
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use jesper_client::DEFAULT_UPLOAD_IDLE_TIMEOUT;
 use serde_json::json;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::output::format_bytes;
 
 #[derive(clap::Args)]
@@ -17,7 +17,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> Result<()> {
-    block_on(async {
+    block_on_io(async {
         let client = context.connect()?;
         let upload_bytes =
             client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;

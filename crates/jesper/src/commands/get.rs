@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use jesper_client::{Address, GetOptions, Object, ProofClaim};
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::output::{convert_stdout_error, print_json};
 use crate::output_file::{OutputFile, write_proof_file};
 use crate::progress::create_byte_progress;
@@ -44,7 +44,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    block_on(async {
+    block_on_io(async {
         let object = open_object(&arguments, context).await?;
         let is_stale = arguments.allow_stale && object.is_stale;
         if is_stale {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use jesper_client::{Address, Consistency, MissingState, ObjectError, ProofClaim, Version};
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::output_file::write_proof_file;
 use crate::rows::{ObjectRow, RowPrinter};
 
@@ -22,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Context) -> Result<()> {
-    let versions = block_on(async {
+    let versions = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;
         let page =

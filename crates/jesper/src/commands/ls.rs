@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof};
 use jesper_types::{Key, KeyRange};
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output_file::write_proof_file;
 use crate::rows::{ObjectRow, RowPrinter};
@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             .with_message("--proof needs a non-empty key range: check --start, --end and --limit"));
     }
     let mut printer = RowPrinter::new(context);
-    block_on(async {
+    block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&owner).await?;
         if let Some(name) = snapshot {

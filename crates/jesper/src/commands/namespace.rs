@@ -6,7 +6,7 @@ use anyhow::Result;
 use jesper_client::{Namespace, Visibility};
 use serde::Serialize;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::rows::format_time;
 
 #[derive(clap::Args)]
@@ -56,7 +56,7 @@ struct NamespaceRow {
 }
 
 pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
-    block_on(async {
+    block_on_io(async {
         let client = context.connect()?;
         let namespace = match command {
             Command::Create { name, shared, retention } => {

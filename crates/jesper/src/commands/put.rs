@@ -7,7 +7,7 @@ use jesper_client::{Address, Metadata, PutOptions};
 use jesper_types::wire::Condition;
 use tokio::io::AsyncRead;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::output_file::write_proof_file;
 use crate::progress::create_byte_progress;
 use crate::rows::print_saved;
@@ -37,7 +37,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let condition =
         if if_absent { Condition::NotLive } else { if_version.map_or(Condition::Always, Condition::Version) };
     let metadata = Metadata { user: metadata.into_iter().collect(), ..Metadata::default() };
-    block_on(async {
+    block_on_io(async {
         let client = context.connect_as_owner(&address).await?;
         let (reader, size): (Box<dyn AsyncRead + Unpin>, _) = if file.as_os_str() == "-" {
             (Box::new(tokio::io::stdin()), None)

@@ -8,7 +8,7 @@ use jesper_types::{Key, KeyRange};
 use serde_json::json;
 
 use crate::connection::build_directory_prefix;
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::escape_control_characters;
 use crate::rows::print_saved;
@@ -36,7 +36,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    block_on(async {
+    block_on_io(async {
         let client = context.connect_as_owner(&arguments.address).await?;
         if arguments.recursive || arguments.dry_run {
             return remove_matches(&arguments, context, &client).await;

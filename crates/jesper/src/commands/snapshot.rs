@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::sync::prepare_destination;
 use crate::connection::resolve_owner;
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::{escape_control_characters, format_bytes};
 use crate::output_file::OutputFile;
@@ -79,18 +79,18 @@ struct SnapshotRow {
 
 pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
     match command {
-        Command::Create { name, namespace } => block_on(async {
+        Command::Create { name, namespace } => block_on_io(async {
             let client = context.connect()?;
             let info = client.create_snapshot(&name, namespace.as_deref()).await?;
             let row = SnapshotRow::new(&info, &client.records().get_membership());
             context.print_result(&row, row.format_text())
         }),
-        Command::List { owner } => block_on(list_snapshots(context, owner.as_deref())),
-        Command::Delete { name } => block_on(async {
+        Command::List { owner } => block_on_io(list_snapshots(context, owner.as_deref())),
+        Command::Delete { name } => block_on_io(async {
             context.connect()?.delete_snapshot(&name).await?;
             context.print_result(&serde_json::json!({ "name": name }), format!("deleted snapshot {name}"))
         }),
-        Command::Export { name, owner, output, include_keys } => block_on(async {
+        Command::Export { name, owner, output, include_keys } => block_on_io(async {
             let client = context.connect()?;
             let snapshot =
                 client.open_snapshot(resolve_owner(&client, owner.as_deref()).await?, &name).await?;

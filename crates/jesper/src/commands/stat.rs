@@ -3,7 +3,7 @@
 use anyhow::Result;
 use jesper_client::Address;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::output::{print_json, print_table};
 use crate::rows::ObjectRow;
 
@@ -14,7 +14,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
-    let info = block_on(async {
+    let info = block_on_io(async {
         let client = context.connect()?;
         Ok(client.get_info(client.records().resolve_lab(&address.owner).await?, &address.key).await?)
     })?;

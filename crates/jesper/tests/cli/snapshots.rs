@@ -166,3 +166,26 @@ fn a_purge_frees_quota_and_disk() {
     wait_until("the quota admits a put", || put_file() == Some(0));
     wait_until("no disk holds the purged value", || count_nodes_storing(&pool, &value[..64]) == 0);
 }
+
+#[tokio::test]
+async fn snapshots_and_chunks_span_shards() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let split_before = async |namespace, name| {
+        let key = Key::new(namespace, name).unwrap();
+        let shard = client.records().locate(client.lab(), key.as_bytes()).await.unwrap().shard;
+        client.records().split_shard(&shard, Some(key.as_bytes())).await.unwrap();
+    };
+    let large = generate_bytes(1, 8 * CHUNK_BYTES);
+    pool.put_value("raw/a", "a");
+    split_before("raw", "m").await;
+    split_before("_chunks", "8").await;
+    pool.put_value("raw/z", &large);
+    pool.run_line(0, "snapshot create paper").assert_success();
+    split_before("raw", "b").await;
+    pool.run_line(0, "rm -r lab-00:raw").assert_success();
+    pool.run_line(1, "snapshot export paper --owner lab-00 -o export").assert_success();
+    pool.run_line(1, "verify export --pool pool/pool.toml").assert_success();
+    pool.run_line(1, "snapshot verify export --pool pool/pool.toml --extract copy").assert_success();
+    assert!(Vec::from_iter(read_tree(&pool.get_path("copy")).into_values()) == [b"a".to_vec(), large]);
+}

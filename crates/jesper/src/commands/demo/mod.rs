@@ -11,7 +11,7 @@ use jesper_client::{Client, ProofVerifier};
 use jesper_types::{ClientConfig, Membership, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 
 const LAB_COUNT: usize = 8;
 /// Long enough for a slow or busy machine.
@@ -32,7 +32,7 @@ struct Demo<'a> {
 }
 
 pub fn run(Arguments {}: Arguments, context: &Context) -> Result<()> {
-    block_on(async {
+    block_on_io(async {
         // The handlers exist before the directory does, so that a signal cannot leave it behind.
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

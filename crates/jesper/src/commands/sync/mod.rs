@@ -19,7 +19,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::{escape_control_characters, format_bytes};
 use crate::progress::create_byte_progress;
@@ -90,7 +90,7 @@ struct TransferQueue {
 
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let Arguments { source, destination, snapshot, options } = arguments;
-    block_on(async {
+    block_on_io(async {
         let queue = match (parse_address(&source)?, parse_address(&destination)?) {
             (None, Some(_)) if snapshot.is_some() => Err(ExitCode::Usage.with_message("--snapshot needs a SOURCE in the pool")),
             (None, Some(address)) => upload::upload_directory(context, options, source.as_ref(), &address).await,
