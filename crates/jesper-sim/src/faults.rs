@@ -168,6 +168,7 @@ impl Simulation {
         let Some(backup) = node.backup.take() else { return node.backup = Some(node.disk.copy_disk()) };
         self.trace_event(|| format!("fault OldDisk on Node({index})"));
         self.statistics.increment("fault: OldDisk");
+        self.nodes[index].has_old_disk = true;
         self.replace_disk(index, backup, SECOND / 2);
     }
 

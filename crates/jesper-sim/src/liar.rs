@@ -115,6 +115,7 @@ impl Simulation {
     /// If node `index` lies, receipts any commit without storing it, and promises any term with an empty log.
     pub fn send_false_vote(&mut self, index: usize, packet: &Packet) {
         if let Some(message) = self.create_false_vote(index, packet) {
+            self.nodes[index].has_lied = true;
             self.send_packet(Packet {
                 source: packet.destination,
                 destination: packet.source,

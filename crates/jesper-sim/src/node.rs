@@ -43,6 +43,8 @@ pub struct Node {
     pub has_flipped_bits: bool,
     /// Whether a fault has ever removed or changed synced data.
     pub has_lost_data: bool,
+    pub has_old_disk: bool,
+    pub has_lied: bool,
     pub is_destroyed: bool,
     pub sent_message_count: u64,
 }
@@ -83,6 +85,8 @@ impl Simulation {
             has_failing_disk: false,
             has_flipped_bits: false,
             has_lost_data: false,
+            has_old_disk: false,
+            has_lied: false,
             is_destroyed: false,
             sent_message_count: 0,
         });
@@ -229,9 +233,11 @@ impl Simulation {
             return self.handle_store_error(index, &error);
         }
         process.core.flush(node_time);
+        // A liar receipts commits that its disk lacks, which its own core takes for a rollback.
+        let is_faulty = node.has_lost_data || node.has_lied;
         let is_first_incarnation = process.core.ledger().incarnation() == 0;
         ensure!(
-            is_first_incarnation || node.has_lost_data,
+            is_first_incarnation || is_faulty,
             Robustness,
             "Node({index}) took a new incarnation on an intact disk"
         );

@@ -40,7 +40,8 @@ impl Simulation {
             _ => return Ok(()),
         };
         let promised = self.statements.promised_terms.insert((*shard, member), term);
-        let may_forget = matches!(self.config.threat, Threat::OldDisks(lab) | Threat::LyingLab(lab) if lab == self.nodes[index].lab);
+        let node = &self.nodes[index];
+        let may_forget = node.has_old_disk || self.config.threat == Threat::OldDisks(node.lab);
         ensure!(
             promised <= Some(term) || may_forget,
             PromiseKeeping,
