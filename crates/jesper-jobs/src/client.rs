@@ -26,7 +26,7 @@ const MAX_CONCURRENT_READS: usize = 16;
 /// The jobs of the client's own lab.
 #[derive(Clone)]
 pub struct JobClient {
-    store: JobStore,
+    pub(crate) store: JobStore,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -38,6 +38,7 @@ pub enum JobState {
     Completed,
     Failed,
     Cancelled,
+    Deleted,
 }
 
 #[derive(Clone, Debug)]
@@ -85,6 +86,11 @@ impl JobClient {
         let id = header.compute_job_id();
         match self.get_status(id).await {
             Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {}
+            Ok(JobStatus { state: JobState::Deleted, .. }) => {
+                return Err(JobError::Invalid(
+                    "this job was deleted, and its tasks cannot be accepted twice; use another --name".into(),
+                ));
+            }
             Ok(_) => return Ok(id),
             Err(JobError::NotFound(_)) => {
                 self.store.write_record(JobRecord::Spec(id), &spec, Condition::Always).await?
@@ -97,6 +103,7 @@ impl JobClient {
             options: request.options,
             submitted_at: get_system_time(),
             outcome: None,
+            is_deleted: false,
         };
         self.store.write_record(JobRecord::Summary(id), &summary, Condition::Always).await?;
         self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
@@ -221,7 +228,7 @@ impl JobClient {
     }
 
     async fn describe_job(&self, summary: JobSummary, is_queued: bool) -> Result<JobStatus> {
-        let JobSummary { name, header, submitted_at, outcome, .. } = summary;
+        let JobSummary { name, header, submitted_at, outcome, is_deleted, .. } = summary;
         let (id, task_count) = (header.compute_job_id(), header.array.count_tasks());
         let state = if is_queued { JobState::Queued } else { JobState::Cancelled };
         let mut status = JobStatus {
@@ -234,6 +241,9 @@ impl JobClient {
             scheduler: None,
             error: None,
         };
+        if is_deleted {
+            return Ok(JobStatus { state: JobState::Deleted, ..status });
+        }
         if let Some(JobOutcome { progress, error }) = outcome {
             let state = if error.is_some() { JobState::Failed } else { JobState::Completed };
             return Ok(JobStatus { state, progress, error, ..status });

@@ -54,6 +54,8 @@ pub(crate) struct JobSummary {
     pub submitted_at: Timestamp,
     /// `None` while the job is in the queue, and after it is cancelled.
     pub outcome: Option<JobOutcome>,
+    /// The summary outlives the job's data, because the receipts keep its id from being used again.
+    pub is_deleted: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -115,6 +117,12 @@ impl JobRecord {
         let key = self.to_key();
         KeyRange::prefix(&key.as_bytes()[..key.as_bytes().len() - get_last_segment(&key).len()])
     }
+}
+
+/// Returns the ranges of all records that the tasks of `job` produce.
+pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 4] {
+    ["output", "failure", "log", "exclusion"]
+        .map(|kind| KeyRange::prefix(build_key(format!("{kind}/{job}/")).as_bytes()))
 }
 
 /// Returns the text after the last `/` of `key`.

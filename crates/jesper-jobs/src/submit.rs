@@ -329,7 +329,7 @@ fn detect_runtime(path: &Path) -> io::Result<(Runtime, Option<&'static str>)> {
         Ok((Runtime::Native, None))
     } else if prefix.contains(&0) {
         Err(io::Error::other("it is not a WASI module, a Linux executable or a UTF-8 script"))
-    } else if path.extension().is_some_and(|extension| extension == "py") {
+    } else if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("py")) {
         Ok((Runtime::Native, Some("python3")))
     } else if first_line.ends_with(b"\r") || prefix.starts_with("\u{feff}".as_bytes()) {
         Err(io::Error::other(

@@ -29,6 +29,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(12);
 const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 /// An unavailable shard delays a scan by this much.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const PENALTY_CACHE_DURATION: Duration = Duration::from_secs(5);
 const STATE_FILE_NAME: &str = "tally";
 const TIERS_FILE_NAME: &str = "tiers";
 const CHECKSUM_DOMAIN: &str = "jesper.tally-cache";
@@ -41,6 +42,8 @@ pub(crate) struct TallyService {
     /// Held during a scan.
     last_scan_start: Arc<tokio::sync::Mutex<Instant>>,
     earned_tiers: Mutex<Tiers>,
+    /// The penalized labs with the time at which the node reported them.
+    penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
     on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
 }
 
@@ -60,6 +63,7 @@ impl TallyService {
             state_directory,
             last_scan_start: Arc::new(Instant::now().into()),
             earned_tiers: Mutex::new(earned_tiers),
+            penalties: Mutex::default(),
             on_tiers,
         })
     }
@@ -99,7 +103,7 @@ impl TallyService {
         let membership = self.client.get_membership();
         let base_result = check_job_size(&membership, requester, 0, task_count);
         let tier = self.earned_tiers.lock().get(&requester).copied().unwrap_or(0);
-        if base_result.is_ok() || tier == 0 || self.list_penalized_labs().await?.contains(&requester) {
+        if base_result.is_ok() || tier == 0 || self.is_penalized(requester).await? {
             return base_result;
         }
         check_job_size(&membership, requester, tier, task_count)
@@ -107,6 +111,17 @@ impl TallyService {
 
     pub async fn list_penalized_labs(&self) -> Result<BTreeSet<LabId>> {
         Ok(self.client.get_node_status(self.node).await?.penalized_labs.into_iter().collect())
+    }
+
+    /// Caches the answer, because every lease of a large job asks.
+    async fn is_penalized(&self, lab: LabId) -> Result<bool> {
+        if let Some((labs, reported_at)) = &*self.penalties.lock()
+            && reported_at.elapsed() < PENALTY_CACHE_DURATION
+        {
+            return Ok(labs.contains(&lab));
+        }
+        let labs = self.list_penalized_labs().await?;
+        Ok(self.penalties.lock().insert((labs, Instant::now())).0.contains(&lab))
     }
 
     fn start_scan_if_older(self: &Arc<Self>, max_age: Duration) {

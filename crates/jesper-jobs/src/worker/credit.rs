@@ -69,7 +69,12 @@ impl CreditAccount {
             return Vec::new();
         }
         self.last_check = Some(now);
-        self.batches.iter().filter_map(|batch| batch.sample).collect()
+        // Batches that are almost forgiven accumulate, so only the costliest ones are read.
+        let mut batches: Vec<_> = self.batches.iter().collect();
+        batches.sort_by_key(|batch| {
+            batch.run_time.max(MAX_UNACCEPTED_TIME * batch.result_count / self.max_result_count.max(1))
+        });
+        batches.iter().rev().filter_map(|batch| batch.sample).take(BATCH_COUNT as usize).collect()
     }
 
     /// Settles the batch of `sample`, whose receipt is saved. It also cancels one old result,

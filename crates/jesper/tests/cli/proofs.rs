@@ -22,7 +22,7 @@ fn verify_offline(pool: &TestPool, name: &str) -> Output {
 }
 
 /// Signs a second head for lab 0's latest counter with its node's key, and reports both to one replica.
-async fn report_fork(pool: &TestPool) {
+pub async fn report_fork(pool: &TestPool) {
     let client =
         RecordClient::from_config(&ClientConfig::load(&pool.get_client_config_path(0)).unwrap()).unwrap();
     let page =

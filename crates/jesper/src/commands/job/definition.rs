@@ -121,7 +121,7 @@ impl JobDefinition {
 }
 
 fn is_job_file(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "toml")
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml"))
 }
 
 fn get_file_name(path: &Path) -> String {

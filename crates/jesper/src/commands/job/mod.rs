@@ -41,6 +41,11 @@ enum Command {
     Logs(results::TaskSelection),
     /// Print the accepted outputs in index order, or save them as files
     Results(results::ResultArguments),
+    /// Irreversibly remove an ended job's outputs, logs and files, and free their quota
+    Delete {
+        /// Job name, id or id prefix
+        job: String,
+    },
     /// Stop a job. Its accepted results stay
     Cancel {
         /// Job name, id or id prefix
@@ -69,6 +74,14 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             Command::Logs(selection) => results::print_logs(&jobs, selection, context).await,
             Command::Results(arguments) => results::write_results(&jobs, arguments, context).await,
+            Command::Delete { job } => {
+                let id = jobs.resolve_job(&job).await?;
+                jobs.delete_job(id).await?;
+                context.print_result(
+                    &serde_json::json!({ "job_id": id.to_string(), "state": "deleted" }),
+                    format_args!("job {id:.12} deleted"),
+                )
+            }
             Command::Cancel { job } => {
                 let id = jobs.resolve_job(&job).await?;
                 jobs.cancel_job(id).await?;

@@ -8,8 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_jobs::{JobClient, JobState, TaskArray};
-use jesper_types::JobId;
+use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
 use serde_json::json;
 
 use super::status::list_exclusions;
@@ -45,8 +44,12 @@ pub struct ResultArguments {
 pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context: &Context) -> Result<()> {
     let ResultArguments { selection, output_directory, partial } = arguments;
     let id = jobs.resolve_job(&selection.job).await?;
+    let status = jobs.get_status(id).await?;
+    if status.state == JobState::Deleted {
+        return Err(ExitCode::Absent.with_message("the job was deleted"));
+    }
     if !partial {
-        require_all_results(jobs, id, &selection).await?;
+        require_all_results(jobs, &status, &selection).await?;
     }
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
@@ -114,11 +117,11 @@ impl TaskSelection {
 }
 
 /// Fails before any output is written, so that a pipeline never takes a part for the whole.
-async fn require_all_results(jobs: &JobClient, id: JobId, selection: &TaskSelection) -> Result<()> {
-    let status = jobs.get_status(id).await?;
+async fn require_all_results(jobs: &JobClient, status: &JobStatus, selection: &TaskSelection) -> Result<()> {
     let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
-    let selected =
-        jobs.list_receipts(id).map_ok(|receipt| u64::from(selection.contains(receipt.result().task.index)));
+    let selected = jobs
+        .list_receipts(status.id)
+        .map_ok(|receipt| u64::from(selection.contains(receipt.result().task.index)));
     let accepted_count = selected.try_fold(0, |count, increment| ready(Ok(count + increment))).await?;
     if accepted_count == expected_count {
         return Ok(());

@@ -55,6 +55,23 @@ fn job_without_a_sandbox_stays_queued_until_it_is_cancelled() {
 }
 
 #[test]
+fn scoped_user_needs_the_jobs_permission() {
+    let pool = JobPool::start(|_| {});
+    for (name, permissions, expected_code) in [("ada", "read,jobs", 0), ("bob", "read,write", 8)] {
+        let user = pool
+            .run_line(&format!("user add {name} --lab-dir pool/lab-00 --allow {permissions} --json"))
+            .parse_json();
+        let config_path = user["config"].as_str().unwrap();
+        pool.write_file(
+            "large.sh",
+            "# A program above the inline limit is saved in chunks.\n".repeat(30_000),
+        );
+        pool.run(0, &["job", "submit", "large.sh", "--name", name, "--wait", "--config", config_path])
+            .assert_exit_code(expected_code);
+    }
+}
+
+#[test]
 fn failed_job_shows_the_error_of_the_task_first() {
     let pool = JobPool::start(|_| {});
     pool.write_file("divide.py", "import os\r\nprint(6 // (2 - int(os.environ['JESPER_TASK_INDEX'])))\r\n");
@@ -76,7 +93,7 @@ fn failed_job_shows_the_error_of_the_task_first() {
 }
 
 #[test]
-fn job_file_with_an_environment_returns_large_outputs() {
+fn job_file_with_an_environment_returns_large_outputs_until_it_is_deleted() {
     let pool = JobPool::start(|_| {});
     pool.write_file("study/packages/pattern.py", "TEXT = '0123456789'");
     pool.write_file(
@@ -89,6 +106,15 @@ fn job_file_with_an_environment_returns_large_outputs() {
     pool.run_line("job results study -o results").assert_success();
     let output = std::fs::read_to_string(pool.get_path("results/9.out")).unwrap();
     assert!(output == format!("ü {}\n", "0123456789".repeat(300_000)));
+
+    pool.run_line("job submit --wrap true --environment study/packages --wait").assert_success();
+    let count_records =
+        |prefix| pool.run_line(&format!("ls lab-00:_jobs/{prefix}/ --json")).parse_json_lines().len();
+    assert_eq!(["output", "file"].map(count_records), [2, 2]);
+    pool.run_line("job delete study").assert_success();
+    assert_eq!(["output", "file"].map(count_records), [0, 1]);
+    pool.run_line("job results study").assert_failure(3, "deleted");
+    assert_eq!(pool.get_accepted_counts().iter().sum::<u64>(), 3);
 }
 
 #[test]

@@ -47,6 +47,18 @@ fn lab_at_its_limits_earns_the_next_tier_and_then_succeeds() {
 }
 
 #[test]
+fn fork_lowers_the_tier_and_keeps_the_saved_receipts() {
+    let pool = start_pool();
+    (1..=3).for_each(|requester_index| accept_tasks(&pool, requester_index, 0, 4));
+    accept_tasks(&pool, 0, 1, 3);
+    assert_eq!(pool.run_line("tier lab-00 --json").parse_json()["tier"], 1);
+    pool.runtime.block_on(crate::proofs::report_fork(&pool));
+    wait_until("the penalty applies", || pool.run_line("tier lab-00 --json").parse_json()["tier"] == 0);
+    assert_eq!(pool.get_accepted_counts(), [12, 3, 0, 0, 0, 0]);
+    pool.run_line("job submit --wrap true -a 0-19").assert_failure(8, "in tier 0");
+}
+
+#[test]
 fn two_labs_that_accept_each_other_earn_no_tier() {
     let pool = start_pool();
     accept_tasks(&pool, 0, 1, 30);
