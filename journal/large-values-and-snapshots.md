@@ -36,11 +36,15 @@ Six one-node labs on a shared 32-core machine with a load average of 60 to 100.
 | Finding | Cause | Change | Gain by itself |
 |---|---|---|---|
 | `rm -r --purge` hung | The watermark queue's fair mutex passed to a listing that a full buffer had stopped polling | Waiters hold nothing; only the running write does | finishes |
-| Version 1 of a key with 100,000 versions took 25 s | A replica walked the chain from its latest link for each page | Replicas remember where a page ended | HISTORY_RESULT |
+| Version 1 of a key with 100,000 versions took 25 s | A replica walked the chain from its latest link for each page | Replicas remember where a page ended | 0.7, 1.0, 4.9 s; `history` from 28 s to 1.3, 1.2, 0.7 s |
 | A cold `get` used 69 ms of CPU | aws-lc gathers CPU jitter entropy at start-up | Seed from the operating system | 36 ms (median of 21, alternating) |
 | It still used 36 ms | 32 runtime threads | Four threads | 15 ms (same runs) |
 | `ls` waited for each page | No read-ahead | A task reads one page ahead | 559,230 keys: 3.2, 3.2, 3.1 s to 2.8, 2.7, 2.7 s |
 | `rm -r` deleted 4,400 keys a second | 256 deletes per commit and watermark fsync | 4,096 in flight | 21,000 a second (one run each) |
 
 The first history cursor matched only the exact next link. It gave 0.8 s in one run and 5 to 6 s in two others, probably
-because the client changes replicas between pages. A cursor now serves any later link of its chain.
+because the client changes replicas between pages. A cursor now serves any later link of its chain. The remaining 4.9 s
+run is probably two concurrent scans that took each other's cursors, so an exact match is now preferred (not timed again).
+
+A wrong guess: an upload of 4,313 small files and one of 2 GiB peaked at 327 MB, against 57 MB for the large file alone.
+Releasing each small file's 1 MiB read buffer only brought that to 293 MB. The rest is not explained.

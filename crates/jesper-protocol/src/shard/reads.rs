@@ -29,6 +29,7 @@ pub(super) struct HistoryCursor {
     /// The key's latest link at the time. The cursor applies only to a walk that reaches it.
     latest: RecordLocation,
     next: RecordLocation,
+    next_hash: Option<Hash>,
 }
 
 impl WaitingRead {
@@ -213,7 +214,12 @@ fn read_records(
                 value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
                 header: stored.header,
             });
-        } else if !has_jumped && let Some(cursor) = cursors.iter().rfind(|cursor| cursor.latest == location) {
+        } else if !has_jumped
+            && let Some(cursor) = cursors
+                .iter()
+                .filter(|cursor| cursor.latest == location)
+                .max_by_key(|cursor| cursor.next_hash == start)
+        {
             has_jumped = true;
             skipped = next.replace(cursor.next);
         } else {
@@ -225,7 +231,8 @@ fn read_records(
         if cursors.len() == MAX_HISTORY_CURSORS {
             cursors.remove(0);
         }
-        cursors.push(HistoryCursor { latest: locations[0], next });
+        let next_hash = records.last().and_then(|record| record.header.previous);
+        cursors.push(HistoryCursor { latest: locations[0], next, next_hash });
     }
     Ok(records)
 }

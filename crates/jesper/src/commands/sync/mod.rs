@@ -26,6 +26,8 @@ use crate::progress::create_byte_progress;
 
 /// The most file bytes that all concurrent transfers together hold.
 const MAX_BYTES_IN_FLIGHT: usize = 4 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
+/// Each download holds one of tokio's 512 blocking threads, and the client's watermarks need others.
+const MAX_TRANSFERS: i64 = 384;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -55,7 +57,7 @@ struct Options {
     #[arg(short = 'L', long)]
     follow_symlinks: bool,
     /// Number of files to transfer concurrently
-    #[arg(long, value_name = "N", default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..=512))]
+    #[arg(long, value_name = "N", default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..=MAX_TRANSFERS))]
     transfers: u16,
 }
 
