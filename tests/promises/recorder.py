@@ -5,17 +5,18 @@ import random
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from command_client import CommandClient, find_binary
+from command_client import CommandClient, find_binary, parse_lab
 from history import WRITE_OPERATIONS, Operation, get_address, read_operations, write_operations
 
 NAMESPACE = "promises"
 OPERATION_WEIGHTS = {"put": 40, "delete": 5, "get": 40, "range": 8, "history": 4, "task": 3}
 READ_BACK_CONCURRENCY = 64
+FORK_INTERVAL_US = 4_000_000
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Workload:
     duration_seconds: float = 2
     operations_per_second: int = 100
     key_count: int = 50
+    forking_lab: int | None = None
 
     def create_request(self) -> Operation:
         (name,) = random.choices(list(OPERATION_WEIGHTS), list(OPERATION_WEIGHTS.values()))
@@ -51,13 +53,21 @@ class Workload:
 
     def generate_trace(self) -> list[Operation]:
         times = range(0, int(self.duration_seconds * 1e6), 1_000_000 // self.operations_per_second)
-        return [self.create_request() | {"at_us": at_us} for at_us in times]
+        return [self.create_request() | {"at_us": at_us} for at_us in times] + list(self.generate_forks())
+
+    def generate_forks(self) -> Iterator[Operation]:
+        if self.forking_lab is None:
+            return
+        for at_us in range(FORK_INTERVAL_US, int(self.duration_seconds * 1e6), FORK_INTERVAL_US):
+            line = {"lab": self.forking_lab, "namespace": NAMESPACE, "key": self.choose_key()}
+            yield line | {"at_us": at_us, "op": "equivocate", "size": 16, "seed": random.getrandbits(52)}
+            yield line | {"at_us": at_us + FORK_INTERVAL_US * 3 // 4, "op": "resume"}
 
 
-def record_load(pool_directory: Path, workload: Workload, extra_lines: Sequence[Operation] = ()) -> list[Operation]:
+def record_load(pool_directory: Path, workload: Workload) -> list[Operation]:
     with ThreadPoolExecutor() as executor:
         commands = executor.submit(record_commands, pool_directory, workload)
-        return replay_trace(pool_directory, [*workload.generate_trace(), *extra_lines]) + commands.result()
+        return replay_trace(pool_directory, workload.generate_trace()) + commands.result()
 
 
 def record_commands(pool_directory: Path, workload: Workload) -> list[Operation]:
@@ -96,18 +106,23 @@ def record_read_back(pool_directory: Path, history: list[Operation]) -> list[Ope
     ]
 
 
+def resume_forked_shards(pool_directory: Path) -> None:
+    for evidence in CommandClient(pool_directory, 0).run_command("evidence", "list"):
+        CommandClient(pool_directory, parse_lab(evidence["offender"])).run_command("evidence", "resume", evidence["id"])
+
+
 def replay_trace(pool_directory: Path, trace: list[Operation], *options: str) -> list[Operation]:
-    """Returns the history with Unix times. The verdict of `jesper-bench`'s own checker is not used."""
+    """Returns the history with Unix times. Ignores the verdict of `jesper-bench`, which sees only its own writes."""
     with tempfile.TemporaryDirectory() as directory:
         trace_path, history_path = Path(directory, "trace"), Path(directory, "history")
         write_operations(trace_path, sorted(trace, key=lambda line: line["at_us"]))
         start_seconds = int(time.time()) + 1
         arguments = [f"--dir={pool_directory}", f"--history={history_path}", f"--start-at={start_seconds}", *options]
         command = [str(find_binary("jesper-bench")), "--threads=2", "replay", str(trace_path), *arguments]
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
-        history = read_operations(history_path)
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        history = read_operations(history_path) if history_path.exists() else []
     if len(history) != len(trace):
-        raise RuntimeError(f"jesper-bench recorded {len(history)} of {len(trace)} operations")
+        raise RuntimeError(f"jesper-bench recorded {len(history)} of {len(trace)} operations: {result.stderr}")
     for fields in (fields for operation in history for fields in (operation, operation.get("evidence", {}))):
         for name, value in fields.items():
             if name.endswith("_us") and value is not None:
@@ -122,14 +137,18 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument("--rate", type=int, default=500, help="operations per second")
     parser.add_argument("--keys", type=int, default=1000, help="keys per owner")
+    parser.add_argument("--forking-lab", type=int, help="index of a lab that forks and resumes its shards")
     parser.add_argument("--read-back", nargs="+", type=Path, help="instead, read what these histories wrote")
     arguments = parser.parse_args()
     if arguments.read_back:
         earlier = [operation for path in arguments.read_back for operation in read_operations(path)]
+        resume_forked_shards(arguments.dir)
         history = record_read_back(arguments.dir, earlier)
     else:
         lab_count = len(list(arguments.dir.glob("lab-*")))
-        workload = Workload(lab_count, range(lab_count), arguments.duration, arguments.rate, arguments.keys)
+        workload = Workload(
+            lab_count, range(lab_count), arguments.duration, arguments.rate, arguments.keys, arguments.forking_lab
+        )
         history = record_load(arguments.dir, workload)
     write_operations(arguments.output, history)
 

@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from command_client import parse_lab
 from dev_pool import wait_until
 from history import ANSWERED_STATUSES
-from recorder import NAMESPACE
+from recorder import NAMESPACE, resume_forked_shards
 
 OWNER_NODES = ("lab-00.n00", "lab-00.n01")
 HOT_KEY = {"namespace": NAMESPACE, "key": "key-000000"}
@@ -163,8 +162,7 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
     assert pool.get_client(7).record_operation(HOT_KEY | {"op": "get", "owner": 1})["status"] == "forked"
     pool.start_nodes(*stopped)
     pool.wait_for_five_copies()
-    for evidence in pool.get_client().run_command("evidence", "list"):
-        pool.get_client(parse_lab(evidence["offender"])).run_command("evidence", "resume", evidence["id"])
+    resume_forked_shards(pool.directory)
     assert_available(pool, owners=range(6))
     assert_promises_kept(pool)
     assert pool.history[-1]["offenders"] == [0, 1, 2, 3, 4]
@@ -184,10 +182,11 @@ def test_lying_replica_causes_no_wrong_answer(start_pool, lie):
     assert_promises_kept(pool)
 
 
-def test_audits_replace_a_replica_that_drops_values(start_pool):
-    pool = start_pool(audit_interval_ms=200)
+@pytest.mark.parametrize("lie", ["dropped-values", "denied-values"])
+def test_audits_replace_a_replica_that_drops_values(start_pool, lie):
+    pool = start_pool(audit_interval_ms=200, repair_grace_ms=30_000)
     liar = pool.locate_shard()["replicas"][0]
-    pool.start_liar(liar, "dropped-values")
+    pool.start_liar(liar, lie)
     put = {"op": "put", "lab": 0, "namespace": NAMESPACE, "size": 16}
     pool.run_trace([put | {"at_us": index * 500, "key": f"audited-{index}", "seed": index} for index in range(2000)])
     wait_until(f"{liar} is replaced", lambda: liar not in pool.locate_shard()["replicas"])
@@ -210,4 +209,40 @@ def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible
     losses = [problem for problem in pool.list_problems("possible_loss") if problem["owner"] == "lab-00"]
     assert any(loss["start"] <= key and (loss["end"] is None or key < loss["end"]) for loss in losses)
     assert_available(pool, owners=range(15))
+    assert_promises_kept(pool)
+
+
+def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
+    pool = start_pool()
+    pool.start_liar(pool.locate_shard()["replicas"][0], "stale-heads")
+    recount = {"op": "tier", "recount": True}
+    # These fill the liar's cache with valid pages that have no receipt.
+    pool.history += [pool.get_client().record_operation(recount) for _ in range(15)]
+    pool.run_trace([{"at_us": 0, "op": "task", "lab": 0, "task": "t", "worker": 1, "attempt": 0}])
+    pool.run_trace([HOT_KEY | {"at_us": 0, "op": "equivocate", "lab": 0, "size": 16, "seed": 2}])
+    assert [operation["status"] for operation in pool.history[-2:]] == ["ok", "ok"]
+    for _ in range(15):
+        shutil.rmtree(pool.directory / "lab-00" / "state")
+        pool.history.append(pool.get_client().record_operation(recount))
+    assert_promises_kept(pool)
+
+
+def test_forced_seal_alone_does_not_save_a_write(start_pool):
+    pool = start_pool()
+    put = HOT_KEY | {"op": "put", "size": 16}
+    pool.history.append(pool.get_client().record_operation(put))
+    replicas = pool.locate_shard()["replicas"]
+    destroyed, spare_nodes = replicas[:3], set(pool.get_process_ids()) - {*replicas, *OWNER_NODES}
+    # Paused replicas keep their connections, so the writer commits to the two others.
+    pool.signal_nodes(signal.SIGSTOP, *destroyed)
+    pool.kill_nodes(*spare_nodes)
+    with ThreadPoolExecutor() as executor:
+        open_put = executor.submit(pool.get_client().record_operation, put)
+        time.sleep(0.7)
+        pool.kill_nodes(*destroyed)
+        pool.retire_nodes(*destroyed)
+        pool.history.append(open_put.result())
+    assert pool.history[-1]["status"] == "refused", pool.history[-1]
+    pool.start_nodes(*spare_nodes)
+    pool.wait_for_five_copies()
     assert_promises_kept(pool)

@@ -58,6 +58,11 @@ pub enum Request {
         name: String,
         payload: Bytes,
     },
+    /// As `Freshness`, but a fork does not stop it.
+    SavedFreshness {
+        shard: ShardId,
+        range: KeyRange,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -21,6 +21,8 @@ pub enum Consistency {
     /// Four members confirm that nothing newer is saved.
     #[default]
     Fresh,
+    /// As `Fresh`, but a forked shard answers too, with everything that it saved before it stopped.
+    Saved,
     /// For records that are written once: one replica proves existence, and only absence needs a quorum.
     Immutable,
     /// One replica answers. The result can miss writes of other sessions.
@@ -147,7 +149,7 @@ impl<E: Environment> RecordClient<E> {
                 "a read needs a limit above 0 and a start below its end".into(),
             ));
         }
-        let mut needs_quorum = consistency == Consistency::Fresh
+        let mut needs_quorum = matches!(consistency, Consistency::Fresh | Consistency::Saved)
             || (consistency == Consistency::Immutable && *range != KeyRange::point(&range.start));
         loop {
             let route = self.find_route(owner, &range.start).await?;
@@ -155,8 +157,14 @@ impl<E: Environment> RecordClient<E> {
             let query = Query { range: shard_range, limit: limit.min(MAX_PAGE_ENTRIES), ..read.query };
             let watermark = self.watermarks.get_watermark(&route)?;
             let watermark_head = watermark.as_ref().map(|certified| &certified.head);
-            let request =
-                PageRequest { query: &query, content, needs_quorum, min_counter, watermark: watermark_head };
+            let request = PageRequest {
+                query: &query,
+                content,
+                needs_quorum,
+                ignores_fork: consistency == Consistency::Saved,
+                min_counter,
+                watermark: watermark_head,
+            };
             let Some(mut page) = self.fetch_page(&route, request, deadline).await? else { continue };
             if consistency == Consistency::Immutable && !needs_quorum && !proves_existence(&page) {
                 needs_quorum = true;

@@ -3,7 +3,7 @@
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
 use jesper_types::{
-    KeyRange, NodeId, Operation, Timestamp,
+    KeyRange, NodeId, Operation, Timestamp, get_required_receipt_count,
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
@@ -115,6 +115,12 @@ impl<'a, E: Environment> Submission<'a, E> {
                 Err(answer) => Err(answer),
             };
             match result {
+                // Fewer than three replicas can certify a forced seal. The successor's first commit saves the write.
+                Ok(saved) if saved.list_receipt_replicas().len() < get_required_receipt_count() - 1 => {
+                    let refusal =
+                        Refusal::OutcomeUnknown("fewer than three replicas have receipted it".into());
+                    self.handle_failure(node, Answer::Refused(refusal))?
+                }
                 Ok(saved) => return Ok(Some(saved)),
                 Err(answer) => self.handle_failure(node, answer)?,
             }

@@ -102,6 +102,7 @@ impl<E: Environment> RecordClient<E> {
                 query: &query,
                 content: Content::Headers,
                 needs_quorum: false,
+                ignores_fork: false,
                 min_counter,
                 watermark,
             };

@@ -76,19 +76,8 @@ pub(super) async fn read_receipt_page(
     range: &KeyRange,
     cursor: &ChangeCursor,
 ) -> Result<Verified<ProvedPage>, Error> {
-    let read_page = |consistency| {
-        client.read_changes(
-            owner,
-            range,
-            cursor,
-            MAX_PAGE_ENTRIES,
-            ReadOptions { consistency, ..Default::default() },
-        )
-    };
-    match read_page(Consistency::Fresh).await {
-        Err(Error::Forked(_)) => read_page(Consistency::AllowStale).await,
-        result => result,
-    }
+    let options = ReadOptions { consistency: Consistency::Saved, ..Default::default() };
+    client.read_changes(owner, range, cursor, MAX_PAGE_ENTRIES, options).await
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -48,6 +48,10 @@ impl Core {
                 let (local, context, _) = self.find_shard(&shard, &range)?;
                 Some(Response::Freshness(local.get_freshness(context, &range)?))
             }
+            Request::SavedFreshness { shard, range } => {
+                let (local, context, _) = self.find_shard(&shard, &range)?;
+                Some(Response::Freshness(local.get_saved_freshness(context, &range)?))
+            }
             Request::Routes { shard, range } => Some(Response::Routes(
                 self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
             )),

@@ -45,6 +45,11 @@ impl LocalShard {
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }
+        self.get_saved_freshness(context, range)
+    }
+
+    /// Returns the vote even if the shard is stopped, because evidence never undoes a saved commit.
+    pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
         if !self.can_vote(context) {
             return Err(Refusal::CatchingUp);
         }

@@ -77,9 +77,10 @@ impl<'a, E: Environment> Fetch<'a, E> {
         }
         while self.needs_more_votes() {
             let Some(index) = self.select_voter() else { break };
-            let request = Request::Freshness {
-                shard: self.exchange.route.shard.id,
-                range: self.request.query.range.clone(),
+            let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
+            let request = match self.request.ignores_fork {
+                true => Request::SavedFreshness { shard, range },
+                false => Request::Freshness { shard, range },
             };
             self.send_request(index, request, None);
         }

@@ -19,6 +19,7 @@ pub(crate) struct PageRequest<'a> {
     pub query: &'a Query,
     pub content: Content,
     pub needs_quorum: bool,
+    pub ignores_fork: bool,
     pub min_counter: Counter,
     pub watermark: Option<&'a Signed<Head>>,
 }
