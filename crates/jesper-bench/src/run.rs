@@ -42,9 +42,6 @@ pub struct RunArguments {
     /// Connect to every node before the measurement, as long-running clients have
     #[arg(long)]
     warm_connections: bool,
-    /// First split the owners' key spaces into this many shards in total
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
-    shards: Option<u64>,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
