@@ -8,12 +8,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadOptions, Saved, Visibility};
 use jesper_jobs::Attempt;
 use jesper_types::{Key, KeyRange, encode};
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::forks::ForkInjector;
 use crate::pool::Pool;
 use crate::scheduler::Executor;
+use crate::threads::get_thread_index;
 use crate::trace::{Action, Outcome, Put, Range, Status, TraceLine};
 use crate::value::{ValueHasher, ValueReader};
 
@@ -21,15 +22,22 @@ use crate::value::{ValueHasher, ValueReader};
 const MAX_OPEN_PUT_BYTES: usize = 512 << 20;
 const NAMESPACE_CREATION_CONCURRENCY: usize = 64;
 
+/// By lab and client. Each has its own watermarks; those of one lab share connections.
+type Sessions = foldhash::HashMap<(usize, u64), Arc<Client>>;
+
 pub struct PoolExecutor {
     pub pool: Arc<Pool>,
     pub forks: ForkInjector,
-    /// By lab and client. Each has its own watermarks; those of one lab share connections.
-    sessions: RwLock<foldhash::HashMap<(usize, u64), Arc<Client>>>,
+    /// By thread.
+    sessions: Vec<Mutex<Sessions>>,
     put_bytes: Semaphore,
 }
 
 impl Executor for PoolExecutor {
+    fn list_runtimes(&self) -> Vec<tokio::runtime::Handle> {
+        self.pool.list_runtimes()
+    }
+
     async fn execute_line(&self, line: &TraceLine) -> Outcome {
         let mut outcome = Outcome::default();
         let Err(error) = self.try_execute(line, &mut outcome).await else { return outcome };
@@ -47,7 +55,8 @@ impl Executor for PoolExecutor {
 impl PoolExecutor {
     pub fn new(pool: Arc<Pool>) -> Arc<Self> {
         let (forks, put_bytes) = (ForkInjector::new(pool.clone()), Semaphore::new(MAX_OPEN_PUT_BYTES));
-        Arc::new(Self { pool, forks, sessions: RwLock::default(), put_bytes })
+        let sessions = pool.list_runtimes().iter().map(|_| Mutex::default()).collect();
+        Arc::new(Self { pool, forks, sessions, put_bytes })
     }
 
     /// Creates each lab's namespace as shared, unless it exists.
@@ -135,11 +144,9 @@ impl PoolExecutor {
     }
 
     fn get_session(&self, line: &TraceLine) -> Result<Arc<Client>> {
-        if let Some(session) = self.sessions.read().get(&(line.lab, line.client)) {
-            return Ok(session.clone());
-        }
-        let session = Arc::new(self.pool.get_client(line.lab)?.new_session());
-        Ok(self.sessions.write().entry((line.lab, line.client)).or_insert(session).clone())
+        let client = self.pool.get_thread_client(line.lab)?;
+        let mut sessions = self.sessions[get_thread_index().unwrap_or(0)].lock();
+        Ok(sessions.entry((line.lab, line.client)).or_insert_with(|| client.new_session().into()).clone())
     }
 }
 

@@ -12,6 +12,7 @@ mod report;
 mod resources;
 mod run;
 mod scheduler;
+mod threads;
 mod trace;
 mod value;
 mod workload;
@@ -43,9 +44,6 @@ struct CommandLine {
     /// Print results as JSON
     #[arg(long, global = true)]
     json: bool,
-    /// Threads that run the clients [default: one per core]
-    #[arg(long, global = true)]
-    threads: Option<std::num::NonZeroU8>,
 }
 
 #[derive(clap::Subcommand)]
@@ -84,13 +82,9 @@ fn main() -> ExitCode {
 }
 
 /// A signal drops the command instead of ending the process, so that its nodes stop and its files are removed.
-fn run_until_signal(CommandLine { command, json, threads }: CommandLine) -> Result<()> {
+fn run_until_signal(CommandLine { command, json }: CommandLine) -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = threads {
-        builder.worker_threads(threads.get().into());
-    }
-    builder.enable_all().build()?.block_on(async {
+    tokio::runtime::Runtime::new()?.block_on(async {
         if !matches!(command, Command::Run(_) | Command::Compare(compare::Peer::Etcd(_))) {
             return run_command(command, json).await;
         }

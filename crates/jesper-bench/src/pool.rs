@@ -1,7 +1,7 @@
 //! The pool under test: a client per lab, and control of the nodes that run on this machine.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,8 +11,10 @@ use jesper_client::{Client, NetEnvironment, RecordClient};
 use jesper_types::{ClientConfig, KeyRange, LabId, Membership, NodeId, SecretKey, Verifier, hash_object};
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::runtime::Handle;
 
 use crate::resources::{UsageSamples, fetch_sent_bytes};
+use crate::threads::{ClientThreads, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
 const CONNECT_CONCURRENCY: usize = 512;
@@ -26,12 +28,21 @@ pub struct PoolOptions {
     /// The time after which an operation is refused
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
+    /// Threads that run the clients [default: a third of the cores]
+    #[arg(long)]
+    pub threads: Option<std::num::NonZeroU8>,
 }
 
 pub struct Pool {
     dev_pool: DevPool,
     /// By lab index. They share one signature cache.
     clients: Vec<Client>,
+    configs: Vec<ClientConfig>,
+    verifier: Arc<Verifier>,
+    /// Empty if the main runtime runs the clients.
+    threads: ClientThreads,
+    /// By thread and lab index, created on first use.
+    thread_clients: Vec<Vec<OnceLock<Client>>>,
     node_usage: Mutex<UsageSamples>,
     /// This process created the pool, so it had no records.
     pub is_new: bool,
@@ -73,6 +84,23 @@ impl Pool {
         self.clients.get(lab).with_context(|| {
             format!("lab index {lab} is out of range: the pool has {} labs", self.clients.len())
         })
+    }
+
+    /// Returns the client of `lab` whose connections belong to the calling thread.
+    pub fn get_thread_client(&self, lab: usize) -> Result<&Client> {
+        let main_client = self.get_client(lab)?;
+        let Some(thread_index) = get_thread_index() else { return Ok(main_client) };
+        Ok(self.thread_clients[thread_index][lab].get_or_init(|| {
+            let source = main_client.records();
+            let client =
+                create_client(&self.configs[lab], &source.get_membership(), &self.verifier, source.timeout());
+            self.clients.iter().for_each(|owner| client.records().copy_routes_from(source, owner.lab()));
+            client
+        }))
+    }
+
+    pub fn list_runtimes(&self) -> Vec<Handle> {
+        if self.threads.runtimes.is_empty() { vec![Handle::current()] } else { self.threads.runtimes.clone() }
     }
 
     /// Returns a client for requests that any lab may make.
@@ -141,7 +169,8 @@ impl Pool {
 
     /// Returns the totals of the nodes, killed ones included, and of this process.
     pub fn sample_usage(&self) -> [UsageSamples; 2] {
-        let endpoints = self.clients.iter().map(|client| client.records().environment().endpoint());
+        let clients = self.thread_clients.iter().flatten().filter_map(OnceLock::get).chain(&self.clients);
+        let endpoints = clients.map(|client| client.records().environment().endpoint());
         let mut clients = UsageSamples::default();
         clients.sample_process(std::process::id(), || {
             Some(endpoints.map(|endpoint| endpoint.read_statistics().sent_bytes).sum())
@@ -156,19 +185,22 @@ impl Pool {
     fn from_dev_pool(dev_pool: DevPool, options: &PoolOptions) -> Result<Self> {
         let membership = Membership::load(&dev_pool.get_pool_path())?;
         let verifier = Arc::new(Verifier::new(membership.pool_id()));
-        let create_client = |lab_index| {
-            let config = ClientConfig::load(&dev_pool.get_client_config_path(lab_index))?;
-            let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
-            let records =
-                RecordClient::from_environment(environment, membership.clone(), config.lab, verifier.clone());
-            Ok(Client::new(records.with_timeout(options.timeout), config.data_keys))
-        };
         let lab_indexes =
             (0..).take_while(|&index| index == 0 || dev_pool.get_client_config_path(index).exists());
-        let clients = lab_indexes.map(create_client).collect::<Result<_>>()?;
+        let configs = lab_indexes.map(|index| ClientConfig::load(&dev_pool.get_client_config_path(index)));
+        let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        let core_count = std::thread::available_parallelism()?.get();
+        let thread_count = options.threads.map_or(core_count / 3, |count| count.get().into());
         Ok(Self {
             dev_pool,
-            clients,
+            clients: configs
+                .iter()
+                .map(|config| create_client(config, &membership, &verifier, options.timeout))
+                .collect(),
+            threads: ClientThreads::start(thread_count)?,
+            thread_clients: vec![vec![OnceLock::new(); configs.len()]; thread_count],
+            configs,
+            verifier,
             node_usage: Mutex::default(),
             is_new: false,
             _temporary_directory: None,
@@ -205,6 +237,18 @@ impl Pool {
         };
         Ok(self.dev_pool.nodes().iter().filter(|node| selected.contains(&node.id)).collect())
     }
+}
+
+fn create_client(
+    config: &ClientConfig,
+    membership: &Membership,
+    verifier: &Arc<Verifier>,
+    timeout: Duration,
+) -> Client {
+    let environment = NetEnvironment::new(membership, config.lab, &config.secret_key);
+    let records =
+        RecordClient::from_environment(environment, membership.clone(), config.lab, verifier.clone());
+    Client::new(records.with_timeout(timeout), config.data_keys.clone())
 }
 
 impl PoolOptions {

@@ -1,6 +1,6 @@
 //! Splits the owners' key spaces before the load, so that a short run has the shard count of a mature pool.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -15,7 +15,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Gives this part's owners equal shares of `shard_count` shards, and waits until each is on its own replicas.
 pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64) -> Result<()> {
-    let started_at = Instant::now();
     let keys = workload.list_shard_boundaries(shard_count).map(|name| Key::new(&workload.namespace, name));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
     let owners =
@@ -31,7 +30,6 @@ pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64
         Ok(())
     }))
     .await?;
-    eprintln!("split the key spaces in {:.1?}", started_at.elapsed());
     Ok(())
 }
 

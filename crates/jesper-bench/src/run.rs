@@ -17,7 +17,7 @@ use crate::measurement::{
 use crate::pool::{Pool, PoolOptions};
 use crate::presplit::split_key_spaces;
 use crate::report::Report;
-use crate::scheduler::{get_time_us, run_closed_loop};
+use crate::scheduler::{get_time_us, run_closed_loop, run_open_loop};
 use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_lines};
 use crate::workload::Workload;
 
@@ -42,6 +42,9 @@ pub struct RunArguments {
     /// Connect to every node before the measurement, as long-running clients have
     #[arg(long)]
     warm_connections: bool,
+    /// Run a third of the load for this time before the measurement, checked but not reported
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    warmup: Option<std::time::Duration>,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
@@ -116,6 +119,9 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         pool.connect_to_all_nodes(&readers).await;
     }
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
+    if let Some(duration) = arguments.warmup {
+        history.extend(run_open_loop(&executor, workload.generate_warmup(duration), get_time_us()).await);
+    }
     if let Some(start_at) = arguments.pacing.start_at {
         ensure!(
             start_at > get_time_us() / 1_000_000,

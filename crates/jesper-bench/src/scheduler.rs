@@ -5,18 +5,30 @@ use std::time::{Duration, Instant};
 
 use jesper_types::{Timestamp, get_system_time};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinHandle, JoinSet};
 
+use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
 const MAX_OPEN_OPERATIONS: usize = 100_000;
+/// The dispatcher sleeps at least this long, so that each wake-up of a runtime starts several operations.
+const MIN_DISPATCH_INTERVAL_US: u64 = 1000;
+/// The labs' loads are estimated from this many first lines.
+const SAMPLE_LINE_COUNT: usize = 5000;
+const MIN_OPEN_OPERATIONS_PER_RUNTIME: usize = 8;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Carries out trace lines against one system.
 pub trait Executor: Send + Sync + 'static {
     fn execute_line(&self, line: &TraceLine) -> impl Future<Output = Outcome> + Send;
+
+    /// Returns the runtimes over which the operations are spread.
+    fn list_runtimes(&self) -> Vec<Handle> {
+        vec![Handle::current()]
+    }
 }
 
 /// Unix time in microseconds that never goes backwards within the process.
@@ -30,39 +42,52 @@ pub fn get_time_us() -> Timestamp {
 /// other. The history is in trace order, with Unix times.
 pub async fn run_open_loop(
     executor: &Arc<impl Executor>,
-    trace: impl Iterator<Item = TraceLine> + Send + 'static,
+    mut trace: impl Iterator<Item = TraceLine> + Send + 'static,
     start_us: Timestamp,
 ) -> Vec<HistoryLine> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let (executor, runtime) = (executor.clone(), tokio::runtime::Handle::current());
+    let (executor, runtimes) = (executor.clone(), executor.list_runtimes());
     // A thread of its own keeps the schedule while the runtime is busy, and sleeps more precisely.
     let dispatcher = tokio::task::spawn_blocking(move || {
         let permits = Arc::new(Semaphore::new(MAX_OPEN_OPERATIONS));
         let mut last_fault: Option<JoinHandle<()>> = None;
-        for (index, mut line) in trace.enumerate() {
-            line.at_us = line.at_us.saturating_add(start_us);
-            while !sender.is_closed()
-                && let Some(delay_us) = line.at_us.checked_sub(get_time_us())
+        let sample = Vec::from_iter(trace.by_ref().take(SAMPLE_LINE_COUNT));
+        let assignment = ThreadAssignment::from_sample(&sample, runtimes.len());
+        let lines = sample
+            .into_iter()
+            .chain(trace)
+            .map(|line| TraceLine { at_us: line.at_us.saturating_add(start_us), ..line });
+        let mut lines = lines.enumerate().peekable();
+        while !sender.is_closed() {
+            let now_us = get_time_us();
+            let mut batches = Vec::from_iter(runtimes.iter().map(|_| Vec::new()));
+            while let Ok(permit) = permits.clone().try_acquire_owned()
+                && let Some((index, line)) = lines.next_if(|(_, line)| line.at_us <= now_us)
             {
-                std::thread::sleep(Duration::from_micros(delay_us).min(CANCELLATION_POLL_INTERVAL));
-            }
-            if sender.is_closed() {
-                return;
-            }
-            let permit = runtime.block_on(permits.clone().acquire_owned());
-            let is_fault = matches!(line.action, Action::Fault(_));
-            let previous_fault = last_fault.take_if(|_| is_fault);
-            let (executor, sender) = (executor.clone(), sender.clone());
-            let task = runtime.spawn(async move {
-                if let Some(previous_fault) = previous_fault {
-                    let _ = previous_fault.await;
+                let (is_fault, thread_index) =
+                    (matches!(line.action, Action::Fault(_)), assignment.select_thread(&line));
+                let previous_fault = last_fault.take_if(|_| is_fault);
+                let (executor, sender) = (executor.clone(), sender.clone());
+                let operation = async move {
+                    if let Some(previous_fault) = previous_fault {
+                        let _ = previous_fault.await;
+                    }
+                    let _ = sender.send((index, record_operation(&*executor, line).await));
+                    drop(permit);
+                };
+                if is_fault {
+                    last_fault = Some(tokio::spawn(operation));
+                } else {
+                    batches[thread_index].push(operation);
                 }
-                let _ = sender.send((index, record_operation(&*executor, line).await));
-                drop(permit);
-            });
-            if is_fault {
-                last_fault = Some(task);
             }
+            for (runtime, batch) in runtimes.iter().zip(batches).filter(|(_, batch)| !batch.is_empty()) {
+                runtime
+                    .spawn(async { batch.into_iter().for_each(|operation| drop(tokio::spawn(operation))) });
+            }
+            let Some((_, next)) = lines.peek() else { return };
+            let delay_us = next.at_us.max(now_us + MIN_DISPATCH_INTERVAL_US).saturating_sub(get_time_us());
+            std::thread::sleep(Duration::from_micros(delay_us).min(CANCELLATION_POLL_INTERVAL));
         }
     });
     dispatcher.await.expect("the dispatcher does not panic");
@@ -81,16 +106,18 @@ pub async fn run_closed_loop(
     concurrency: usize,
 ) -> Vec<HistoryLine> {
     let trace = Arc::new(Mutex::new(trace.fuse()));
-    let workers = JoinSet::from_iter((0..concurrency).map(|_| {
+    let (runtimes, mut workers) = (executor.list_runtimes(), JoinSet::new());
+    for index in 0..concurrency {
         let (executor, trace) = (executor.clone(), trace.clone());
-        async move {
+        let worker = async move {
             let mut history = Vec::new();
             for line in std::iter::from_fn(|| trace.lock().next()) {
                 history.push(record_operation(&*executor, TraceLine { at_us: get_time_us(), ..line }).await);
             }
             history
-        }
-    }));
+        };
+        workers.spawn_on(worker, &runtimes[index / MIN_OPEN_OPERATIONS_PER_RUNTIME % runtimes.len()]);
+    }
     let mut history = Vec::from_iter(workers.join_all().await.into_iter().flatten());
     history.sort_by_cached_key(|entry| entry.trace.at_us);
     history

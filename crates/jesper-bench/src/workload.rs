@@ -144,6 +144,12 @@ impl Workload {
         generator
     }
 
+    /// Returns other operations of the same mix, at a third of the rate and without forks or faults.
+    pub fn generate_warmup(&self, duration: Duration) -> impl Iterator<Item = TraceLine> + use<> {
+        let (seed, rate) = (self.seed ^ (1 << 63), Some(self.get_rate() / 3.0));
+        Self { seed, rate, duration, forks: 0, fault: None, ..self.clone() }.generate_trace()
+    }
+
     /// Returns the first key of each of an owner's shards, if the pool has about `shard_count` equal ones.
     pub fn list_shard_boundaries(&self, shard_count: u64) -> impl Iterator<Item = String> {
         let count = shard_count.div_ceil(self.get_owner_count() as u64).max(1);

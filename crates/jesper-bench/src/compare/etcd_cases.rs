@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use clap::ValueEnum;
+use clap::{Parser, ValueEnum};
 use jesper_admin::DevLayout;
 use serde::Serialize;
 use tempfile::TempDir;
@@ -15,15 +15,18 @@ use tempfile::TempDir;
 use super::etcd::EtcdCluster;
 use crate::executor::PoolExecutor;
 use crate::pool::{Pool, PoolOptions};
+use crate::presplit::split_key_spaces;
 use crate::report::Report;
 use crate::resources::UsageSamples;
 use crate::scheduler::{Executor, get_time_us, run_closed_loop};
 use crate::trace::{Action, HistoryLine, Put, Range, Sha256, Status, TraceLine, write_lines};
-use crate::workload::format_data_key;
+use crate::workload::{Workload, format_data_key};
 
 const NAMESPACE: &str = "bench";
 /// One owner with its five replicas.
 const LAB_COUNT: usize = 6;
+/// Six labs' nodes and a quarter of the cores for the clients.
+const CORES_PER_NODE_OF_EACH_LAB: usize = 8;
 const PRELOADED_KEY_COUNT: u64 = 20_000;
 const PRELOAD_CONCURRENCY: usize = 256;
 const SMALL_VALUE_BYTES: u64 = 1 << 10;
@@ -42,6 +45,12 @@ pub struct Arguments {
     /// [default: all cases]
     #[arg(long = "case", value_name = "CASE")]
     cases: Vec<Case>,
+    /// A node uses one core, while an etcd member uses all [default: an eighth of the cores]
+    #[arg(long)]
+    nodes_per_lab: Option<usize>,
+    /// The owner's shards [default: the square of --nodes-per-lab]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=1024))]
+    shards: Option<u64>,
     /// Timed runs per system and case
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     runs: u8,
@@ -145,9 +154,19 @@ async fn measure_system(
 ) -> Result<Run> {
     match system {
         System::Jesper => {
-            let pool = Arc::new(Pool::open_or_create(None, &DevLayout::new(LAB_COUNT, 1), &arguments.pool)?);
+            let default_count =
+                std::thread::available_parallelism()?.get().div_ceil(CORES_PER_NODE_OF_EACH_LAB);
+            let nodes_per_lab = arguments.nodes_per_lab.unwrap_or(default_count);
+            let pool = Arc::new(Pool::open_or_create(
+                None,
+                &DevLayout::new(LAB_COUNT, nodes_per_lab),
+                &arguments.pool,
+            )?);
             let executor = PoolExecutor::new(pool.clone());
             executor.create_namespaces([(0, NAMESPACE)].into()).await?;
+            let workload = Workload::parse_from(["", "uniform", "--owners=1", "--namespace", NAMESPACE]);
+            split_key_spaces(&pool, &workload, arguments.shards.unwrap_or(nodes_per_lab.pow(2) as u64))
+                .await?;
             measure_case(&executor, pool.list_process_ids(), case, concurrency, arguments.duration).await
         }
         System::Etcd => {
