@@ -111,12 +111,15 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     if let Some(shard_count) = arguments.shards {
         split_key_spaces(&pool, &workload, shard_count).await?;
     }
-    let mut history = preload_records(&executor, &workload).await?;
+    let mut history =
+        if arguments.skip_preload { Vec::new() } else { preload_records(&executor, &workload).await? };
     let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
     let readers = Vec::from_iter(BTreeSet::from_iter(readers));
     pool.fetch_routes(&readers).await;
     if arguments.warm_connections {
-        pool.connect_to_all_nodes(&readers).await;
+        // A lab for which this part only writes connects to its own nodes alone.
+        let lines = workload.generate_trace().take(READER_SAMPLE_LINES).filter(|line| !line.is_update());
+        pool.connect_to_all_nodes(&Vec::from_iter(BTreeSet::from_iter(lines.map(|line| line.lab)))).await;
     }
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
     if let Some(duration) = arguments.warmup {
