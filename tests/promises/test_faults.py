@@ -225,21 +225,3 @@ def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
         shutil.rmtree(pool.directory / "lab-00" / "state")
         pool.history.append(pool.get_client().record_operation(recount))
     assert_promises_kept(pool)
-
-
-def test_forced_seal_alone_does_not_save_a_write(start_pool):
-    # The slow copy keeps the successor at its base, which has the receipts of only two replicas.
-    pool = start_pool(repair_bytes_per_second=2_000_000)
-    put = HOT_KEY | {"op": "put", "size": 16}
-    pool.history.append(pool.get_client().record_operation(put | {"size": 8_000_000}))
-    destroyed = pool.locate_shard()["replicas"][:3]
-    # Paused replicas keep their connections, so the writer commits to the two others.
-    pool.signal_nodes(signal.SIGSTOP, *destroyed)
-    with ThreadPoolExecutor() as executor:
-        open_put = executor.submit(pool.get_client().record_operation, put)
-        time.sleep(0.7)
-        pool.kill_nodes(*destroyed)
-        pool.retire_nodes(*destroyed)
-        pool.history.append(open_put.result())
-    pool.wait_for_five_copies()
-    assert_promises_kept(pool)

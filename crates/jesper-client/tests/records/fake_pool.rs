@@ -109,6 +109,25 @@ impl FakePool {
 
     /// Splits the shard that holds `name` before that key.
     pub fn split(&mut self, name: &str) {
+        self.seal_split(name, None);
+    }
+
+    /// Splits the first shard with a forced seal, which only two replicas and the writer certify.
+    pub fn force_split(&mut self, name: &str) {
+        let sign_notice = |replica: &Member| {
+            let notice = Incarnation { member: Member { incarnation: 1, ..*replica } };
+            self.keys.get_node_key(&replica.node).sign(&self.pool_id, notice)
+        };
+        let incarnations = self.shards[0].descriptor.replicas[2..].iter().map(sign_notice).collect();
+        self.seal_split(name, Some(ForcedStart { promises: Vec::new(), incarnations }));
+        let certified = &mut Arc::make_mut(self.shards[0].succession.as_mut().unwrap()).certificate.certified;
+        let payload = ReceiptPayload { head_hash: certified.head.compute_hash(), member: self.signer };
+        let signature = self.keys.get_node_key(&self.signer.node).sign(&self.pool_id, payload).signature;
+        certified.receipts.truncate(2);
+        certified.receipts.push(Receipt { member_index: WRITER_INDEX, signature });
+    }
+
+    fn seal_split(&mut self, name: &str, forced: Option<ForcedStart>) {
         let bound = create_key(name).as_bytes().to_vec();
         let index = self.shards.iter().rposition(|shard| shard.descriptor.range.contains(&bound)).unwrap();
         let (parent, counter) = (self.shards[index].descriptor.clone(), self.get_next_counter(index));
@@ -123,7 +142,7 @@ impl FakePool {
         }
         let seal = Seal {
             successors: halves.iter().map(|half| half.descriptor.clone()).collect(),
-            forced: None,
+            forced,
             approvals: Vec::new(),
             excluded: Vec::new(),
         };

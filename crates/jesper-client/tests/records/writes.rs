@@ -154,3 +154,20 @@ fn value_is_not_sent_again_while_its_writer_answers_probes() {
     assert!(matches!(result, Err(Error::OutcomeUnknown(_))));
     assert_eq!(attempt_count, 1);
 }
+
+#[test]
+fn write_under_a_forced_seal_is_saved_only_by_a_later_commit() {
+    let write_during_seal = |has_later_commit| {
+        write_with_first_attempt(Condition::Always, |pool, request| {
+            pool.respond(request);
+            pool.force_split("b");
+            if has_later_commit {
+                pool.put("a2", "other");
+            }
+            pool.respond(request)
+        })
+    };
+    let result = write_during_seal(false).map(|saved| saved.list_receipt_replicas().len());
+    assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+    assert_eq!(write_during_seal(true).unwrap().list_receipt_replicas().len(), 4);
+}
