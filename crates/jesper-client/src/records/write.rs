@@ -139,7 +139,7 @@ impl<E: Environment> RecordClient<E> {
         deadline: Timestamp,
     ) -> Result<Result<SavedWrite, Answer>> {
         // A commit's timestamp is at least that of its request ids, so older links cannot be this write.
-        let page = self
+        let mut page = self
             .read_history_since(self.lab(), &request.key, request.request_id.created_at, deadline)
             .await?;
         if let Some(link) = page.records.iter().find(|link| link.header.request_id == request.request_id) {
@@ -149,6 +149,11 @@ impl<E: Environment> RecordClient<E> {
             let shard =
                 self.view().get_shard(&page.head.head.shard).expect("a verified head names a known shard");
             let header = link.header.clone();
+            if !header.is_amendment {
+                // An exported history is a statement about its `min_version`, so it must end at this write.
+                page.records.retain(|link| link.header.counter >= header.counter);
+                page.min_version = Some(header.version);
+            }
             return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
         }
         let current = page.get_latest().map(|latest| &latest.header);

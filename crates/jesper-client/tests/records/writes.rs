@@ -171,3 +171,20 @@ fn write_under_a_forced_seal_is_saved_only_by_a_later_commit() {
     assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
     assert_eq!(write_during_seal(true).unwrap().list_receipt_replicas().len(), 4);
 }
+
+#[test]
+fn receipt_after_a_lost_reply_proves_the_written_version() {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    let react = |_, request: &Request| match pool.respond(request) {
+        Response::Saved(_) => {
+            pool.put("a", "other");
+            Reaction::Disconnect { is_unsent: false }
+        }
+        response => response.into(),
+    };
+    let saved = run_operation(&client, client.put(create_key("a"), "mine"), react).unwrap();
+    let ProofClaim::Record(proof) = client.export_write(&saved) else { panic!("expected a record proof") };
+    let page = ProofVerifier::new((*client.get_membership()).clone()).verify_record(*proof).unwrap();
+    assert_eq!(page.min_version, Some(saved.header.version));
+}
