@@ -1,0 +1,99 @@
+# The deterministic simulator and what it found
+
+## Problem
+
+The node core was written in one piece and had never run. Failover, seals, state transfer and fork recovery interact in
+more ways than scripted tests reach, and a failure on real processes cannot be replayed. `docs/testing.md` describes the
+simulator; this entry has the decisions and the bugs.
+
+## Decisions
+
+- **No linearizability search.** A key's version chain fixes the order of its writes, so each call maps to one position
+  and the check compares positions. The same chains give the exact expected content of every range page.
+- **A liar is a production core with rewritten output** that also signs any vote. The shipped code holds no lying behaviour.
+- **Each seed uses a random subset of the faults**, and its own latencies and limits.
+- **Scenarios beside random seeds.** With one rule disabled, 200 random seeds expose a safety violation for 14 of the 20
+  rules. The other six need a script:
+
+| Disabled rule | Failing seeds of 200 | Scenario that exposes it |
+|---|---|---|
+| `read-quorum` | 200 | |
+| `deduplicate-requests` | 158 | |
+| `verify-head-signature` | 105 | |
+| `honor-promise` | 104 | |
+| `verify-work-receipts` | 89 | |
+| `fsync-before-receipt` | 67 | |
+| `watermark` | 58 | |
+| `match-proved-entries` | 34 | |
+| `four-receipts` | 16 | `save_with_three_members` |
+| `compare-heads` | 15 | `fork_saved_commit` |
+| `fsync-before-promise` | 13 | |
+| `validate-term-start` | 10 | `start_term_without_promises` |
+| `new-incarnation` | 10 | `return_with_empty_disk` |
+| `fresh-term-nonce` | 1 | `restore_writer_from_backup` |
+| `adopt-highest-head` | 10, stalls only | `hide_write_from_three_replicas` |
+| `signer-continues-term` | 3, stalls only | `certify_seal_in_two_terms` |
+| `four-promises` | 0 | `hide_write_from_three_replicas` |
+| `owner-vote`, `owner-read-vote` | 0 | `use_deposed_writer` |
+| `seal-covers-keys` | 0 | `read_from_replaced_replicas` |
+
+## Bugs found
+
+None lost a saved write or gave a wrong answer within the trust model; those rules had been model-checked. They were
+permanent stalls, missing copies and missed evidence. At first 33 of 400 seeds failed. Seeds refer to the code of that time.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 8 | A disk formatted under a slow clock got an incarnation below the announced one, so the node could never rejoin | Take a higher one, with a random step |
+| 58 | Three replicas and the signer remained, but the owner's vote needed a node that was gone. No forced seal was allowed | Allow it whenever fewer than four replicas remain |
+| 73 | A running writer never campaigned, so it never forced a seal after three replicas were retired | Stop the writer when too few members remain |
+| 86 | After another node resumed a forked shard, the preferred writer refused writes forever | It probes and follows while stopped |
+| `retire_four_replicas` | The candidate's index was ahead of every remaining replica, and the values were gone | Drop the index and adopt the replicas' highest head |
+| `retire_four_replicas` | That fix made the node take its own old receipt for proof of a rollback | Ignore that proof while forcing a seal or resuming |
+| `retire_three_replicas` | A lagging replica asked the writer for values, which it does not keep; this cost a second | Choose sources that hold values |
+| 4625, 6938 | An exclusion needed three members, the writer included, but its plan needed three replicas. That blocked every other move | Count only replicas' complaints |
+| 8427 | With six labs, a node that failed an audit and lost its disk had no substitute | Without a spare lab, reuse it |
+| 21835 | A fork with three branches of different lengths could not be resumed | Promises list their branch; adopt the last head with three holders |
+| 25970 | **P5:** a new term truncated one side of a fork before any node compared it | Keep discarded heads for 30 s and compare them |
+| 6281 | A new replica reported its copy before its fsync and lost power. Its peers saw agreement and never probed again | Report a shard only once a restart would find it |
+| 36081 | Two forms of evidence with one id stopped different successors on different nodes | A fork stops every shard that either head covers |
+| 86001 | A writer continued a forked term in a successor, which blocked resuming | Stop it |
+| 86517 | A resume request succeeded on a node whose later term had never been accepted | Decide by the certified head |
+| 44920 | A bit flip in the writer's uncertified tail left commits that no replica could fetch | New incarnation, then drop the copy |
+
+Found by reading while fixing these: a forced seal above an existing seal could give a shard two sets of successors (it
+now only certifies the first seal), and one liar could abort every slow campaign by claiming a higher promise.
+
+A fix changes the random stream, so a passing replay is weak evidence by itself. The evidence is the next full run.
+The first run of 100,000 seeds had six failures; the last had none.
+
+## Failures that were not fixed
+
+These lie outside the trust model, and the simulator's fault limits now exclude them. Each is a documented limit.
+
+- **Seed 93396.** A power loss dropped the unsynced marker after the last batch, and a bit flip in that batch then passed
+  for a torn write, so a node forgot a promise. Telling them apart needs a second fsync per commit. It is an undetected
+  rollback, so now only the lab that counts as the liar gets such a flip.
+- **Seed 21647.** All three holders of a seal lost their disks before the other replicas copied the sealed state. Those
+  replicas hold an older state, but a successor cannot start from it, so the range stays unavailable.
+- **Seeds 477, 992.** A fork split the replicas two against two, and the fifth was gone. Either branch may be saved.
+
+The first two changes were reviewed separately by another model.
+
+## Wrong guesses
+
+- Seeds first cost 480 ms. I suspected hashing; the client's manual environment reported an expired timer, so the
+  simulator polled every microsecond. Fixing that alone gave 127 ms.
+- After that the profile was flat (BLAKE3 17%, allocation about 10%). mimalloc, no debug assertions, and a mean fault phase
+  of 6.5 s instead of 9.8 s gave about 70 ms together; they were not timed separately. The goal of 30 ms was missed.
+- The liar first also corrupted messages about its own lab's shards, and stalled them with huge term numbers. An owner can
+  always stall its own shard, so that was no finding.
+- A history read of a forked shard looked like a lost write. The client had labelled it stale, as designed; the checker
+  now allows that label only there and for `allow_stale`.
+
+## Large pools
+
+`--nodes-per-lab` scales shards and calls with the pool. From 300 to 3,000 nodes, messages per node did not grow when idle,
+under load or in an outage, and the median node's peers grew by about a third to a half. One cost grows: when every owner
+splits at once, the busiest node's message rate rose sixfold and its peers fourfold. The likely cause is that every
+directory node receives every succession; I did not confirm it.
