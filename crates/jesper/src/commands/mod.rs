@@ -51,7 +51,7 @@ pub enum Command {
     /// Copy a directory to or from the pool
     Sync(sync::Arguments),
     /// Serve the pool to S3 clients
-    S3(s3::Arguments),
+    S3(Box<s3::Arguments>),
     /// Create, export and verify citable snapshots
     Snapshot(snapshot::Arguments),
     /// Remove expired versions and abandoned uploads now
@@ -94,7 +94,7 @@ impl Command {
             Self::History(arguments) => history::run(arguments, context),
             Self::Rm(arguments) => rm::run(arguments, context),
             Self::Sync(arguments) => sync::run(arguments, context),
-            Self::S3(arguments) => s3::run(arguments, context),
+            Self::S3(arguments) => s3::run(*arguments, context),
             Self::Snapshot(arguments) => snapshot::run(arguments, context),
             Self::Gc(arguments) => gc::run(arguments, context),
             Self::Locate(arguments) => locate::run(arguments, context),
