@@ -174,4 +174,17 @@ fn fork_evidence_counts_only_for_its_own_shard_and_term() {
         });
         assert_eq!(value.unwrap().unwrap(), "left");
     }
+
+    // Two replicas and the writer refuse their first three requests, before the new term reaches them.
+    for first_index in 0..REPLICA_COUNT {
+        let lagging_indexes = [first_index, (first_index + 1) % REPLICA_COUNT, REPLICA_COUNT];
+        let mut request_counts = [0; REPLICA_COUNT + 1];
+        let value = read_value(&create_client(&pool), "a", ReadOptions::default(), |node, request| {
+            let index = pool.get_member_index(node);
+            request_counts[index] += 1;
+            let is_lagging = lagging_indexes.contains(&index) && request_counts[index] <= 3;
+            if is_lagging { refusal.clone() } else { pool.respond(request) }
+        });
+        assert_eq!(value.unwrap().unwrap(), "left");
+    }
 }

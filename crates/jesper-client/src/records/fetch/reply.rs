@@ -79,7 +79,9 @@ impl<E: Environment> Fetch<'_, E> {
             Some(health) if !blames_caller_or_owner(&answer) => health.record_failure(self.exchange.now),
             _ => {}
         }
-        let is_final = is_violation || blames_caller_or_owner(&answer);
+        // A member that reports a fork votes again once the term that resumes the shard reaches it.
+        let is_final = is_violation
+            || (blames_caller_or_owner(&answer) && !matches!(answer, Answer::Refused(Refusal::Forked(_))));
         let voter = &mut self.voters[voter_index];
         voter.retry_at = if is_final {
             Timestamp::MAX
@@ -90,8 +92,14 @@ impl<E: Environment> Fetch<'_, E> {
         voter.failure = Some(answer);
 
         let failures = self.voters.iter().filter_map(|voter| voter.failure.as_ref());
+        let is_decisive = |answer: &&Answer| match answer {
+            Answer::Refused(Refusal::Forked(evidence)) => self.exchange.route.is_stopped_by(evidence),
+            _ => blames_caller_or_owner(answer),
+        };
+        // Two honest replicas can lag a certified resumption, which only a page would show.
+        let may_be_resumed = self.page.is_none() && self.find_active_fork().is_some();
         let is_credible =
-            failures.filter(|answer| blames_caller_or_owner(answer)).count() >= CREDIBLE_REFUSAL_COUNT;
+            failures.filter(is_decisive).count() >= CREDIBLE_REFUSAL_COUNT + usize::from(may_be_resumed);
         let cannot_serve = |voter: &Voter| {
             voter.retry_at == Timestamp::MAX || matches!(voter.failure, Some(Answer::MissingValue))
         };
