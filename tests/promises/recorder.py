@@ -118,7 +118,7 @@ def replay_trace(pool_directory: Path, trace: list[Operation], *options: str) ->
         write_operations(trace_path, sorted(trace, key=lambda line: line["at_us"]))
         start_seconds = int(time.time()) + 1
         arguments = [f"--dir={pool_directory}", f"--history={history_path}", f"--start-at={start_seconds}", *options]
-        command = [str(find_binary("jesper-bench")), "--threads=2", "replay", str(trace_path), *arguments]
+        command = [str(find_binary("jesper-bench")), "replay", "--threads=2", str(trace_path), *arguments]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         history = read_operations(history_path) if history_path.exists() else []
     if len(history) != len(trace):
