@@ -55,6 +55,7 @@ permanent stalls, missing copies and missed evidence. At first 33 of 400 seeds f
 | 8427 | With six labs, a node that failed an audit and lost its disk had no substitute | Without a spare lab, reuse it |
 | 21835 | A fork with three branches of different lengths could not be resumed | Promises list their branch; adopt the last head with three holders |
 | 25970 | **P5:** a new term truncated one side of a fork before any node compared it | Keep discarded heads for 30 s and compare them |
+| 124945 | **P5:** both holders discarded their heads and were then replaced, so they sent them only to new replicas | Also send them to the replicas of the head's own shard |
 | 6281 | A new replica reported its copy before its fsync and lost power. Its peers saw agreement and never probed again | Report a shard only once a restart would find it |
 | 36081 | Two forms of evidence with one id stopped different successors on different nodes | A fork stops every shard that either head covers |
 | 86001 | A writer continued a forked term in a successor, which blocked resuming | Stop it |
@@ -65,7 +66,8 @@ Found by reading while fixing these: a forced seal above an existing seal could 
 now only certifies the first seal), and one liar could abort every slow campaign by claiming a higher promise.
 
 A fix changes the random stream, so a passing replay is weak evidence by itself. The evidence is the next full run.
-The first run of 100,000 seeds had six failures; the last had none.
+The first run of 100,000 seeds had six failures; the last had none. The next 40,000 seeds then found one more bug
+(124945), so rarer ones probably remain.
 
 ## Failures that were not fixed
 

@@ -1,5 +1,7 @@
 //! Compares every head that a node sees with its log at that sequence, and stops forked shards.
 
+use std::collections::BTreeSet;
+
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     wire::Refusal,
@@ -108,7 +110,15 @@ impl LocalShard {
             if self.has_head(context, &head) || self.find_fork(head.counter.term).is_some() {
                 continue;
             }
-            for peer in self.list_peers(context) {
+            // After a move, the other side of the fork may be known only to another replaced replica.
+            let replicas = context
+                .directory
+                .get_shard(&head.shard)
+                .into_iter()
+                .flat_map(|shard| shard.descriptor.replicas);
+            let peers: BTreeSet<_> =
+                replicas.map(|replica| replica.node).chain(self.list_peers(context)).collect();
+            for peer in peers {
                 context.send(peer, PeerMessage::CompareHead(Box::new(head.clone())));
             }
             if !context.has_elapsed(discarded_at, DISCARDED_HEAD_LIFETIME) {
