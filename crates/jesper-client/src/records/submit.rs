@@ -92,6 +92,28 @@ impl<'a, E: Environment> Submission<'a, E> {
 
     /// Returns the saved write, or `None` if the shard has successors.
     pub async fn run(mut self) -> Result<Option<SavedWrite>> {
+        let mut wait_count = 0;
+        let permit = loop {
+            if let Some(permit) = self.exchange.route.write_window.try_acquire_permit() {
+                break permit;
+            }
+            let wake_at = self.exchange.compute_retry_time(wait_count, &Answer::NoReply);
+            wait_count += 1;
+            self.exchange.wait_for_event(wake_at).await;
+            if self.exchange.now >= self.exchange.deadline {
+                return Err(self.create_error());
+            }
+            if self.exchange.client.view().is_sealed(&self.request.shard) {
+                return Ok(None);
+            }
+        };
+        let started_at = self.exchange.now;
+        let result = self.run_attempts().await;
+        permit.record_outcome(self.exchange.now.saturating_sub(started_at), matches!(result, Ok(Some(_))));
+        result
+    }
+
+    async fn run_attempts(&mut self) -> Result<Option<SavedWrite>> {
         loop {
             let wake_at = self.send_attempt();
             let (node, result) = match self.exchange.wait_for_event(wake_at).await {
@@ -298,6 +320,10 @@ impl<'a, E: Environment> Submission<'a, E> {
             if answers.iter().all(|(node, _)| *node != call.node) {
                 answers.push((call.node, Answer::NoReply));
             }
+        }
+        if answers.is_empty() {
+            // The write waited for a permit behind writes that the target had not answered.
+            answers.extend(self.target.map(|node| (node, Answer::NoReply)));
         }
         let error = self.exchange.name_answers(answers).into_error();
         if self.has_open_attempt() { mark_outcome_unknown(error) } else { error }

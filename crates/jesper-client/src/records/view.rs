@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use super::{
     heads::{HeadCache, SignatureBatcher},
     health::{LatencyEstimate, NodeHealth, RequestBudget},
+    write_window::WriteWindow,
 };
 
 /// Above this round trip, one more request is cheaper than one more round.
@@ -41,6 +42,7 @@ pub(super) struct Route {
     /// The node that last saved a write, and when.
     pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
     pub next_discovery_at: AtomicU64,
+    pub write_window: WriteWindow,
 }
 
 struct Routes {
@@ -134,8 +136,11 @@ impl Route {
 impl Routes {
     fn create_route(&mut self, shard: Arc<Shard>) -> Arc<Route> {
         let ancestors = self.directory.get_lineage(&shard.id).into_iter().rev().map(|link| link.parent());
+        let lineage_ids: Vec<_> = std::iter::once(shard.id).chain(ancestors).collect();
+        let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
         let route = Route {
-            lineage_ids: std::iter::once(shard.id).chain(ancestors).collect(),
+            write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),
+            lineage_ids,
             replica_health: shard
                 .descriptor
                 .replicas
