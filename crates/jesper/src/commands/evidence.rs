@@ -1,11 +1,12 @@
 //! `jesper evidence`: lists and exports evidence of misbehaviour, and resumes a lab's forked shards.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use jesper_client::{Error, ProofClaim, ReadOptions, RecordClient, Verified};
-use jesper_types::{Conflict, Evidence, Membership, Timestamp};
+use jesper_types::{Conflict, Evidence, KeyRange, Membership, Timestamp};
 use serde::Serialize;
 use serde_json::json;
 
@@ -13,6 +14,10 @@ use super::locate::{format_key_range, format_tree_key};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
 use crate::output_file::write_proof_file;
+
+/// A resumption can complete a pending seal, whose successors start in the forked term and need another pass.
+const MAX_RESUME_PASSES: usize = 30;
+const RESUME_PASS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -138,18 +143,34 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence) -> Result<usi
         let owner = client.get_membership().get_lab_name(&evidence.offender());
         return Err(ExitCode::Denied.with_message(format!("only the owner, {owner}, can resume its shards")));
     }
-    let [first, second] = &fork.branches;
-    let mut shard_count = 0;
-    for shard in
-        client.list_shards(client.lab(), &first.descriptor.range.intersect(&second.descriptor.range)).await?
-    {
-        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-        match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
-            Err(Error::Forked(_)) => client.resume_shard(&shard).await?,
-            Err(error) => return Err(error.into()),
-            Ok(_) => continue,
+    // Evidence stops every shard that overlaps either branch, and one branch can be the other's ancestor.
+    let [first, second] = fork.branches.each_ref().map(|branch| &branch.descriptor.range);
+    let range = KeyRange {
+        start: first.start.clone().min(second.start.clone()),
+        end: first.end.clone().zip(second.end.clone()).map(|(first, second)| first.max(second)),
+    };
+    let (mut resumed_ids, mut running_ids) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..MAX_RESUME_PASSES {
+        let mut shards = client.list_shards(client.lab(), &range).await?;
+        shards.retain(|shard| !running_ids.contains(&shard.id));
+        if shards.is_empty() {
+            return Ok(resumed_ids.len());
         }
-        shard_count += 1;
+        for shard in shards {
+            let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+            match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
+                Err(Error::Forked(_)) => {
+                    client.resume_shard(&shard).await?;
+                    resumed_ids.insert(shard.id)
+                }
+                Err(error) => return Err(error.into()),
+                Ok(_) => running_ids.insert(shard.id),
+            };
+        }
+        tokio::time::sleep(RESUME_PASS_INTERVAL).await;
     }
-    Ok(shard_count)
+    Err(ExitCode::Unavailable.with_message(format!(
+        "shards in {} are still stopped after {MAX_RESUME_PASSES} passes; run the command again",
+        format_key_range(&range)
+    )))
 }

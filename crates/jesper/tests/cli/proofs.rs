@@ -150,3 +150,29 @@ fn fork_is_listed_exported_and_resumed() {
     pool.run_with_stdin(0, &["put", "-", "lab-00:raw/a"], b"resumed").assert_success();
     assert_eq!(pool.run(1, &["get", "lab-00:raw/a"]).into_text(), "resumed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_covers_all_successors_of_a_forked_ancestor() {
+    let pool = start_pool_with_records();
+    let client =
+        RecordClient::from_config(&ClientConfig::load(&pool.get_client_config_path(0)).unwrap()).unwrap();
+    let key = Key::new("raw", "b").unwrap();
+    let parent = client.get(client.lab(), &key, ReadOptions::default()).await.unwrap();
+    client.split_shard(&parent.shard, Some(key.as_bytes())).await.unwrap();
+    let put_in_both_halves =
+        || ["lab-00:raw/a", "lab-00:raw/b"].map(|address| pool.run(0, &["put", "-", address]).exit_code);
+    assert_eq!(put_in_both_halves(), [Some(0); 2]);
+
+    // The evidence pairs this head of the parent with a later head of only one successor.
+    let node_key = jesper_admin::NodeConfig::load(&pool.nodes()[0].directory).unwrap().secret_key;
+    let head = Head { tree_root: [1; 32], ..parent.head.head.payload.clone() };
+    let request = Request::ReportHead(Box::new(node_key.sign(client.verifier().pool(), head)));
+    client.call_node(parent.shard.descriptor.replicas[0].node, request).await.unwrap();
+    wait_until("both halves report the fork", || put_in_both_halves() == [Some(7); 2]);
+
+    let evidence = pool.run(0, &["evidence", "list", "--json"]).parse_json();
+    let result =
+        pool.run(0, &["evidence", "resume", evidence["id"].as_str().unwrap(), "--json"]).parse_json();
+    assert_eq!(result["resumed_shard_count"], 2);
+    assert_eq!(put_in_both_halves(), [Some(0); 2]);
+}
