@@ -108,8 +108,10 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         .create_namespaces(workload.list_writing_labs().map(|lab| (lab, &*workload.namespace)).collect())
         .await?;
 
+    // The setup's connections close before the load opens its own. Together they can exhaust the descriptors.
+    let setup = PoolExecutor::new(Arc::new(Pool::open(pool.directory(), &arguments.pool)?));
     if let Some(shard_count) = arguments.shards {
-        split_key_spaces(&pool, &workload, shard_count).await?;
+        split_key_spaces(&setup.pool, &workload, shard_count).await?;
     }
     let mut history =
         if arguments.skip_preload { Vec::new() } else { preload_records(&executor, &workload).await? };
