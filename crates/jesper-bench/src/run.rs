@@ -114,7 +114,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         split_key_spaces(&setup.pool, &workload, shard_count).await?;
     }
     let mut history =
-        if arguments.skip_preload { Vec::new() } else { preload_records(&executor, &workload).await? };
+        if arguments.skip_preload { Vec::new() } else { preload_records(&setup, &workload).await? };
+    drop(setup);
     let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
     let readers = Vec::from_iter(BTreeSet::from_iter(readers));
     pool.fetch_routes(&readers).await;
