@@ -225,3 +225,15 @@ def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
         shutil.rmtree(pool.directory / "lab-00" / "state")
         pool.history.append(pool.get_client().record_operation(recount))
     assert_promises_kept(pool)
+
+
+def test_history_of_a_forked_shard_has_every_saved_version(start_pool):
+    pool = start_pool()
+    pool.start_liar(pool.locate_shard()["replicas"][0], "stale-heads")
+    write = HOT_KEY | {"at_us": 0, "op": "put", "lab": 0, "size": 16, "seed": 2}
+    read = HOT_KEY | {"op": "history", "owner": 0}
+    reads = [read | {"at_us": 300_000 + index * 2000, "lab": index % 8, "client": index} for index in range(100)]
+    for trace in ([write], reads, [write], [write | {"op": "equivocate"}, *reads]):
+        assert {operation["status"] for operation in pool.run_trace(trace)} == {"ok"}
+    resume_forked_shards(pool.directory)
+    assert_promises_kept(pool)

@@ -165,7 +165,9 @@ impl ForkInjector {
                     .filter(|(id, _)| is_match(id))
                     .map(|&(_, time)| time)
                     .min();
-                if (time.is_some() || !is_running) && fork.waiting_labs.remove(&lab) {
+                // Until some lab has shown the evidence, a failed poll may be the fault of this observer.
+                let is_down = !is_running && !fork.evidence_times.is_empty();
+                if (time.is_some() || is_down) && fork.waiting_labs.remove(&lab) {
                     fork.evidence_times.extend(time);
                 }
             }

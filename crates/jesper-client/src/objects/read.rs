@@ -177,7 +177,8 @@ impl Client {
 
     /// Returns every version of `key`, newest first. It is empty if the key was never written.
     pub async fn get_history(&self, owner: LabId, key: &Key) -> ObjectResult<Vec<Version>> {
-        Ok(self.describe_history(self.records.get_history(owner, key, 1, Consistency::Fresh).await?))
+        // On a forked shard `Fresh` falls back to one replica, and this result has no `is_stale` label.
+        Ok(self.describe_history(self.records.get_history(owner, key, 1, Consistency::Saved).await?))
     }
 
     /// Returns the versions in a `page` from [`crate::RecordClient::get_history`], newest first.

@@ -25,8 +25,12 @@ pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Cont
     let versions = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;
-        let page =
-            client.records().get_history(owner, &address.key, from_version, Consistency::Fresh).await?;
+        let read_history =
+            |consistency| client.records().get_history(owner, &address.key, from_version, consistency);
+        let mut page = read_history(Consistency::Fresh).await?;
+        if page.is_stale {
+            page = read_history(Consistency::Saved).await.unwrap_or(page);
+        }
         if page.is_stale {
             eprintln!(
                 "warning: the shard is forked, so this history comes from one replica and may be stale"
