@@ -167,6 +167,7 @@ fn fork_evidence_counts_only_for_its_own_shard_and_term() {
     assert!(matches!(read_refused(&refusal), Err(Error::Forked(_))));
     assert_eq!(extract_violation(read_refused(&foreign_refusal)), Violation::UnrelatedEvidence);
 
+    let mut stopped_pool = pool.clone();
     pool.start_term();
     for liar_index in 0..REPLICA_COUNT {
         let value = read_value(&create_client(&pool), "a", ReadOptions::default(), |node, request| {
@@ -175,7 +176,7 @@ fn fork_evidence_counts_only_for_its_own_shard_and_term() {
         assert_eq!(value.unwrap().unwrap(), "left");
     }
 
-    // Two replicas and the writer refuse their first three requests, before the new term reaches them.
+    // The new term reaches two replicas and the writer only after three requests.
     for first_index in 0..REPLICA_COUNT {
         let lagging_indexes = [first_index, (first_index + 1) % REPLICA_COUNT, REPLICA_COUNT];
         let mut request_counts = [0; REPLICA_COUNT + 1];
@@ -183,7 +184,15 @@ fn fork_evidence_counts_only_for_its_own_shard_and_term() {
             let index = pool.get_member_index(node);
             request_counts[index] += 1;
             let is_lagging = lagging_indexes.contains(&index) && request_counts[index] <= 3;
-            if is_lagging { refusal.clone() } else { pool.respond(request) }
+            match request {
+                _ if !is_lagging => pool.respond(request),
+                Request::Read(_) => {
+                    let Response::Page(mut page) = stopped_pool.respond(request) else { unreachable!() };
+                    page.freshness = None;
+                    Response::Page(page)
+                }
+                _ => refusal.clone(),
+            }
         });
         assert_eq!(value.unwrap().unwrap(), "left");
     }

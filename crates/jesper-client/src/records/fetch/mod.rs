@@ -142,7 +142,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
                 event = next;
             }
             if self.is_page_acceptable() {
-                if let Some(evidence) = self.find_active_fork().filter(|_| self.request.needs_quorum) {
+                if let Some(evidence) = self.find_overriding_fork().filter(|_| self.request.needs_quorum) {
                     return Err(Error::Forked(evidence.clone()));
                 }
                 return Ok(self.page.take());

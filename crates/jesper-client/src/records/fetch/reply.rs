@@ -13,6 +13,8 @@ use crate::{
 
 /// This many refusals include an honest member's.
 const CREDIBLE_REFUSAL_COUNT: usize = 2;
+/// Two replicas can lag a certified resumption, so it takes this many to show that a fork still stops the shard.
+const STOPPED_REPLICA_COUNT: usize = 3;
 
 impl<E: Environment> Fetch<'_, E> {
     pub(super) async fn handle_reply(
@@ -80,8 +82,7 @@ impl<E: Environment> Fetch<'_, E> {
             _ => {}
         }
         // A member that reports a fork votes again once the term that resumes the shard reaches it.
-        let is_final = is_violation
-            || (blames_caller_or_owner(&answer) && !matches!(answer, Answer::Refused(Refusal::Forked(_))));
+        let is_final = is_violation || blames_caller(&answer);
         let voter = &mut self.voters[voter_index];
         voter.retry_at = if is_final {
             Timestamp::MAX
@@ -91,15 +92,10 @@ impl<E: Environment> Fetch<'_, E> {
         voter.failure_count += 1;
         voter.failure = Some(answer);
 
-        let failures = self.voters.iter().filter_map(|voter| voter.failure.as_ref());
-        let is_decisive = |answer: &&Answer| match answer {
-            Answer::Refused(Refusal::Forked(evidence)) => self.exchange.route.is_stopped_by(evidence),
-            _ => blames_caller_or_owner(answer),
-        };
-        // Two honest replicas can lag a certified resumption, which only a page would show.
-        let may_be_resumed = self.page.is_none() && self.find_active_fork().is_some();
-        let is_credible =
-            failures.filter(is_decisive).count() >= CREDIBLE_REFUSAL_COUNT + usize::from(may_be_resumed);
+        let is_fork = |voter: &&Voter| self.get_active_fork(voter).is_some();
+        let is_denial = |voter: &&Voter| voter.failure.as_ref().is_some_and(blames_caller);
+        let is_credible = self.voters.iter().filter(is_denial).count() >= CREDIBLE_REFUSAL_COUNT
+            || self.voters[..REPLICA_COUNT].iter().filter(is_fork).count() >= STOPPED_REPLICA_COUNT;
         let cannot_serve = |voter: &Voter| {
             voter.retry_at == Timestamp::MAX || matches!(voter.failure, Some(Answer::MissingValue))
         };
@@ -119,10 +115,22 @@ impl<E: Environment> Fetch<'_, E> {
 
     /// Returns evidence that a member sent, unless a certified head of a later term shows a resumption.
     pub(super) fn find_active_fork(&self) -> Option<&Evidence> {
-        self.voters.iter().find_map(|voter| {
-            let Some(Answer::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
-            self.exchange.route.is_stopped_by(evidence).then_some(evidence)
+        self.voters.iter().find_map(|voter| self.get_active_fork(voter))
+    }
+
+    /// Returns the evidence that overrides a quorum's acceptance of the page. If an honest voter has left the
+    /// forked term, the page and the evidence can both be from a replica that lags a resumption.
+    pub(super) fn find_overriding_fork(&self) -> Option<&Evidence> {
+        self.find_active_fork().filter(|evidence| {
+            let votes = self.voters.iter().filter_map(|voter| voter.vote);
+            let fork_term = evidence.as_fork().map(|fork| fork.term());
+            votes.filter(|vote| Some(vote.promised_term) > fork_term).count() < CREDIBLE_REFUSAL_COUNT
         })
+    }
+
+    fn get_active_fork<'a>(&self, voter: &'a Voter) -> Option<&'a Evidence> {
+        let Some(Answer::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
+        self.exchange.route.is_stopped_by(evidence).then_some(evidence)
     }
 
     pub(super) fn create_error(&self) -> Error {
@@ -146,6 +154,10 @@ impl<E: Environment> Fetch<'_, E> {
     }
 }
 
+fn blames_caller(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(Refusal::PermissionDenied(_) | Refusal::Invalid(_)))
+}
+
 fn blames_caller_or_owner(answer: &Answer) -> bool {
-    matches!(answer, Answer::Refused(Refusal::Forked(_) | Refusal::PermissionDenied(_) | Refusal::Invalid(_)))
+    blames_caller(answer) || matches!(answer, Answer::Refused(Refusal::Forked(_)))
 }
