@@ -36,7 +36,7 @@ impl<E: Environment> RecordClient<E> {
     ) -> Result<Verified<ProvedPage>> {
         let chain = Chain { owner, key, min_version: version, with_value: !options.headers_only };
         let result = match self.read_chain(chain, options.consistency).await {
-            Err(error @ Error::Forked(_)) => {
+            Err(error @ Error::Forked(_)) if options.consistency != Consistency::Saved => {
                 // One replica can prove that a version exists, but not that it is absent.
                 let page = self.read_chain(chain, Consistency::AllowStale).await?;
                 if page.find_version(version).is_some() { Ok(page) } else { Err(error) }

@@ -167,6 +167,14 @@ fn fork_evidence_counts_only_for_its_own_shard_and_term() {
     assert!(matches!(read_refused(&refusal), Err(Error::Forked(_))));
     assert_eq!(extract_violation(read_refused(&foreign_refusal)), Violation::UnrelatedEvidence);
 
+    let mut first_replies = vec![refusal.clone()];
+    let options = ReadOptions { consistency: Consistency::Saved, ..ReadOptions::default() };
+    let value = read_value(&create_client(&pool), "a", options, |_, request| match request.clone() {
+        Request::SavedFreshness { shard, range } => pool.respond(&Request::Freshness { shard, range }),
+        _ => first_replies.pop().unwrap_or_else(|| pool.respond(request)),
+    });
+    assert_eq!(value.unwrap().unwrap(), "left");
+
     let mut stopped_pool = pool.clone();
     pool.start_term();
     for liar_index in 0..REPLICA_COUNT {

@@ -130,7 +130,8 @@ impl<E: Environment> Fetch<'_, E> {
 
     fn get_active_fork<'a>(&self, voter: &'a Voter) -> Option<&'a Evidence> {
         let Some(Answer::Refused(Refusal::Forked(evidence))) = &voter.failure else { return None };
-        self.exchange.route.is_stopped_by(evidence).then_some(evidence)
+        // A replica refuses all its waiting reads when it learns of a fork, also those that a retry serves.
+        (!self.request.ignores_fork && self.exchange.route.is_stopped_by(evidence)).then_some(evidence)
     }
 
     pub(super) fn create_error(&self) -> Error {
