@@ -1,0 +1,90 @@
+# Independent promise check
+
+The checker in `tests/promises/` was written apart from the system, without reading the checkers of `jesper-bench` or
+the simulator. `test_checker.py` makes each check fail. The checker judges answers. It does not verify signatures itself:
+it passes each exported proof to `jesper verify` and compares the proved version with the answer.
+
+## What is promised, and what checks it
+
+| Promise (README, `docs/guarantees.md`, `reads.md`, `tiers.md`, `operations.md`) | Check |
+|---|---|
+| P1: a saved write has receipts of three replicas in other labs | `too few receipts`, `offline verification` |
+| No saved write is lost; a retried or refused write applies at most once | `write order`, `version saved twice`, `applied twice`, `not read back` |
+| P2: single keys are linearizable, also for new clients; absence is never a refusal | `stale read`, `version changed`, `compare-and-set` |
+| P2: a client's counters never decrease, also with `--allow-stale` | `client regression`, `counter order` |
+| History is complete and never changes | `false history` |
+| P3: a range is complete or refused | `omitted key`, `malformed range`; each row also counts as a read |
+| P4: no forged record is served | `forged value`, `version without a write` |
+| P4: a task counts once; a recount is exact or says that it is not | `two work receipts`, `wrong worker`, `inflated count`, `lost count` |
+| P5: a fork yields transferable evidence within 30 s | `late evidence`, `lost evidence`, `offline verification` |
+| An honest lab is never convicted | `honest lab convicted` |
+| Progress with two replicas, the writer or the owner down; audits; repair; reported loss | `test_faults.py` |
+| A pool can be founded, extended, drained and restarted from the manual | By hand, below |
+
+Not checked here: privacy, quotas, sandboxes, snapshots, purges and the S3 gateway, which have only their own tests.
+
+## What it found
+
+| Bug | Cause | Fix |
+|---|---|---|
+| P1: writes were reported as saved with two receipts (1 of 9 attempts to reproduce) | A retry was confirmed at a head that only a forced seal certified | The client waits for a commit with three replicas' receipts |
+| P2: `Client::get_history` returned 2 of 4 saved versions, with no label | On a forked shard it asked one replica, which lagged because its disk was full | `Consistency::Saved`: a quorum read that a fork does not stop |
+| P4: a "complete" recount missed a saved receipt (5 of 16 recounts with one liar) | The same fallback. An intermittent CI failure showed it first | The same |
+| After a lost reply, `put --receipt` proved an older version (3 of 16 random fault runs) | The exported history went back past the write | It now ends at the write |
+| A replica that denied having 1% of its values was not replaced in 300 s | Each auditor's recheck restarted the others' deadlines | A recheck keeps an overdue challenge |
+| `rm` of an absent key took 10 s and exited with 4 on a healthy pool | Probably an attempt left open by a split. Seen once, not reproduced | `rm` reads first. It has no regression test |
+
+Two reports were not the system's fault. The recorder once wrote before its namespace existed. And `jesper-bench` recorded
+no evidence time for two forks just after a restart of the whole pool, although evidence against the forked terms was
+listed afterwards. It stopped waiting for a lab after one failed poll; it now keeps waiting until some lab has shown the evidence.
+
+Wrong guess: that the two-receipt write could be reproduced with real processes and a fixed schedule. Three such tests
+passed on the faulty build, so its regression test uses the client's in-memory pool.
+
+## Separate machines
+
+Sixteen two-core virtual machines ran one node each, for eight labs. Two more recorded about 1,400 operations a second
+for 145 s, and then read every key back. One lab's nodes lied (stale heads, omitted records, rewritten history, forged
+receipts). Another lab forked every 4 s. The checker allowed 100 ms of clock skew.
+
+| Seconds | Fault |
+|---|---|
+| 12 to 18 | Power loss on two machines |
+| 22 to 30 | A partition through every honest lab, with a client on each side and the liars on both |
+| 40 to 46 | A one-way partition of four machines |
+| 56 to 60 | Power loss on all 16 |
+| 68 to 100 | A full disk on three machines, and from second 80 on all |
+| 110 to 115 | One node paused |
+| 118 to 129 | Disks limited to 200 operations a second, then power loss on all 16 |
+
+| Commit | Operations | Saved writes | Saved writes lost | Forks | Violations |
+|---|---|---|---|---|---|
+| e6bef52 | 253,089 | 99,143 | 0 | 35 | The stale history and the two missing evidence times |
+| c372789 | 253,203 | 99,308 | 0 | 36 | None |
+
+Every measured fork had evidence at every lab that the observer could reach within 40 ms. Labs behind a partition were
+not timed, and some forks repeated a term that already had evidence. With all disks full, 1% to 3% of gets were refused,
+because their keys were in commits that could not be synced. That is not fixed.
+
+On 14 machines, following only `docs/operations.md`, six labs founded a pool, a seventh joined and received a replica of
+all six other shards, one node was drained, and every node was restarted in turn. None of the 11,519 concurrent commands
+(`put`, `get`, `ls`, and `sync` of 200 files) failed.
+
+One replica was made slow (stopped for 90 ms of every 100), paused and killed in windows of 4 s, between normal windows,
+at about 950 operations a second. Nothing was refused. The p99 was at most 1.16 times that of the preceding window for
+puts, and 1.24 times for gets, in the seven of nine pairs whose output was kept. By mistake, a second process with that
+replica's key ran on a client machine and got the same faults. On one overloaded machine the ratios were 0.7 to 4.4.
+
+## One machine
+
+Eight labs of two nodes shared a 32-core machine with other work, at load averages of 60 to 200.
+
+| Case | Result |
+|---|---|
+| First saved write after the writer is killed | 0.06, 0.10 and 0.27 s; at 1 million records 0.03, 0.03, 0.19 and 1.75 s |
+| The same after it is paused | 1.89, 1.90 and 1.96 s; at 1 million records 1.89 and 1.91 s |
+| A replica that drops 1% of 2,000 values, with default limits | Replaced after 47 s; `jesper status` names it and its auditors |
+| 45 s of random kills, pauses, wipes and restored backups, half of the runs with a liar | 16 runs before the receipt fix, where only that bug appeared; 6 of 6 pass at c372789 |
+
+At 1 million records, two further pauses cost only 0.05 s or less, so they presumably hit a node that had already handed
+over. The three fastest kills may have done the same.
