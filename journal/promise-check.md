@@ -28,7 +28,7 @@ Not checked here: privacy, quotas, sandboxes, snapshots, purges and the S3 gatew
 | Bug | Cause | Fix |
 |---|---|---|
 | P1: writes were reported as saved with two receipts (1 of 9 attempts to reproduce) | A retry was confirmed at a head that only a forced seal certified | The client waits for a commit with three replicas' receipts |
-| P2: `Client::get_history` returned 2 of 4 saved versions, with no label | On a forked shard it asked one replica, which lagged because its disk was full | `Consistency::Saved`: a quorum read that a fork does not stop |
+| P2: `Client::get_history` returned 2 of 4 saved versions, with no label | On a forked shard it asked one replica, which lagged because its disk was full | `Consistency::Saved`: a quorum read that a fork does not stop. The first fix left a race into the same fallback, which CI found and 4572d0f closed |
 | P4: a "complete" recount missed a saved receipt (5 of 16 recounts with one liar) | The same fallback. An intermittent CI failure showed it first | The same |
 | After a lost reply, `put --receipt` proved an older version (3 of 16 random fault runs) | The exported history went back past the write | It now ends at the write |
 | A replica that denied having 1% of its values was not replaced in 300 s | Each auditor's recheck restarted the others' deadlines | A recheck keeps an overdue challenge |
@@ -61,9 +61,10 @@ receipts). Another lab forked every 4 s. The checker allowed 100 ms of clock ske
 |---|---|---|---|---|---|
 | e6bef52 | 253,089 | 99,143 | 0 | 35 | The stale history and the two missing evidence times |
 | c372789 | 253,203 | 99,308 | 0 | 36 | None |
+| 4572d0f | 253,415 | 98,617 | 0 | 36 | None |
 
 Every measured fork had evidence at every lab that the observer could reach within 40 ms. Labs behind a partition were
-not timed, and some forks repeated a term that already had evidence. With all disks full, 1% to 3% of gets were refused,
+not timed, and some forks repeated a term that already had evidence. With all disks full, up to 5% of gets were refused,
 because their keys were in commits that could not be synced. That is not fixed.
 
 On 14 machines, following only `docs/operations.md`, six labs founded a pool, a seventh joined and received a replica of
@@ -72,7 +73,7 @@ all six other shards, one node was drained, and every node was restarted in turn
 
 One replica was made slow (stopped for 90 ms of every 100), paused and killed in windows of 4 s, between normal windows,
 at about 950 operations a second. Nothing was refused. The p99 was at most 1.16 times that of the preceding window for
-puts, and 1.24 times for gets, in the seven of nine pairs whose output was kept. By mistake, a second process with that
+puts, and 1.24 times for gets, in the eight of nine pairs whose output was kept. By mistake, a second process with that
 replica's key ran on a client machine and got the same faults. On one overloaded machine the ratios were 0.7 to 4.4.
 
 ## One machine
