@@ -42,9 +42,6 @@ impl Executor for PoolExecutor {
         let mut outcome = Outcome::default();
         let Err(error) = self.try_execute(line, &mut outcome).await else { return outcome };
         match (error.downcast_ref(), error.downcast_ref()) {
-            (Some(&ObjectError::Missing { version, .. }), _) => {
-                Outcome { status: Status::Absent, version: (version > 0).then_some(version), ..outcome }
-            }
             (Some(ObjectError::Record(jesper_client::Error::Forked(_))), _)
             | (_, Some(jesper_client::Error::Forked(_))) => Outcome { status: Status::Forked, ..outcome },
             _ => Outcome { sha256: outcome.sha256, ..Outcome::from_refusal(&error) },
@@ -81,7 +78,14 @@ impl PoolExecutor {
                 record_write(&Box::pin(client.delete(&Key::new(namespace, key)?)).await?, outcome)
             }
             Action::Get { namespace, key, .. } => {
-                let object = Box::pin(client.get(owner, &Key::new(namespace, key)?)).await?;
+                let object = match Box::pin(client.get(owner, &Key::new(namespace, key)?)).await {
+                    Err(ObjectError::Missing { version, .. }) => {
+                        (outcome.status, outcome.version) =
+                            (Status::Absent, (version > 0).then_some(version));
+                        return Ok(());
+                    }
+                    result => result?,
+                };
                 let (mut pieces, mut hasher) = (object.stream_all(), ValueHasher::default());
                 while let Some(piece) = pieces.try_next().await? {
                     hasher.add_bytes(&piece);

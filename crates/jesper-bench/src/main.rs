@@ -102,7 +102,7 @@ async fn run_command(command: Command, json: bool) -> Result<()> {
     match command {
         Command::Generate(workload) => {
             workload.validate_options()?;
-            Ok(write_lines(stdout().lock(), workload.generate_preload().chain(workload.generate_trace()))?)
+            Ok(write_lines(stdout().lock(), workload.generate_preload(1).chain(workload.generate_trace()))?)
         }
         Command::Run(arguments) => print_report(&run::run_workload(*arguments).await?, json),
         Command::Replay(arguments) => print_report(&run::replay_trace(arguments).await?, json),

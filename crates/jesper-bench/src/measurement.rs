@@ -11,6 +11,7 @@ use crate::executor::PoolExecutor;
 use crate::pool::Pool;
 use crate::report::{Report, TaskCounts};
 use crate::scheduler::{get_time_us, run_closed_loop, run_open_loop};
+use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, TraceLine};
 
 /// The time that the pool gets after the load to serve every shard again.
@@ -35,6 +36,7 @@ pub struct Measurement {
 
 pub async fn measure_trace(
     executor: &Arc<PoolExecutor>,
+    assignment: &ThreadAssignment,
     trace: impl Iterator<Item = TraceLine> + Send + 'static,
     pacing: Pacing,
 ) -> Measurement {
@@ -48,7 +50,7 @@ pub async fn measure_trace(
     let load = async {
         let history = match pacing.concurrency {
             Some(concurrency) => run_closed_loop(executor, trace, concurrency.get().into()).await,
-            None => run_open_loop(executor, trace, start_us).await,
+            None => run_open_loop(executor, assignment, trace, start_us).await,
         };
         last_usage = pool.sample_usage();
         history
@@ -59,7 +61,7 @@ pub async fn measure_trace(
         duration_seconds: finish_us.saturating_sub(start_us).max(1) as f64 / 1e6,
         nodes: last_usage[0].compute_usage_since(&first_usage[0]),
         clients: last_usage[1].compute_usage_since(&first_usage[1]),
-        shard_count: pool.fetch_routes(&[]).await,
+        shard_count: pool.fetch_routes().await,
         ..Report::from_history(&history, start_us, pool.get_observer().timeout().as_micros() as u64)
     };
     Measurement { start_us, history, report }

@@ -5,19 +5,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use jesper_admin::{DevLayout, DevNode, DevPool, NodeConfig, POOL_FILE_NAME};
 use jesper_client::{Client, NetEnvironment, RecordClient};
-use jesper_types::{ClientConfig, KeyRange, LabId, Membership, NodeId, SecretKey, Verifier, hash_object};
+use jesper_types::wire::Request;
+use jesper_types::{ClientConfig, KeyRange, LabId, Membership, NodeId, SecretKey, hash_object};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 
 use crate::resources::{UsageSamples, fetch_sent_bytes};
-use crate::threads::{ClientThreads, get_thread_index};
+use crate::threads::{ClientThreads, ThreadAssignment, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
-const CONNECT_CONCURRENCY: usize = 512;
+/// Over all labs of this process.
+const CONNECT_CONCURRENCY: usize = 1024;
 const ROUTE_FETCH_CONCURRENCY: usize = 32;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -35,10 +38,9 @@ pub struct PoolOptions {
 
 pub struct Pool {
     dev_pool: DevPool,
-    /// By lab index. They share one signature cache.
+    /// By lab index. They share routes and verification caches.
     clients: Vec<Client>,
     configs: Vec<ClientConfig>,
-    verifier: Arc<Verifier>,
     /// Empty if the main runtime runs the clients.
     threads: ClientThreads,
     /// By thread and lab index, created on first use.
@@ -76,10 +78,6 @@ impl Pool {
         Ok(Self { is_new: true, ..Self::from_dev_pool(dev_pool, options)? })
     }
 
-    pub fn directory(&self) -> &Path {
-        self.dev_pool.directory()
-    }
-
     pub fn get_lab_count(&self) -> usize {
         self.clients.len()
     }
@@ -95,11 +93,7 @@ impl Pool {
         let main_client = self.get_client(lab)?;
         let Some(thread_index) = get_thread_index() else { return Ok(main_client) };
         Ok(self.thread_clients[thread_index][lab].get_or_init(|| {
-            let source = main_client.records();
-            let client =
-                create_client(&self.configs[lab], &source.get_membership(), &self.verifier, source.timeout());
-            self.clients.iter().for_each(|owner| client.records().copy_routes_from(source, owner.lab()));
-            client
+            main_client.clone().with_records(create_identity(main_client.records(), &self.configs[lab]))
         }))
     }
 
@@ -125,28 +119,33 @@ impl Pool {
         Ok(NodeConfig::load(&local.directory)?.secret_key)
     }
 
-    /// Gives the client of each of `labs` every owner's routes, and returns the number of shards.
-    pub async fn fetch_routes(&self, labs: &[usize]) -> usize {
-        let observer = self.get_observer();
+    /// Fetches every owner's routes, and returns the number of shards.
+    pub async fn fetch_routes(&self) -> usize {
         let count_shards = async |owner: &Client| {
-            let shards = observer.list_shards(owner.lab(), &KeyRange::full()).await;
-            labs.iter().for_each(|&lab| self.clients[lab].records().copy_routes_from(observer, owner.lab()));
+            let shards = self.get_observer().list_shards(owner.lab(), &KeyRange::full()).await;
             shards.map_or(0, |shards| shards.len())
         };
         let counts = stream::iter(&self.clients).map(count_shards).buffer_unordered(ROUTE_FETCH_CONCURRENCY);
         counts.collect::<Vec<_>>().await.iter().sum()
     }
 
-    /// Has the client of each of `labs` send one trivial request to every node. Nodes may be down.
-    pub async fn connect_to_all_nodes(&self, labs: &[usize]) {
-        let nodes: Vec<_> = self.get_observer().get_membership().list_nodes().collect();
-        let pairs = labs.iter().flat_map(|&lab| nodes.iter().map(move |&node| (lab, node)));
-        let connect = async |(lab, node): (usize, NodeId)| {
-            let request =
-                jesper_types::wire::Request::Routes { shard: Default::default(), range: KeyRange::full() };
-            let _ = self.clients[lab].records().call_node(node, request).await;
-        };
-        stream::iter(pairs).for_each_concurrent(CONNECT_CONCURRENCY, connect).await;
+    /// Has each lab that reads send one trivial request to every node, from each of its threads. Nodes may be down.
+    pub async fn connect_readers(self: &Arc<Self>, assignment: &ThreadAssignment) -> Result<()> {
+        let concurrency = CONNECT_CONCURRENCY.div_ceil(assignment.list_readers().count().max(1));
+        let (runtimes, mut tasks) = (self.list_runtimes(), JoinSet::new());
+        for (lab, thread_index) in assignment.list_readers() {
+            let pool = self.clone();
+            let connect_lab = async move {
+                let client = pool.get_thread_client(lab)?.records();
+                let nodes = Vec::from_iter(client.get_membership().list_nodes());
+                let request = Request::Routes { shard: Default::default(), range: KeyRange::full() };
+                let connect = |node| client.call_node(node, request.clone()).map(drop);
+                stream::iter(nodes).for_each_concurrent(concurrency, connect).await;
+                Ok(())
+            };
+            tasks.spawn_on(connect_lab, &runtimes[thread_index]);
+        }
+        tasks.join_all().await.into_iter().collect()
     }
 
     pub async fn apply_fault(self: &Arc<Self>, fault: &Fault) -> Result<()> {
@@ -188,23 +187,21 @@ impl Pool {
 
     fn from_dev_pool(dev_pool: DevPool, options: &PoolOptions) -> Result<Self> {
         let membership = Membership::load(&dev_pool.get_pool_path())?;
-        let verifier = Arc::new(Verifier::new(membership.pool_id()));
         let lab_indexes =
             (0..).take_while(|&index| index == 0 || dev_pool.get_client_config_path(index).exists());
         let configs = lab_indexes.map(|index| ClientConfig::load(&dev_pool.get_client_config_path(index)));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         let core_count = std::thread::available_parallelism()?.get();
         let thread_count = options.threads.map_or(core_count / 3, |count| count.get().into());
+        let first = RecordClient::new(membership, configs[0].lab, &configs[0].secret_key)
+            .with_timeout(options.timeout);
+        let create_client = |config| Client::new(create_identity(&first, config), config.data_keys.clone());
         Ok(Self {
             dev_pool,
-            clients: configs
-                .iter()
-                .map(|config| create_client(config, &membership, &verifier, options.timeout))
-                .collect(),
+            clients: configs.iter().map(create_client).collect(),
             threads: ClientThreads::start(thread_count)?,
             thread_clients: vec![vec![OnceLock::new(); configs.len()]; thread_count],
             configs,
-            verifier,
             node_usage: Mutex::default(),
             is_new: false,
             _temporary_directory: None,
@@ -243,16 +240,11 @@ impl Pool {
     }
 }
 
-fn create_client(
-    config: &ClientConfig,
-    membership: &Membership,
-    verifier: &Arc<Verifier>,
-    timeout: Duration,
-) -> Client {
-    let environment = NetEnvironment::new(membership, config.lab, &config.secret_key);
-    let records =
-        RecordClient::from_environment(environment, membership.clone(), config.lab, verifier.clone());
-    Client::new(records.with_timeout(timeout), config.data_keys.clone())
+fn create_identity(source: &RecordClient, config: &ClientConfig) -> RecordClient {
+    source.new_identity(
+        NetEnvironment::new(&source.get_membership(), config.lab, &config.secret_key),
+        config.lab,
+    )
 }
 
 impl PoolOptions {

@@ -1,6 +1,5 @@
 //! `run` and `replay`: put load on a pool, check every answer, and write the report and the history.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,13 +17,12 @@ use crate::pool::{Pool, PoolOptions};
 use crate::presplit::split_key_spaces;
 use crate::report::Report;
 use crate::scheduler::{get_time_us, run_closed_loop, run_open_loop};
+use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_lines};
 use crate::workload::Workload;
 
-const PRELOAD_CONCURRENCY: usize = 4096;
-const READ_BACK_CONCURRENCY: usize = 16;
-/// The first lines of a part's trace show for which labs it reads.
-const READER_SAMPLE_LINES: usize = 20_000;
+const PRELOAD_CONCURRENCY: usize = 8192;
+const READ_BACK_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
@@ -39,10 +37,7 @@ pub struct RunArguments {
     /// Do not write the --preload records, because an earlier run on this pool has
     #[arg(long, requires = "directory")]
     skip_preload: bool,
-    /// Connect to every node before the measurement, as long-running clients have
-    #[arg(long)]
-    warm_connections: bool,
-    /// Run a third of the load for this time before the measurement, checked but not reported
+    /// First connect to every node and run a third of the load for this time, checked but not reported
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     warmup: Option<std::time::Duration>,
     /// For a new pool
@@ -108,25 +103,23 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         .create_namespaces(workload.list_writing_labs().map(|lab| (lab, &*workload.namespace)).collect())
         .await?;
 
-    // The setup's connections close before the load opens its own. Together they can exhaust the descriptors.
-    let setup = PoolExecutor::new(Arc::new(Pool::open(pool.directory(), &arguments.pool)?));
     if let Some(shard_count) = arguments.shards {
-        split_key_spaces(&setup.pool, &workload, shard_count).await?;
+        let started_at = Instant::now();
+        split_key_spaces(&pool, &workload, shard_count).await?;
+        eprintln!("split the key spaces in {:.1?}", started_at.elapsed());
     }
-    let mut history =
-        if arguments.skip_preload { Vec::new() } else { preload_records(&setup, &workload).await? };
-    drop(setup);
-    let readers = workload.generate_trace().take(READER_SAMPLE_LINES).map(|line| line.lab);
-    let readers = Vec::from_iter(BTreeSet::from_iter(readers));
-    pool.fetch_routes(&readers).await;
-    if arguments.warm_connections {
-        // A lab for which this part only writes connects to its own nodes alone.
-        let lines = workload.generate_trace().take(READER_SAMPLE_LINES).filter(|line| !line.is_update());
-        pool.connect_to_all_nodes(&Vec::from_iter(BTreeSet::from_iter(lines.map(|line| line.lab)))).await;
+    let mut history = Vec::new();
+    if !arguments.skip_preload {
+        history = preload_records(&executor, &workload, arguments.shards.unwrap_or(1)).await?;
     }
+    pool.fetch_routes().await;
+    let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.list_runtimes().len());
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
     if let Some(duration) = arguments.warmup {
-        history.extend(run_open_loop(&executor, workload.generate_warmup(duration), get_time_us()).await);
+        pool.connect_readers(&assignment).await?;
+        history.extend(
+            run_open_loop(&executor, &assignment, workload.generate_warmup(duration), get_time_us()).await,
+        );
     }
     if let Some(start_at) = arguments.pacing.start_at {
         ensure!(
@@ -135,7 +128,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         );
     }
     let Measurement { history: measured, mut report, .. } =
-        measure_trace(&executor, workload.generate_trace(), arguments.pacing).await;
+        measure_trace(&executor, &assignment, workload.generate_trace(), arguments.pacing).await;
     history.extend(measured);
     if let Some(audit) = audit {
         audit.finish(&pool, &history, &mut report).await;
@@ -164,8 +157,9 @@ pub async fn replay_trace(arguments: ReplayArguments) -> Result<Report> {
         .await?;
     let has_tasks = trace.iter().any(|line| matches!(line.action, Action::Task { .. }));
     let audit = if has_tasks { TaskAudit::start(&pool).await } else { None };
+    let assignment = ThreadAssignment::from_trace(trace.iter().cloned(), pool.list_runtimes().len());
     let Measurement { start_us, mut history, mut report } =
-        measure_trace(&executor, trace.into_iter(), arguments.pacing).await;
+        measure_trace(&executor, &assignment, trace.into_iter(), arguments.pacing).await;
     if let Some(audit) = audit {
         audit.finish(&pool, &history, &mut report).await;
     }
@@ -184,14 +178,16 @@ impl RunArguments {
     }
 }
 
-async fn preload_records(executor: &Arc<PoolExecutor>, workload: &Workload) -> Result<Vec<HistoryLine>> {
+async fn preload_records(
+    executor: &Arc<PoolExecutor>,
+    workload: &Workload,
+    shard_count: u64,
+) -> Result<Vec<HistoryLine>> {
     let started_at = Instant::now();
-    let history = run_closed_loop(executor, workload.generate_preload(), PRELOAD_CONCURRENCY).await;
-    if let Some(entry) = history.iter().find(|entry| !entry.outcome.status.is_answered()) {
-        bail!(
-            "a preloaded record was not saved: {}",
-            entry.outcome.error.as_deref().unwrap_or("the shard is forked")
-        );
+    let (history, failed) =
+        run_until_answered(executor, workload.generate_preload(shard_count), PRELOAD_CONCURRENCY).await;
+    if let Some(entry) = failed.first() {
+        bail!("a preloaded record was not saved: {}", entry.outcome.describe_failure());
     }
     if !history.is_empty() {
         eprintln!("preloaded {} records in {:.1?}", history.len(), started_at.elapsed());
@@ -206,7 +202,7 @@ async fn read_back_namespaces(
     history: &mut Vec<HistoryLine>,
 ) -> Vec<Violation> {
     let lab_count = workload.get_lab_count();
-    let mut pending = Vec::from_iter((0..lab_count).map(|owner| {
+    let pending = Vec::from_iter((0..lab_count).map(|owner| {
         let range = Range {
             owner,
             namespace: workload.namespace.clone(),
@@ -222,24 +218,35 @@ async fn read_back_namespaces(
             action: Action::Range(range),
         }
     }));
-    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    let (listings, failed) = run_until_answered(executor, pending.into_iter(), READ_BACK_CONCURRENCY).await;
+    history.extend(listings.into_iter().filter(|entry| entry.outcome.status.is_answered()));
+    Vec::from_iter(failed.into_iter().map(|entry| {
+        let (owner, cause) = (entry.trace.get_owner(), entry.outcome.describe_failure());
+        let message = format!("the records of lab {owner} are unreadable after the run: {cause}");
+        Violation { promise: Promise::P1, line: None, message }
+    }))
+}
+
+/// Runs `lines` in a closed loop, and then repeats the unanswered ones for up to `RECOVERY_TIMEOUT`.
+/// Returns the history of all attempts, and the last attempt of each line that stayed unanswered.
+async fn run_until_answered(
+    executor: &Arc<PoolExecutor>,
+    lines: impl Iterator<Item = TraceLine> + Send + 'static,
+    concurrency: usize,
+) -> (Vec<HistoryLine>, Vec<HistoryLine>) {
+    let mut history = run_closed_loop(executor, lines, concurrency).await;
+    let (deadline, mut first_index) = (Instant::now() + RECOVERY_TIMEOUT, 0);
     loop {
-        let listings = run_closed_loop(executor, pending.into_iter(), READ_BACK_CONCURRENCY).await;
-        let (answered, failed): (Vec<_>, Vec<_>) =
-            listings.into_iter().partition(|entry| entry.outcome.status.is_answered());
-        history.extend(answered);
+        let failed = history[first_index..].iter().filter(|entry| !entry.outcome.status.is_answered());
+        let failed = Vec::from_iter(failed.cloned());
         if failed.is_empty() || Instant::now() > deadline {
-            return Vec::from_iter(failed.into_iter().map(|entry| {
-                let cause = entry.outcome.error.unwrap_or("a shard is forked".into());
-                let message = format!(
-                    "the records of lab {} are unreadable after the run: {cause}",
-                    entry.trace.get_owner()
-                );
-                Violation { promise: Promise::P1, line: None, message }
-            }));
+            return (history, failed);
         }
-        pending = failed.into_iter().map(|entry| entry.trace).collect();
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+        first_index = history.len();
+        history.extend(
+            run_closed_loop(executor, failed.into_iter().map(|entry| entry.trace), concurrency).await,
+        );
     }
 }
 

@@ -9,15 +9,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::threads::ThreadAssignment;
+use crate::threads::{ThreadAssignment, extend_pacing};
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
 const MAX_OPEN_OPERATIONS: usize = 100_000;
 /// The dispatcher sleeps at least this long, so that each wake-up of a runtime starts several operations.
 const MIN_DISPATCH_INTERVAL_US: u64 = 1000;
-/// The labs' loads are estimated from this many first lines.
-const SAMPLE_LINE_COUNT: usize = 5000;
 const MIN_OPEN_OPERATIONS_PER_RUNTIME: usize = 8;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,21 +40,17 @@ pub fn get_time_us() -> Timestamp {
 /// other. The history is in trace order, with Unix times.
 pub async fn run_open_loop(
     executor: &Arc<impl Executor>,
-    mut trace: impl Iterator<Item = TraceLine> + Send + 'static,
+    assignment: &ThreadAssignment,
+    trace: impl Iterator<Item = TraceLine> + Send + 'static,
     start_us: Timestamp,
 ) -> Vec<HistoryLine> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let (executor, runtimes) = (executor.clone(), executor.list_runtimes());
+    let (executor, runtimes, assignment) = (executor.clone(), executor.list_runtimes(), assignment.clone());
     // A thread of its own keeps the schedule while the runtime is busy, and sleeps more precisely.
     let dispatcher = tokio::task::spawn_blocking(move || {
         let permits = Arc::new(Semaphore::new(MAX_OPEN_OPERATIONS));
         let mut last_fault: Option<JoinHandle<()>> = None;
-        let sample = Vec::from_iter(trace.by_ref().take(SAMPLE_LINE_COUNT));
-        let assignment = ThreadAssignment::from_sample(&sample, runtimes.len());
-        let lines = sample
-            .into_iter()
-            .chain(trace)
-            .map(|line| TraceLine { at_us: line.at_us.saturating_add(start_us), ..line });
+        let lines = trace.map(|line| TraceLine { at_us: line.at_us.saturating_add(start_us), ..line });
         let mut lines = lines.enumerate().peekable();
         while !sender.is_closed() {
             let now_us = get_time_us();
@@ -82,8 +76,12 @@ pub async fn run_open_loop(
                 }
             }
             for (runtime, batch) in runtimes.iter().zip(batches).filter(|(_, batch)| !batch.is_empty()) {
-                runtime
-                    .spawn(async { batch.into_iter().for_each(|operation| drop(tokio::spawn(operation))) });
+                runtime.spawn(async move {
+                    if assignment.is_paced {
+                        extend_pacing();
+                    }
+                    batch.into_iter().for_each(|operation| drop(tokio::spawn(operation)));
+                });
             }
             let Some((_, next)) = lines.peek() else { return };
             let delay_us = next.at_us.max(now_us + MIN_DISPATCH_INTERVAL_US).saturating_sub(get_time_us());

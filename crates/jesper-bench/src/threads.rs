@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -16,8 +16,21 @@ use crate::trace::TraceLine;
 const TASKS_PER_IO_POLL: u32 = 512;
 /// A read exchanges four requests and replies, and a write one.
 const READ_COST: f64 = 3.0;
+/// The labs' loads are estimated from this many first lines of a trace.
+const SAMPLE_LINE_COUNT: usize = 20_000;
+/// A lab gets one more thread, with more connections, once it exceeds its threads' shares by this much of one share.
+const TOLERATED_IMBALANCE: f64 = 0.25;
+/// Above this many operations per second on each thread, the threads wake once per `POLL_INTERVAL`, and not once
+/// per reply. The delay counts towards the measured latencies.
+const MIN_PACED_RATE: f64 = 1000.0;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long one call of [`extend_pacing`] stays in effect.
+const PACING_DURATION: Duration = Duration::from_millis(20);
 
-thread_local!(static THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) });
+thread_local! {
+    static THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+    static PACED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// Dropping it stops the threads.
 pub struct ClientThreads {
@@ -25,15 +38,25 @@ pub struct ClientThreads {
     _stop_senders: Vec<oneshot::Sender<()>>,
 }
 
-/// Gives each lab an interval of the threads in proportion to its load, so that few labs need several.
+/// Balances the labs of an open loop over the threads. A lab has one thread, and so one connection per node,
+/// unless its load needs more.
+#[derive(Clone)]
 pub struct ThreadAssignment {
-    intervals: BTreeMap<usize, Range<f64>>,
+    threads_by_lab: BTreeMap<usize, Vec<usize>>,
     thread_count: usize,
+    /// The labs that read, and so need connections to other labs' nodes.
+    reading_labs: Vec<usize>,
+    pub is_paced: bool,
 }
 
 /// Returns the index of the calling thread, if it is one of the [`ClientThreads`].
 pub fn get_thread_index() -> Option<usize> {
     THREAD_INDEX.get()
+}
+
+/// Makes the calling thread sleep for `POLL_INTERVAL` whenever it runs out of work, so that replies accumulate.
+pub fn extend_pacing() {
+    PACED_UNTIL.set(Some(Instant::now() + PACING_DURATION));
 }
 
 impl ClientThreads {
@@ -42,6 +65,7 @@ impl ClientThreads {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .event_interval(TASKS_PER_IO_POLL)
+                .on_thread_park(sleep_if_paced)
                 .build()?;
             let (handle, (sender, receiver)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new().name("clients".into()).spawn(move || {
@@ -57,24 +81,73 @@ impl ClientThreads {
 }
 
 impl ThreadAssignment {
-    pub fn from_sample(sample: &[TraceLine], thread_count: usize) -> Self {
-        let mut costs = BTreeMap::<usize, f64>::new();
-        for line in sample {
-            *costs.entry(line.lab).or_default() += if line.is_update() { 1.0 } else { READ_COST };
+    pub fn from_trace(trace: impl Iterator<Item = TraceLine>, thread_count: usize) -> Self {
+        let sample = Vec::from_iter(trace.take(SAMPLE_LINE_COUNT));
+        let mut labs = BTreeMap::<usize, (f64, bool)>::new();
+        for line in &sample {
+            let (cost, is_reader) = labs.entry(line.lab).or_default();
+            *cost += if line.is_update() { 1.0 } else { READ_COST };
+            *is_reader |= !line.is_update();
         }
-        let (scale, mut end) = (thread_count as f64 / costs.values().sum::<f64>(), 0.0);
-        let intervals = costs.into_iter().map(|(lab, cost)| {
-            let start = end;
-            end += cost * scale;
-            (lab, start..end)
-        });
-        Self { intervals: intervals.collect(), thread_count }
+        let thread_share = labs.values().map(|(cost, _)| cost).sum::<f64>() / thread_count as f64;
+        let mut slices = Vec::from_iter(labs.iter().flat_map(|(&lab, (cost, _))| {
+            let slice_count = (cost / thread_share - TOLERATED_IMBALANCE).ceil().max(1.0);
+            std::iter::repeat_n((lab, cost / slice_count), slice_count as usize)
+        }));
+        slices.sort_by(|first, second| second.1.total_cmp(&first.1));
+        let (mut threads_by_lab, mut loads) = (BTreeMap::<_, Vec<_>>::new(), vec![0f64; thread_count]);
+        for (lab, cost) in slices {
+            let index = (0..thread_count).min_by(|&first, &second| loads[first].total_cmp(&loads[second]));
+            let index = index.expect("thread_count is positive");
+            loads[index] += cost;
+            threads_by_lab.entry(lab).or_default().push(index);
+        }
+        let seconds = sample.last().map_or(0, |line| line.at_us) as f64 / 1e6;
+        Self {
+            threads_by_lab,
+            thread_count,
+            reading_labs: labs.iter().filter(|(_, (_, is_reader))| *is_reader).map(|(&lab, _)| lab).collect(),
+            is_paced: sample.len() as f64 > MIN_PACED_RATE * thread_count as f64 * seconds,
+        }
     }
 
     /// All lines of one client go to one thread.
     pub fn select_thread(&self, line: &TraceLine) -> usize {
-        let Some(interval) = self.intervals.get(&line.lab) else { return line.lab % self.thread_count };
-        let fraction = (line.client as f64 * std::f64::consts::GOLDEN_RATIO).fract();
-        ((interval.start + (interval.end - interval.start) * fraction) as usize).min(self.thread_count - 1)
+        let threads = self.threads_by_lab.get(&line.lab);
+        threads.map_or(line.lab % self.thread_count, |threads| threads[line.client as usize % threads.len()])
+    }
+
+    /// Returns each lab that reads, with each of its threads.
+    pub fn list_readers(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.reading_labs.iter().flat_map(|lab| self.threads_by_lab[lab].iter().map(|&index| (*lab, index)))
+    }
+}
+
+fn sleep_if_paced() {
+    if PACED_UNTIL.get().is_some_and(|deadline| Instant::now() < deadline) {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::workload::Workload;
+
+    #[test]
+    fn a_lab_gets_several_threads_only_if_its_load_exceeds_one_share() {
+        for (options, expected_slice_count) in
+            [("--labs=60", 60), ("--labs=60 --owners=1 --reads-per-update=0", 67)]
+        {
+            let workload = Workload::parse_from(format!("run peak {options}").split(' '));
+            let assignment = ThreadAssignment::from_trace(workload.generate_trace(), 8);
+            assert_eq!(assignment.threads_by_lab.values().map(Vec::len).sum::<usize>(), expected_slice_count);
+            let mut line_counts = [0; 8];
+            workload.generate_trace().for_each(|line| line_counts[assignment.select_thread(&line)] += 1);
+            line_counts.sort_unstable();
+            assert!(line_counts[7] < 2 * line_counts[0], "{options}: {line_counts:?}");
+        }
     }
 }

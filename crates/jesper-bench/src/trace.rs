@@ -237,6 +237,11 @@ impl Outcome {
     pub fn from_refusal(error: &anyhow::Error) -> Self {
         Self { status: Status::Refused, error: Some(format!("{error:#}")), ..Self::default() }
     }
+
+    /// Returns why the operation got no answer.
+    pub fn describe_failure(&self) -> &str {
+        self.error.as_deref().unwrap_or("a shard is forked")
+    }
 }
 
 impl Status {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Claim, Descriptor, Hash, Head, Member, Membership, QUORUM_SIZE, Signable, Signature,
-    Signed, Verifier, VerifyError, WRITER_INDEX,
+    BatchedRecord, Claim, Descriptor, Hash, Head, MAX_SIGNATURE_PATH_LENGTH, Member, Membership, QUORUM_SIZE,
+    Signable, Signature, Signed, Verifier, VerifyError, WRITER_INDEX,
     sabotage::{Rule, is_enforced},
 };
 
@@ -84,22 +84,6 @@ impl Signed<Head> {
 }
 
 impl CertifiedHead {
-    /// Returns the signatures of the head and its receipts for [`Verifier::verify_batch`].
-    pub fn list_claims(&self, descriptor: &Descriptor, verifier: &Verifier) -> Vec<Claim> {
-        let head_hash = self.head.compute_hash();
-        let receipts = self.receipts.iter().take(usize::from(WRITER_INDEX) + 1).filter_map(|receipt| {
-            let member = receipt.find_member(descriptor, &self.head)?;
-            Some(verifier.create_claim(
-                &member.node.key,
-                &ReceiptPayload { head_hash, member },
-                &receipt.signature,
-            ))
-        });
-        receipts
-            .chain([verifier.create_claim(&self.head.signer.node.key, &*self.head, &self.head.signature)])
-            .collect()
-    }
-
     /// Verifies the owner's signature and a quorum of receipts. The caller matches `head.shard`.
     pub fn verify_quorum(
         &self,
@@ -120,10 +104,16 @@ impl CertifiedHead {
         membership: &Membership,
         verifier: &Verifier,
     ) -> Result<(), VerifyError> {
-        if !self.receipts.is_sorted_by(|first, second| first.member_index < second.member_index) {
+        if !self.has_distinct_receipts() {
             return Err(VerifyError::InvalidReceiptIndex);
         }
-        verifier.verify_batch(self.list_claims(descriptor, verifier));
+        if self
+            .list_claims(descriptor, membership, verifier)
+            .is_some_and(|claims| verifier.verify_batch(claims))
+        {
+            return Ok(());
+        }
+        // Single verification identifies the failure.
         self.head.verify_signer(descriptor, membership, verifier)?;
         let head_hash = self.head.compute_hash();
         self.receipts.iter().try_for_each(|receipt| {
@@ -135,6 +125,36 @@ impl CertifiedHead {
                 &receipt.signature,
             )
         })
+    }
+
+    /// Returns claims that, if all of them hold, establish the head's signature and every receipt.
+    /// Returns `None` if a signer, a member index or the length of a signature's path is invalid.
+    pub(crate) fn list_claims(
+        &self,
+        descriptor: &Descriptor,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Option<Vec<Claim>> {
+        let signer = self.head.signer.node;
+        let mut signatures =
+            self.receipts.iter().map(|receipt| &receipt.signature).chain([&self.head.signature]);
+        let is_well_formed = signer.lab == descriptor.owner
+            && membership.is_known_node(&signer)
+            && self.has_distinct_receipts()
+            && signatures.all(|signature| signature.path.len() <= MAX_SIGNATURE_PATH_LENGTH);
+        let head_hash = is_well_formed.then(|| self.head.compute_hash())?;
+        let mut claims = Vec::with_capacity(self.receipts.len() + 1);
+        claims.push(verifier.create_claim(&signer.key, &*self.head, &self.head.signature));
+        for receipt in &self.receipts {
+            let member = receipt.find_member(descriptor, &self.head)?;
+            let payload = ReceiptPayload { head_hash, member };
+            claims.push(verifier.create_claim(&member.node.key, &payload, &receipt.signature));
+        }
+        Some(claims)
+    }
+
+    fn has_distinct_receipts(&self) -> bool {
+        self.receipts.is_sorted_by(|first, second| first.member_index < second.member_index)
     }
 }
 

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Certificate, CertifiedHead, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId, Member,
-    Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
+    Certificate, CertifiedHead, Claim, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId,
+    Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
 };
 
 /// A certified seal: the link from a shard to its successors.
@@ -133,6 +133,20 @@ impl Shard {
             return Err(VerifyError::WrongShard);
         }
         Ok(self.get_tree_root(&certified.head))
+    }
+
+    /// Returns claims such that [`Self::verify_head`] succeeds if all of them hold, for verification in a
+    /// larger batch. Returns `None` for the base and for a head that is invalid whatever its signatures.
+    pub fn list_head_claims(
+        &self,
+        certified: &CertifiedHead,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> Option<Vec<Claim>> {
+        let can_serve = certified.head.shard == self.id
+            && !certified.head.is_sealed()
+            && certified.receipts.len() >= QUORUM_SIZE;
+        can_serve.then(|| certified.list_claims(&self.descriptor, membership, verifier))?
     }
 
     /// Verifies that `saved.record` was saved in this shard.

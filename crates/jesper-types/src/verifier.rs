@@ -87,7 +87,7 @@ impl Verifier {
         claims.retain(|claim| {
             crate::sabotage::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes)
         });
-        claims.retain(|claim| *self.get_cache_entry(claim).lock() != claim.fingerprint);
+        claims.retain(|claim| !self.is_cached(claim));
         if claims.is_empty() {
             return true;
         }
@@ -98,6 +98,11 @@ impl Verifier {
             claims.iter().for_each(|claim| *self.get_cache_entry(claim).lock() = claim.fingerprint);
         }
         is_valid
+    }
+
+    /// Returns whether an earlier verification has shown that `claim` holds.
+    pub fn is_cached(&self, claim: &Claim) -> bool {
+        *self.get_cache_entry(claim).lock() == claim.fingerprint
     }
 
     fn get_cache_entry(&self, claim: &Claim) -> &Mutex<Hash> {

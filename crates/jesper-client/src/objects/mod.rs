@@ -70,7 +70,13 @@ impl Client {
 
     /// Returns a client with its own empty watermarks: see [`RecordClient::new_session`].
     pub fn new_session(&self) -> Self {
-        Self { records: self.records.new_session(), ..self.clone() }
+        self.clone().with_records(self.records.new_session())
+    }
+
+    /// Replaces the record layer by another one of the same lab, such as one with its own connections.
+    pub fn with_records(self, records: RecordClient) -> Self {
+        assert_eq!(records.lab(), self.lab(), "records belongs to another lab");
+        Self { records, ..self }
     }
 
     /// Lowers the inline limit from [`DEFAULT_INLINE_LIMIT`]. That spreads smaller values over shards, at

@@ -1,15 +1,16 @@
 //! Verifies each certified head once per process, and the signatures of concurrent operations together.
 
 use std::{
+    cell::RefCell,
     collections::VecDeque,
     ops::Deref,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
-use jesper_types::{CertifiedHead, Claim, Hash, Head, Verifier, VerifyError};
+use jesper_types::{CertifiedHead, Claim, Hash, Head, VerifyError};
 use parking_lot::Mutex;
 
 use super::{Environment, RecordClient, view::Route};
@@ -19,29 +20,26 @@ const CACHED_HEADS_PER_SHARD: usize = 8;
 /// Larger batches gain little per signature and delay their operations.
 const MAX_BATCH_CLAIMS: usize = 64;
 
+thread_local! {
+    /// The claims of the operations that have yielded on this thread. Verifying them only fills the verifier's
+    /// cache, so an operation that resumes on another thread loses time, but skips no check.
+    static PENDING_CLAIMS: RefCell<Vec<Claim>> = const { RefCell::new(Vec::new()) };
+}
+
 /// A certified head that was received for one shard.
 pub(super) struct CachedHead {
     pub certified: Arc<CertifiedHead>,
     pub hash: Hash,
+    /// An operation has started to verify it.
+    is_claimed: AtomicBool,
     is_verified: AtomicBool,
-    batch: OnceLock<Arc<Batch>>,
 }
 
 #[derive(Default)]
 pub(super) struct HeadCache {
-    recent: Mutex<VecDeque<Arc<CachedHead>>>,
+    /// Each entry has its head's sequence, so that a lookup does not load the other heads.
+    recent: Mutex<VecDeque<(u64, Arc<CachedHead>)>>,
     latest_verified: Mutex<Option<Arc<CachedHead>>>,
-}
-
-#[derive(Default)]
-pub(super) struct SignatureBatcher {
-    open_batch: Mutex<Arc<Batch>>,
-}
-
-#[derive(Default)]
-struct Batch {
-    claims: Mutex<Vec<Claim>>,
-    verification: tokio::sync::OnceCell<()>,
 }
 
 impl<E: Environment> RecordClient<E> {
@@ -55,18 +53,40 @@ impl<E: Environment> RecordClient<E> {
         if entry.is_verified.load(Ordering::Acquire) {
             return Ok(entry);
         }
-        let (batcher, verifier) = (&self.view().batcher, self.verifier());
-        let batch = entry
-            .batch
-            .get_or_init(|| batcher.add_claims(certified.list_claims(&route.shard.descriptor, verifier)));
-        self.environment().yield_now().await;
-        batch.verification.get_or_init(|| async { batcher.verify_batch(batch, verifier) }).await;
-        if !entry.is_verified.load(Ordering::Acquire) {
-            // The batch only fills the verifier's cache. This call decides.
-            route.shard.verify_head(certified, &self.get_membership(), verifier)?;
-            route.heads.mark_verified(&entry);
+        let (membership, verifier) = (self.get_membership(), self.verifier());
+        let is_valid = if entry.is_claimed.swap(true, Ordering::Relaxed) {
+            self.verify_pending_claims().await;
+            entry.is_verified.load(Ordering::Acquire)
+        } else {
+            match route.shard.list_head_claims(certified, &membership, verifier) {
+                Some(claims) => self.verify_claims(claims).await,
+                None => false,
+            }
+        };
+        if !is_valid {
+            route.shard.verify_head(certified, &membership, verifier)?;
         }
+        route.heads.mark_verified(&entry);
         Ok(entry)
+    }
+
+    /// Returns whether all `claims` hold. They are verified in one batch with those of concurrent operations.
+    async fn verify_claims(&self, mut claims: Vec<Claim>) -> bool {
+        claims.retain(|claim| !self.verifier().is_cached(claim));
+        if claims.is_empty() {
+            return true;
+        }
+        if PENDING_CLAIMS.with_borrow(Vec::len) + claims.len() > MAX_BATCH_CLAIMS {
+            self.verifier().verify_batch(PENDING_CLAIMS.take());
+        }
+        PENDING_CLAIMS.with_borrow_mut(|pending| pending.extend_from_slice(&claims));
+        self.verify_pending_claims().await;
+        self.verifier().verify_batch(claims)
+    }
+
+    async fn verify_pending_claims(&self) {
+        self.environment().yield_now().await;
+        self.verifier().verify_batch(PENDING_CLAIMS.take());
     }
 }
 
@@ -77,18 +97,20 @@ impl HeadCache {
     }
 
     fn find_or_insert(&self, certified: &CertifiedHead) -> Arc<CachedHead> {
-        let mut recent = self.recent.lock();
-        if let Some(entry) = recent.iter().find(|entry| *entry.certified == *certified) {
+        let (mut recent, sequence) = (self.recent.lock(), certified.head.counter.sequence);
+        if let Some((_, entry)) =
+            recent.iter().find(|entry| entry.0 == sequence && *entry.1.certified == *certified)
+        {
             return entry.clone();
         }
         let entry = Arc::new(CachedHead {
             certified: Arc::new(certified.clone()),
             hash: certified.head.compute_hash(),
+            is_claimed: AtomicBool::new(false),
             is_verified: AtomicBool::new(false),
-            batch: OnceLock::new(),
         });
         recent.truncate(CACHED_HEADS_PER_SHARD - 1);
-        recent.push_front(entry.clone());
+        recent.push_front((sequence, entry.clone()));
         entry
     }
 
@@ -98,27 +120,6 @@ impl HeadCache {
         if latest.as_ref().is_none_or(|latest| latest.counter < entry.counter) {
             *latest = Some(entry.clone());
         }
-    }
-}
-
-impl SignatureBatcher {
-    fn add_claims(&self, claims: Vec<Claim>) -> Arc<Batch> {
-        let mut batch = self.open_batch.lock();
-        if batch.claims.lock().len() + claims.len() > MAX_BATCH_CLAIMS {
-            *batch = Arc::default();
-        }
-        batch.claims.lock().extend(claims);
-        batch.clone()
-    }
-
-    fn verify_batch(&self, batch: &Arc<Batch>, verifier: &Verifier) {
-        let mut open_batch = self.open_batch.lock();
-        if Arc::ptr_eq(&open_batch, batch) {
-            *open_batch = Arc::default();
-        }
-        drop(open_batch);
-        let claims = std::mem::take(&mut *batch.claims.lock());
-        verifier.verify_batch(claims);
     }
 }
 

@@ -42,7 +42,7 @@ pub use page::ProvedPage;
 pub use read::{Consistency, ReadOptions};
 pub use write::{SaveProof, SavedWrite, WriteOptions};
 
-use self::{state_directory::StateDirectory, view::PoolView, watermark::Watermarks};
+use self::{health::RequestBudget, state_directory::StateDirectory, view::PoolView, watermark::Watermarks};
 use crate::Result;
 
 /// The time after which an operation is refused, unless [`RecordClient::with_timeout`] changes it.
@@ -59,7 +59,8 @@ pub struct RecordClient<E: Environment = NetEnvironment> {
 struct Shared<E> {
     environment: E,
     lab: LabId,
-    view: PoolView,
+    view: Arc<PoolView>,
+    retry_budget: RequestBudget,
     /// Locates the cache of membership updates.
     config: OnceLock<ClientConfig>,
 }
@@ -74,13 +75,13 @@ impl<E: Environment> RecordClient<E> {
         verifier: Arc<Verifier>,
     ) -> Self {
         assert_eq!(*verifier.pool(), membership.pool_id(), "verifier belongs to another pool");
-        let shared = Arc::new(Shared {
-            environment,
-            lab,
-            view: PoolView::new(membership, verifier),
-            config: OnceLock::new(),
-        });
-        Self { shared, watermarks: Arc::default(), timeout: DEFAULT_TIMEOUT }
+        Self::from_view(environment, lab, Arc::new(PoolView::new(membership, verifier)))
+    }
+
+    /// Returns a client of `lab` with the connections of `environment` and its own empty watermarks. It shares
+    /// this client's membership, routes and verification caches, so that one process verifies each of them once.
+    pub fn new_identity(&self, environment: E, lab: LabId) -> Self {
+        Self::from_view(environment, lab, self.shared.view.clone()).with_timeout(self.timeout)
     }
 
     /// Returns a logical client with its own empty in-memory watermarks. It shares this client's
@@ -132,17 +133,10 @@ impl<E: Environment> RecordClient<E> {
         self.view().read_directory(|directory| directory.get_lineage(shard))
     }
 
-    /// Adds the routes to the shards of `owner` that `source` has verified, which saves redirects.
-    pub fn copy_routes_from(&self, source: &Self, owner: LabId) {
-        assert_eq!(self.verifier().pool(), source.verifier().pool(), "source belongs to another pool");
-        let Some(root) = self.get_membership().get_lab(&owner).map(|lab| lab.first_descriptor.compute_id())
-        else {
-            return;
-        };
-        let range = jesper_types::KeyRange::full();
-        let successions =
-            source.view().read_directory(|directory| directory.list_descendants(&root, &range, usize::MAX));
-        successions.iter().for_each(|succession| self.view().add_trusted_succession(succession));
+    fn from_view(environment: E, lab: LabId, view: Arc<PoolView>) -> Self {
+        let (retry_budget, config) = Default::default();
+        let shared = Arc::new(Shared { environment, lab, view, retry_budget, config });
+        Self { shared, watermarks: Arc::default(), timeout: DEFAULT_TIMEOUT }
     }
 
     fn view(&self) -> &PoolView {

@@ -12,7 +12,7 @@ use jesper_net::{Endpoint, Identity, Lane, NetError, PendingResponse, Rejection,
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, SecretKey, Timestamp, Verifier,
     decode, get_system_time,
-    wire::{Refusal, Request, Response},
+    wire::{Content, Refusal, Request, Response},
 };
 use tokio::time::{Instant, Sleep};
 
@@ -21,8 +21,9 @@ use crate::Result;
 
 /// Larger requests use the bulk connection, so that they do not delay votes and small writes.
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 128 << 10;
-/// Reads of more entries use the bulk connection.
-const MAX_CONTROL_PAGE_ENTRIES: u32 = 16;
+/// Reads of more values, or of more headers without values, use the bulk connection.
+const MAX_CONTROL_PAGE_VALUES: u32 = 16;
+const MAX_CONTROL_PAGE_HEADERS: u32 = 256;
 
 /// One identity's connections to the pool. Its methods need a tokio runtime.
 pub struct NetEnvironment {
@@ -122,8 +123,11 @@ fn select_lane(request: &Request) -> Lane {
         Request::Write(write) => {
             matches!(&write.operation, Operation::Put { value, .. } if value.len() > MAX_CONTROL_PAYLOAD_BYTES)
         }
+        Request::Read(read) if read.content == Content::Headers => {
+            read.query.limit > MAX_CONTROL_PAGE_HEADERS
+        }
         Request::Read(read) => {
-            read.query.limit > MAX_CONTROL_PAGE_ENTRIES
+            read.query.limit > MAX_CONTROL_PAGE_VALUES
                 || read.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
         }
         Request::Service { payload, .. } => payload.len() > MAX_CONTROL_PAYLOAD_BYTES,

@@ -250,7 +250,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             }
         };
         *route.last_writer.lock() = Some((node, now));
-        client.view().retry_budget.record_operation();
+        client.shared.retry_budget.record_operation();
         client
             .advance_watermark(route, self.request.key.as_bytes(), &head, None, deadline)
             .await
@@ -286,7 +286,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 return Err(Error::Forked(evidence));
             }
             Answer::Refused(Refusal::Overloaded { .. }) => {
-                if retry_at >= self.exchange.deadline || !self.exchange.client.view().retry_budget.try_spend()
+                if retry_at >= self.exchange.deadline || !self.exchange.client.shared.retry_budget.try_spend()
                 {
                     return Err(self.create_error());
                 }

@@ -11,7 +11,7 @@ use jesper_types::{
 use parking_lot::{Mutex, RwLock};
 
 use super::{
-    heads::{HeadCache, SignatureBatcher},
+    heads::HeadCache,
     health::{LatencyEstimate, NodeHealth, RequestBudget},
     write_window::WriteWindow,
 };
@@ -21,9 +21,7 @@ const DISTANT_ROUND_TRIP_US: u64 = 20_000;
 
 pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
-    pub batcher: SignatureBatcher,
     pub hedge_budget: RequestBudget,
-    pub retry_budget: RequestBudget,
     /// How much longer than a vote a page takes: for point reads, ranges and chunks.
     pub page_delays: [LatencyEstimate; 3],
     membership: RwLock<Arc<Membership>>,
@@ -56,9 +54,7 @@ impl PoolView {
         let (by_shard, health) = Default::default();
         Self {
             verifier,
-            batcher: SignatureBatcher::default(),
             hedge_budget: RequestBudget::default(),
-            retry_budget: RequestBudget::default(),
             page_delays: Default::default(),
             routes: RwLock::new(Routes { directory: Directory::new(&membership), by_shard, health }),
             membership: RwLock::new(Arc::new(membership)),

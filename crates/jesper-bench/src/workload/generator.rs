@@ -1,13 +1,12 @@
-//! Generates the traces of the `peak`, `uniform` and `bulk` workloads, lazily and from a seed.
+//! Draws the lines of one part's trace from its seed.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal, Zipf};
 
+use super::{OutageKind, Workload, WorkloadKind, format_data_key};
 use crate::trace::{Action, Fault, FaultAction, NodeSelection, Put, Range, TraceLine};
 
 const BUSIEST_OWNER_SHARE: f64 = 0.25;
@@ -18,180 +17,15 @@ const RANGE_SHARE: f64 = 0.05;
 const RANGE_LIMIT: usize = 100;
 /// Each owner appends to this many sequences of keys.
 const APPEND_STREAM_COUNT: u64 = 8;
+/// Each phase numbers its appends and tasks from a multiple of this.
+const INDEXES_PER_PHASE: u64 = 100_000_000;
 /// The overwritten keys per owner when fewer are preloaded.
 const MIN_KEYS_PER_OWNER: u64 = 1000;
 const MAX_RESUBMISSION_DELAY_US: u64 = 3_000_000;
 /// The time from a fork until its owner resumes the shard.
 const FORK_DURATION_US: u64 = 2_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum WorkloadKind {
-    /// Zipf owners, hot keys and sequential appends, heavy-tailed values, reads and tasks
-    Peak,
-    /// The same operations with uniform owners and keys and one value size
-    Uniform,
-    /// New files with a 200 KB mean and up to 2 GiB
-    Bulk,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum OutageKind {
-    /// SIGKILL, then restart
-    Kill,
-    /// SIGSTOP, then SIGCONT
-    Pause,
-    /// SIGKILL, then restart with an empty data directory
-    Wipe,
-    /// SIGKILL whole labs, then restart them
-    KillLabs,
-}
-
-#[derive(Clone, Debug, clap::Parser)]
-pub struct Workload {
-    #[arg(value_name = "WORKLOAD")]
-    pub kind: WorkloadKind,
-    #[arg(long, default_value_t = 0)]
-    pub seed: u64,
-    /// Number of labs [default: 8, or all labs of an existing pool]
-    #[arg(long)]
-    pub labs: Option<usize>,
-    /// Only the first N labs own records [default: all]
-    #[arg(long, value_name = "N")]
-    pub owners: Option<std::num::NonZeroUsize>,
-    /// Updates per second over all parts; reads and tasks come on top [default: 2000; bulk: 200]
-    #[arg(long)]
-    pub rate: Option<f64>,
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
-    pub duration: Duration,
-    /// Mean value size in bytes [default: 2048; bulk: 200000]
-    #[arg(long)]
-    pub value_size: Option<u64>,
-    /// Records written before the measurement, over all labs
-    #[arg(long, default_value_t = 0)]
-    pub preload: u64,
-    /// [default: 0.5; bulk: 0]
-    #[arg(long)]
-    pub reads_per_update: Option<f64>,
-    /// [default: 0.04; bulk: 0]
-    #[arg(long)]
-    pub tasks_per_update: Option<f64>,
-    /// Submit each task again between N/2 and N times, to random workers, concurrently and late
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    pub resubmissions: u32,
-    /// Forks injected at even intervals; each owner resumes its shard two seconds later
-    #[arg(long, default_value_t = 0)]
-    pub forks: u64,
-    /// An outage during the middle third of the duration
-    #[arg(long)]
-    pub fault: Option<OutageKind>,
-    /// The share of the nodes in the outage
-    #[arg(long, default_value_t = 0.1)]
-    pub fault_fraction: f64,
-    /// Logical clients, each with its own watermarks
-    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u64).range(1..1 << 20))]
-    pub clients_per_lab: u64,
-    #[arg(long, default_value = "bench")]
-    pub namespace: String,
-    /// Generate only this part of the load, counted from 0
-    #[arg(long, default_value_t = 0)]
-    pub part: u64,
-    /// The number of parts, normally one per machine
-    #[arg(long, default_value_t = 1)]
-    pub parts: u64,
-}
-
-impl Workload {
-    pub fn validate_options(&self) -> Result<()> {
-        ensure!((6..=10_000).contains(&self.get_lab_count()), "--labs must be between 6 and 10000");
-        ensure!(self.part < self.parts, "--part {} must be below --parts {}", self.part, self.parts);
-        ensure!((0.001..=1e9).contains(&self.get_rate()), "--rate must be between 0.001 and 1e9");
-        ensure!((0.0..=1.0).contains(&self.fault_fraction), "--fault-fraction must be between 0 and 1");
-        ensure!(
-            self.get_operation_weights().iter().all(|weight| (0.0..=1e6).contains(weight)),
-            "--reads-per-update and --tasks-per-update must be between 0 and 1e6"
-        );
-        Ok(())
-    }
-
-    pub fn get_lab_count(&self) -> usize {
-        self.labs.unwrap_or(8)
-    }
-
-    pub fn get_owner_count(&self) -> usize {
-        self.owners.map_or(usize::MAX, usize::from).min(self.get_lab_count())
-    }
-
-    /// Returns this part's share of the preloaded records, all scheduled at time 0.
-    pub fn generate_preload(&self) -> impl Iterator<Item = TraceLine> + use<> {
-        let mut generator = Generator::new(Self { seed: !self.seed, ..self.clone() });
-        let keys_per_owner = self.get_preloaded_keys_per_owner();
-        let (indexes, owners) = self.get_preload_slice();
-        (0..keys_per_owner)
-            .flat_map(move |key_index| owners.clone().map(move |owner| (owner, key_index)))
-            .filter(move |(owner, key_index)| indexes.contains(&(owner * keys_per_owner + key_index)))
-            .map(move |(owner, key_index)| {
-                let put = generator.generate_put(format_data_key(key_index));
-                generator.create_line(0, owner as usize, Action::Put(put))
-            })
-    }
-
-    /// Returns this part's operations, sorted by `at_us`.
-    pub fn generate_trace(&self) -> impl Iterator<Item = TraceLine> + use<> {
-        let mut generator = Generator::new(self.clone());
-        generator.schedule_forks();
-        generator.schedule_outage();
-        generator.advance_clock();
-        generator
-    }
-
-    /// Returns other operations of the same mix, at a third of the rate and without forks or faults.
-    pub fn generate_warmup(&self, duration: Duration) -> impl Iterator<Item = TraceLine> + use<> {
-        let (seed, rate) = (self.seed ^ (1 << 63), Some(self.get_rate() / 3.0));
-        Self { seed, rate, duration, forks: 0, fault: None, ..self.clone() }.generate_trace()
-    }
-
-    /// Returns the first key of each of an owner's shards, if the pool has about `shard_count` equal ones.
-    pub fn list_shard_boundaries(&self, shard_count: u64) -> impl Iterator<Item = String> {
-        let count = shard_count.div_ceil(self.get_owner_count() as u64).max(1);
-        (0..count).map(move |index| format!("data/{:016x}", u64::MAX / count * index))
-    }
-
-    /// Returns the labs for which this part may write, some of them twice.
-    pub fn list_writing_labs(&self) -> impl Iterator<Item = usize> {
-        let generator = Generator::new(self.clone());
-        let [first, last] =
-            [self.part, self.part + 1].map(|part| generator.find_owner(part as f64 / self.parts as f64));
-        (first..=last).chain(self.get_preload_slice().1.map(|owner| owner as usize))
-    }
-
-    /// Returns this part's indexes among all preloaded records, and their owners.
-    fn get_preload_slice(&self) -> (std::ops::Range<u64>, std::ops::Range<u64>) {
-        let keys_per_owner = self.get_preloaded_keys_per_owner();
-        let [start, end] = [self.part, self.part + 1].map(|part| self.preload * part / self.parts);
-        (start..end, start / keys_per_owner..end.div_ceil(keys_per_owner))
-    }
-
-    fn get_rate(&self) -> f64 {
-        self.rate.unwrap_or(if self.kind == WorkloadKind::Bulk { 200.0 } else { 2000.0 })
-    }
-
-    /// Returns the relative frequencies of updates, reads and tasks.
-    fn get_operation_weights(&self) -> [f64; 3] {
-        let [reads, tasks] = if self.kind == WorkloadKind::Bulk { [0.0, 0.0] } else { [0.5, 0.04] };
-        [1.0, self.reads_per_update.unwrap_or(reads), self.tasks_per_update.unwrap_or(tasks)]
-    }
-
-    fn get_preloaded_keys_per_owner(&self) -> u64 {
-        self.preload.div_ceil(self.get_owner_count() as u64).max(1)
-    }
-}
-
-/// Returns a key that scatters consecutive indexes, and so the hot keys, over the key space.
-pub fn format_data_key(index: u64) -> String {
-    format!("data/{:016x}", index.wrapping_mul(0x9e37_79b9_7f4a_7c15))
-}
-
-struct Generator {
+pub(super) struct Generator {
     workload: Workload,
     rng: ChaCha8Rng,
     /// The time of the next Poisson arrival.
@@ -226,10 +60,10 @@ impl Iterator for Generator {
 }
 
 impl Generator {
-    fn new(workload: Workload) -> Self {
+    pub fn new(workload: Workload) -> Self {
         let is_skewed = workload.kind == WorkloadKind::Peak;
         let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
-        rng.set_stream(workload.part);
+        rng.set_stream(workload.phase << 32 | workload.part);
         let key_count = workload.get_preloaded_keys_per_owner().max(MIN_KEYS_PER_OWNER);
         let [key_exponent, busiest_share] =
             if is_skewed { [HOT_KEY_EXPONENT, BUSIEST_OWNER_SHARE] } else { [0.0; 2] };
@@ -240,14 +74,14 @@ impl Generator {
             cumulative_owner_shares: compute_cumulative_shares(workload.get_owner_count(), busiest_share),
             key_ranks: Zipf::new(key_count as f64, key_exponent).expect("key_count is positive"),
             append_counts: vec![0; workload.get_lab_count()],
-            task_count: 0,
+            task_count: workload.phase * INDEXES_PER_PHASE,
             scheduled: BTreeMap::new(),
             scheduled_count: 0,
             workload,
         }
     }
 
-    fn advance_clock(&mut self) {
+    pub fn advance_clock(&mut self) {
         let total_rate = self.workload.get_rate() * self.workload.get_operation_weights().iter().sum::<f64>();
         self.clock_us += self.rng.sample::<f64, _>(Exp1) * 1e6 * self.workload.parts as f64 / total_rate;
     }
@@ -263,7 +97,7 @@ impl Generator {
         ((self.sample_part_quantile() * lab_count as f64) as usize).min(lab_count - 1)
     }
 
-    fn find_owner(&self, quantile: f64) -> usize {
+    pub fn find_owner(&self, quantile: f64) -> usize {
         self.cumulative_owner_shares.partition_point(|&share| share < quantile)
     }
 
@@ -280,11 +114,12 @@ impl Generator {
     }
 
     fn format_append_key(&self, index: u64) -> String {
-        let Workload { seed, part, .. } = self.workload;
+        let Workload { seed, part, phase, .. } = self.workload;
+        let index = phase * INDEXES_PER_PHASE + index;
         format!("log/{seed}-{part}-{}/{:010}", index % APPEND_STREAM_COUNT, index / APPEND_STREAM_COUNT)
     }
 
-    fn generate_put(&mut self, key: String) -> Put {
+    pub fn generate_put(&mut self, key: String) -> Put {
         let (default_mean, sigma, max_size): (u64, f64, u64) = match self.workload.kind {
             WorkloadKind::Peak => (2048, 1.2, 4 << 20),
             WorkloadKind::Uniform => (2048, 0.0, u64::MAX),
@@ -357,7 +192,7 @@ impl Generator {
         Action::Task { task, worker: (requester + self.rng.random_range(1..lab_count)) % lab_count, attempt }
     }
 
-    fn schedule_forks(&mut self) {
+    pub fn schedule_forks(&mut self) {
         let Workload { forks, part, parts, .. } = self.workload;
         for index in (0..forks).filter(|index| index * parts / forks == part) {
             let at_us = self.duration_us * (index + 1) / (forks + 1);
@@ -370,7 +205,7 @@ impl Generator {
     }
 
     /// Every part gets the same faults, and applies them to the nodes on its own machine.
-    fn schedule_outage(&mut self) {
+    pub fn schedule_outage(&mut self) {
         let Workload { fault: Some(kind), fault_fraction: fraction, seed, .. } = self.workload else {
             return;
         };
@@ -407,7 +242,7 @@ impl Generator {
         self.scheduled.insert((at_us, self.scheduled_count), line);
     }
 
-    fn create_line(&mut self, at_us: u64, lab: usize, action: Action) -> TraceLine {
+    pub fn create_line(&mut self, at_us: u64, lab: usize, action: Action) -> TraceLine {
         let Workload { part, clients_per_lab, .. } = self.workload;
         let group = part * self.workload.get_lab_count() as u64 + lab as u64;
         TraceLine {
@@ -432,59 +267,5 @@ fn compute_cumulative_shares(lab_count: usize, busiest_share: f64) -> Vec<f64> {
             return sums.iter().map(|sum| sum / total).collect();
         }
         exponent += 0.01;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::Parser;
-
-    use super::*;
-
-    fn parse_workload(arguments: &str) -> Workload {
-        Workload::parse_from(format!("generate {arguments}").split(' '))
-    }
-
-    #[test]
-    fn the_parts_of_peak_together_have_the_specified_mix() {
-        let generate_part = |part| {
-            parse_workload(&format!("peak --labs 60 --rate 5000 --parts 7 --part {part}")).generate_trace()
-        };
-        let trace: Vec<_> = (0..7).flat_map(generate_part).collect();
-        let count_lines = |name| trace.iter().filter(|line| line.get_operation_name() == name).count() as f64;
-        let busiest_count = trace.iter().filter(|line| line.is_update() && line.lab == 0).count() as f64;
-        let sizes =
-            trace.iter().map(|line| if let Action::Put(put) = &line.action { put.size as f64 } else { 0.0 });
-        for (actual, expected) in [
-            (count_lines("put") + count_lines("delete"), 50_000.0),
-            (count_lines("get") + count_lines("range"), 25_000.0),
-            (count_lines("range"), 1250.0),
-            (count_lines("task"), 2000.0),
-            (busiest_count, 12_500.0),
-            (sizes.sum::<f64>() / count_lines("put"), 2048.0),
-        ] {
-            assert!((actual / expected - 1.0).abs() < 0.08, "{actual} is not near {expected}");
-        }
-    }
-
-    #[test]
-    fn a_trace_is_sorted_reproducible_and_survives_json() {
-        let workload = parse_workload("peak --rate 100 --forks 3 --resubmissions 10 --fault wipe");
-        let trace: Vec<_> = workload.generate_trace().collect();
-        assert!(trace.is_sorted_by_key(|line| line.at_us));
-        let decoded: Vec<TraceLine> = serde_json::from_str(&serde_json::to_string(&trace).unwrap()).unwrap();
-        assert!(workload.generate_trace().eq(decoded));
-        assert!(Workload { seed: 1, ..workload }.generate_trace().ne(trace));
-    }
-
-    #[test]
-    fn the_parts_preload_each_key_once() {
-        let generate_part =
-            |part| parse_workload(&format!("peak --preload 1001 --parts 3 --part {part}")).generate_preload();
-        let mut keys = std::collections::BTreeSet::new();
-        for line in (0..3).flat_map(generate_part) {
-            assert!(matches!(line.action, Action::Put(put) if keys.insert((line.lab, put.key.clone()))));
-        }
-        assert_eq!(keys.len(), 1001);
     }
 }

@@ -1,0 +1,53 @@
+//! Tests of the generated traces.
+
+use clap::Parser;
+
+use super::*;
+use crate::trace::Action;
+
+fn parse_workload(arguments: &str) -> Workload {
+    Workload::parse_from(format!("generate {arguments}").split(' '))
+}
+
+#[test]
+fn the_parts_of_peak_together_have_the_specified_mix() {
+    let generate_part = |part| {
+        parse_workload(&format!("peak --labs 60 --rate 5000 --parts 7 --part {part}")).generate_trace()
+    };
+    let trace: Vec<_> = (0..7).flat_map(generate_part).collect();
+    let count_lines = |name| trace.iter().filter(|line| line.get_operation_name() == name).count() as f64;
+    let busiest_count = trace.iter().filter(|line| line.is_update() && line.lab == 0).count() as f64;
+    let sizes =
+        trace.iter().map(|line| if let Action::Put(put) = &line.action { put.size as f64 } else { 0.0 });
+    for (actual, expected) in [
+        (count_lines("put") + count_lines("delete"), 50_000.0),
+        (count_lines("get") + count_lines("range"), 25_000.0),
+        (count_lines("range"), 1250.0),
+        (count_lines("task"), 2000.0),
+        (busiest_count, 12_500.0),
+        (sizes.sum::<f64>() / count_lines("put"), 2048.0),
+    ] {
+        assert!((actual / expected - 1.0).abs() < 0.08, "{actual} is not near {expected}");
+    }
+}
+
+#[test]
+fn a_trace_is_sorted_reproducible_and_survives_json() {
+    let workload = parse_workload("peak --rate 100 --forks 3 --resubmissions 10 --fault wipe");
+    let trace: Vec<_> = workload.generate_trace().collect();
+    assert!(trace.is_sorted_by_key(|line| line.at_us));
+    let decoded: Vec<TraceLine> = serde_json::from_str(&serde_json::to_string(&trace).unwrap()).unwrap();
+    assert!(workload.generate_trace().eq(decoded));
+    assert!(Workload { seed: 1, ..workload }.generate_trace().ne(trace));
+}
+
+#[test]
+fn the_parts_preload_each_key_once() {
+    let generate_part =
+        |part| parse_workload(&format!("peak --preload 1001 --parts 3 --part {part}")).generate_preload(40);
+    let mut keys = std::collections::BTreeSet::new();
+    for line in (0..3).flat_map(generate_part) {
+        assert!(matches!(line.action, Action::Put(put) if keys.insert((line.lab, put.key.clone()))));
+    }
+    assert_eq!(keys.len(), 1001);
+}
