@@ -13,7 +13,7 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
 use crate::batching::{BatchPacer, Totals, read_cpu_wait};
-use crate::contention::CommitPacer;
+use crate::cpu_monitor::CpuMonitor;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::services::Services;
@@ -35,7 +35,7 @@ pub struct Driver<I> {
     interceptor: I,
     metrics: Metrics,
     pacer: BatchPacer,
-    commit_pacer: CommitPacer,
+    cpu_monitor: CpuMonitor,
     write_batches: mpsc::Sender<WriteBatch>,
     is_writing: bool,
     /// The unanswered requests by token, with their arrival times. The core bounds their number.
@@ -70,7 +70,7 @@ impl<I: Interceptor> Driver<I> {
             interceptor,
             metrics,
             pacer: BatchPacer::new(Instant::now()),
-            commit_pacer: CommitPacer::new(Instant::now()),
+            cpu_monitor: CpuMonitor::new(Instant::now()),
             is_writing: false,
             responders: foldhash::HashMap::default(),
             next_token: 0,
@@ -86,7 +86,7 @@ impl<I: Interceptor> Driver<I> {
         let mut events = Vec::new();
         loop {
             let round_started_at = Instant::now();
-            self.core.set_min_commit_interval(self.commit_pacer.compute_commit_interval(round_started_at));
+            self.core.set_cpu_percent(self.cpu_monitor.measure_cpu_percent(round_started_at));
             self.inbox.take_events(&mut events);
             self.run_round(events.drain(..))?;
             let round_interval = self.pacer.compute_round_interval(round_started_at, || Totals {

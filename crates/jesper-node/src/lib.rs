@@ -4,7 +4,7 @@
 //! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance.
 
 mod batching;
-mod contention;
+mod cpu_monitor;
 mod driver;
 mod inbox;
 mod interceptor;

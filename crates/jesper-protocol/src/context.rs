@@ -61,7 +61,8 @@ pub(crate) struct Context {
     pub transfer_budget: i64,
     /// The value bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
-    pub min_commit_interval: u64,
+    /// The CPU utilization of this node's machine.
+    pub cpu_percent: u8,
     pub is_stopping: bool,
 }
 
@@ -94,7 +95,7 @@ impl Context {
             penalized_labs: Default::default(),
             transfer_budget: 0,
             pending_write_bytes: 0,
-            min_commit_interval: 0,
+            cpu_percent: 0,
             is_stopping: false,
         }
     }
@@ -139,6 +140,11 @@ impl Context {
 
     pub fn is_down(&self, node: &NodeId) -> bool {
         self.liveness.get_down_since(node).is_some()
+    }
+
+    /// Returns whether `node`, which may be this one, is neither down nor stopping.
+    pub fn is_available(&self, node: &NodeId) -> bool {
+        if *node == self.me.node { !self.is_stopping } else { !self.is_down(node) }
     }
 
     /// Checks whether `node` answers, unless it just did.

@@ -2,6 +2,7 @@
 //! node process and the simulator drive the same [`Core`].
 
 mod audit;
+mod balancer;
 mod context;
 mod core;
 pub mod gossip;

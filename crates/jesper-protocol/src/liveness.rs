@@ -55,7 +55,11 @@ impl Liveness {
     }
 
     pub fn has_recent_contact(&self, node: &NodeId, now: Timestamp) -> bool {
-        self.last_contacts.get(node).is_some_and(|&contact| now.abs_diff(contact) < RECENT_CONTACT)
+        self.get_last_contact(node).is_some_and(|contact| now.abs_diff(contact) < RECENT_CONTACT)
+    }
+
+    pub fn get_last_contact(&self, node: &NodeId) -> Option<Timestamp> {
+        self.last_contacts.get(node).copied()
     }
 
     /// Returns whether `node` has sent a message and has not failed since.

@@ -17,7 +17,7 @@ pub enum PeerMessage {
     Shard(ShardId, ShardMessage),
     Gossip(GossipMessage),
     Ping,
-    Pong,
+    Pong(NodeLoad),
     /// The sender is shutting down; its lab's other nodes take over its shards.
     Leaving,
     RequestLineage(ShardId),
@@ -69,6 +69,18 @@ pub enum ShardMessage {
         node: NodeId,
         reason: SuspicionReason,
     },
+    /// Names the node of the owner that is to be the writer, or renews its lease.
+    Delegate(NodeId),
+    /// A replica asks the writer to replace it by the other candidate node of its lab.
+    RequestMove(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct NodeLoad {
+    /// The CPU utilization of the node's machine.
+    pub cpu_percent: u8,
+    /// The shards that the node holds as a replica or learner.
+    pub replica_count: u32,
 }
 
 /// The receipts that certify a head which the receiver already holds.

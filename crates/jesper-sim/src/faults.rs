@@ -287,7 +287,7 @@ impl Simulation {
         }
     }
 
-    fn grow_lab(&mut self, lab: usize) -> CheckResult {
+    pub fn grow_lab(&mut self, lab: usize) -> CheckResult {
         let (key, key_index) = (SecretKey::from_seed(self.rng.random()), self.pool.labs[lab].node_keys.len());
         self.update_node_list(lab, |list| {
             let name = format!("n{key_index:02}");

@@ -68,8 +68,12 @@ impl DevLayout {
         let pool_path = directory.join(POOL_FILE_NAME);
         AdminError::require_absent(&pool_path)?;
         let mut addresses = self.assign_addresses()?.into_iter();
-        let lab_addresses =
-            self.node_counts.iter().map(|&count| addresses.by_ref().take(count).collect::<Vec<_>>());
+        let lab_addresses = self.node_counts.iter().map(|&count| {
+            // A lab's first nodes are its directory nodes, which belong on different hosts.
+            let mut addresses = Vec::from_iter(addresses.by_ref().take(count));
+            addresses.sort_by_key(|address| address.index_on_host);
+            addresses
+        });
         let labs = map_in_parallel(lab_addresses.enumerate(), |(index, addresses)| {
             self.create_lab(directory, index, &addresses)
         })?;
@@ -111,7 +115,7 @@ impl DevLayout {
         };
         let mut lab =
             LabDirectory::create(&directory.join(&name), &name, create_key("root"), create_key("admin"))?;
-        for (node_index, NodeAddress { address, is_local }) in addresses.iter().enumerate() {
+        for (node_index, NodeAddress { address, is_local, .. }) in addresses.iter().enumerate() {
             let node_name = format!("n{node_index:02}");
             let data_directory = self.data_root.as_ref().map(|root| root.join(format!("{name}.{node_name}")));
             let options = NodeOptions { data_directory, ..self.node_options.clone() };
@@ -140,7 +144,11 @@ impl DevLayout {
             let host = &hosts.names[host_index];
             let address = format!("{host}:{}", usize::from(hosts.base_port) + PORTS_PER_NODE * index_on_host);
             parse_address(&address)?;
-            Ok(NodeAddress { address, is_local: hosts.local_host.as_ref().is_none_or(|local| local == host) })
+            Ok(NodeAddress {
+                address,
+                index_on_host,
+                is_local: hosts.local_host.as_ref().is_none_or(|local| local == host),
+            })
         };
         (0..node_count).map(assign_address).collect()
     }
@@ -158,6 +166,7 @@ pub(super) fn format_lab_name(index: usize) -> String {
 
 struct NodeAddress {
     address: String,
+    index_on_host: usize,
     is_local: bool,
 }
 

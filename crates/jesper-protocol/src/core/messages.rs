@@ -6,6 +6,7 @@ use rand::Rng;
 use super::Core;
 use crate::{
     SECOND,
+    balancer::measure_load,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
 };
@@ -46,10 +47,9 @@ impl Core {
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
-            PeerMessage::Ping => {
-                context.send(from, if context.is_stopping { PeerMessage::Leaving } else { PeerMessage::Pong })
-            }
-            PeerMessage::Pong => {}
+            PeerMessage::Ping if context.is_stopping => context.send(from, PeerMessage::Leaving),
+            PeerMessage::Ping => context.send(from, PeerMessage::Pong(measure_load(context, &self.shards))),
+            PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(id) => {
                 context.send(from, PeerMessage::Lineage(context.directory.get_lineage(&id)))

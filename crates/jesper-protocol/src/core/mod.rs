@@ -20,6 +20,7 @@ use self::lifecycle::Lifecycle;
 use crate::{
     MILLISECOND, SECOND,
     audit::Auditor,
+    balancer::Balancer,
     context::{Context, Output, Statement},
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
@@ -34,6 +35,7 @@ pub struct Core {
     context: Context,
     gossip: Gossip,
     auditor: Auditor,
+    balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
     shards: BTreeMap<ShardId, LocalShard>,
@@ -63,6 +65,7 @@ impl Core {
             context,
             gossip,
             auditor: Auditor::default(),
+            balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
             shards: BTreeMap::new(),
             inbox: Vec::new(),
@@ -158,9 +161,9 @@ impl Core {
         self.context.set_tiers(tiers);
     }
 
-    /// Sets the least time between two commits of one shard that are in flight together.
-    pub fn set_min_commit_interval(&mut self, interval: std::time::Duration) {
-        self.context.min_commit_interval = interval.as_micros() as u64;
+    /// Sets the machine's CPU utilization. A busy node makes fewer, larger commits and delegates writers.
+    pub fn set_cpu_percent(&mut self, cpu_percent: u8) {
+        self.context.cpu_percent = cpu_percent;
     }
 
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
@@ -226,6 +229,7 @@ impl Core {
         self.gossip.handle_tick(context);
         self.rollback.handle_tick(context);
         self.auditor.handle_tick(context, &self.shards);
+        self.balancer.handle_tick(context, &self.shards);
         // The shards with the fewest reachable copies use the transfer budget first.
         let mut shards: Vec<_> = self.shards.values_mut().collect();
         shards.sort_by_cached_key(|local| {

@@ -1,4 +1,4 @@
-//! Decides which node of the owner campaigns: the first in rendezvous order that is not down.
+//! Decides which node of the owner campaigns: the delegate, or the first in rendezvous order that is not down.
 //! Nodes probe their predecessors when a write arrives, so there are no heartbeats.
 
 use jesper_types::{wire::*, *};
@@ -35,10 +35,7 @@ impl Leadership {
 impl LocalShard {
     /// Returns the node that should be the writer of `descriptor`, as far as this node knows.
     pub fn find_preferred_writer(context: &Context, descriptor: &Descriptor) -> Option<NodeId> {
-        let is_available = |node: &NodeId| {
-            if *node == context.me.node { !context.is_stopping } else { !context.is_down(node) }
-        };
-        context.membership.list_writers(descriptor).into_iter().find(is_available)
+        context.membership.list_writers(descriptor).into_iter().find(|node| context.is_available(node))
     }
 
     pub fn set_preferred(&mut self, is_preferred: bool) {
@@ -77,6 +74,7 @@ impl LocalShard {
         if self.writer.is_some() && !context.is_stopping {
             return;
         }
+        let delegate = self.get_delegate(context);
         if !self.queue.is_empty() {
             let preferred = Self::find_preferred_writer(context, self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
@@ -86,7 +84,8 @@ impl LocalShard {
                 .filter(|head| head.counter.term >= self.vote.term())
                 .map(|head| head.signer.node)
                 .filter(|node| node.lab == context.me.node.lab && *node != context.me.node);
-            let hint = if self.leadership.is_preferred { previous } else { preferred };
+            let selected = delegate.or(preferred);
+            let hint = if selected == Some(context.me.node) { previous } else { selected };
             hint.inspect(|node| context.probe(*node));
             if context.is_stopping
                 || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
@@ -94,8 +93,9 @@ impl LocalShard {
                 self.queue.refuse_all(context, &Refusal::NotWriter { hint });
             }
         }
-        let is_eligible = self.leadership.is_resuming()
-            || (self.leadership.is_preferred && self.get_stop_refusal(context).is_none());
+        let is_selected = delegate.map_or(self.leadership.is_preferred, |node| node == context.me.node);
+        let is_eligible =
+            self.leadership.is_resuming() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.candidate = None;
         } else if self.candidate.is_none()

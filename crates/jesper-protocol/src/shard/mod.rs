@@ -3,16 +3,19 @@
 
 mod catch_up;
 mod comparison;
+mod delegation;
 mod export;
 mod failover;
 mod forks;
 mod leadership;
+mod pacing;
 mod placement;
 mod reads;
 mod reconfiguration;
 mod replica;
 mod validation;
 mod vote;
+mod write_load;
 mod write_queue;
 mod writer;
 
@@ -47,6 +50,8 @@ pub(crate) struct LocalShard {
     pub discarded_heads: forks::DiscardedHeads,
     is_divergent: bool,
     leadership: Leadership,
+    pub delegation: Option<delegation::Delegation>,
+    write_load: write_load::WriteLoad,
     queue: WriteQueue,
     candidate: Option<Candidate>,
     writer: Option<Box<Writer>>,
@@ -71,6 +76,8 @@ impl LocalShard {
             discarded_heads: Default::default(),
             is_divergent: false,
             leadership: Leadership::default(),
+            delegation: None,
+            write_load: Default::default(),
             queue: WriteQueue::default(),
             candidate: None,
             writer: None,
@@ -124,6 +131,8 @@ impl LocalShard {
             ShardMessage::Complaint { node, reason } if self.is_member_node(&from) => {
                 self.handle_complaint(context, from, node, reason);
             }
+            ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
+            ShardMessage::RequestMove(node) => self.handle_move_request(from, node),
             _ => {}
         }
     }
@@ -146,6 +155,8 @@ impl LocalShard {
         self.tick_queue(context);
         self.tick_candidate(context);
         self.tick_writer(context);
+        self.tick_write_load(context);
+        self.tick_delegation(context);
     }
 
     /// Answers every waiting request and releases the ledger's resources.

@@ -9,6 +9,21 @@ use crate::{context::Context, message::ShardMessage};
 pub(super) const MAX_EXCLUDED_NODES: usize = 32;
 
 impl LocalShard {
+    /// Returns the other node of this replica's lab that placement allows to hold the shard.
+    pub fn find_move_target(&self, context: &Context) -> Option<NodeId> {
+        let Descriptor { owner, slot, .. } = self.descriptor();
+        let is_excluded = |node: &NodeId| self.list_exclusions().iter().any(|(other, _)| other == node);
+        let labs = context.membership.list_replica_candidates(owner, *slot, &is_excluded);
+        let nodes = labs.into_iter().find(|nodes| nodes.contains(&context.me.node))?;
+        nodes.into_iter().find(|node| *node != context.me.node)
+    }
+
+    pub fn request_move(&self, context: &mut Context, target: NodeId) {
+        if let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node) {
+            self.send(context, signer, ShardMessage::RequestMove(target));
+        }
+    }
+
     pub(super) fn handle_proposal(&mut self, context: &mut Context, from: NodeId, plan: &SealPlan) {
         let Some(member_index) = self.get_replica_index(context) else { return };
         if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES {
@@ -23,7 +38,8 @@ impl LocalShard {
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
         } else {
-            let placed = self.place_members(context, &plan.excluded);
+            let placed =
+                self.place_members(context, &plan.excluded, &plan.replicas.map(|member| member.node));
             is_supported &= plan
                 .replicas
                 .iter()
@@ -59,7 +75,7 @@ impl LocalShard {
             context.probe(signer);
         }
         if is_degraded && context.is_down(&signer) {
-            let mut learners = self.place_members(context, &excluded);
+            let mut learners = self.place_members(context, &excluded, &[]);
             learners.retain(|member| !self.descriptor().replicas.contains(member));
             learners.iter().for_each(|learner| self.send(context, learner.node, ShardMessage::Learn));
         }
@@ -75,19 +91,28 @@ impl LocalShard {
         (shard_count as u64) < context.membership.limits().max_shards_per_owner
     }
 
-    /// Returns the slot's replicas in rendezvous order, under their current incarnations.
+    /// Returns the slot's replicas in rendezvous order, under their current incarnations. Among a lab's
+    /// candidates it selects one in `requested_nodes`, or else the current replica, or else the first.
     pub(super) fn place_members(
         &self,
         context: &Context,
         excluded: &[(NodeId, SuspicionReason)],
+        requested_nodes: &[NodeId],
     ) -> Vec<Member> {
         let descriptor = self.descriptor();
         let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
-        let mut nodes = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_excluded);
+        let place_nodes = |is_excluded: &dyn Fn(&NodeId) -> bool| {
+            let get_rank =
+                |node: &NodeId| (!requested_nodes.contains(node), !descriptor.has_replica_node(node));
+            let labs =
+                context.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, is_excluded);
+            Vec::from_iter(labs.into_iter().filter_map(|nodes| nodes.into_iter().min_by_key(get_rank)))
+        };
+        let mut nodes = place_nodes(&is_excluded);
         if nodes.len() < REPLICA_COUNT {
             // In a pool with no spare lab, a suspected copy is better than a missing one.
             let is_placed = |node: &NodeId| nodes.iter().any(|placed| placed.lab == node.lab);
-            let suspected = context.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_placed);
+            let suspected = place_nodes(&is_placed);
             nodes.extend(suspected);
             nodes.truncate(REPLICA_COUNT);
         }
@@ -145,8 +170,8 @@ impl LocalShard {
         let mut replicas: Vec<_> =
             self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member)).collect();
         let substitutes = [
-            self.place_members(context, &excluded),
-            self.place_members(context, &[]),
+            self.place_members(context, &excluded, &[]),
+            self.place_members(context, &[], &[]),
             self.descriptor().replicas.to_vec(),
         ];
         for member in substitutes.concat() {

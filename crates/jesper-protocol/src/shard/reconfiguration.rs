@@ -14,14 +14,11 @@ use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
 
 const REVIEW_INTERVAL: u64 = SECOND;
 const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
-const RATE_INTERVAL: u64 = 3 * SECOND;
 const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
 /// After this long, learners that are ready join without waiting for the others.
 const LEARNER_TIMEOUT: u64 = 5 * SECOND;
 /// The standby refreshes its index after this many updates, which bounds what a failover must copy.
 const STANDBY_UPDATE_COUNT: u64 = 20_000;
-/// A shard with fewer records is hot because of a few keys, and splitting it would not spread them.
-const MIN_LOAD_SPLIT_RECORDS: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Reconfiguration {
@@ -34,22 +31,16 @@ pub(super) struct Reconfiguration {
     reviewed_at: Timestamp,
     split_key: Option<Vec<u8>>,
     proposal: Option<(SealPlan, Vec<Receipt>)>,
-    /// The time and the update count at which the current rate measurement began.
-    rate_start: (Timestamp, u64),
+    /// The node that a replica of the same lab has asked to be replaced by.
+    requested_node: Option<NodeId>,
     /// The standby and the update count at which it was last asked to refresh.
     standby: Option<(NodeId, u64)>,
-}
-
-impl Reconfiguration {
-    pub fn new(now: Timestamp) -> Self {
-        Self { rate_start: (now, 0), ..Self::default() }
-    }
 }
 
 impl LocalShard {
     /// Starts a split before `key`, or at the median.
     pub fn request_split(&mut self, context: &Context, key: Option<Vec<u8>>) -> Result<(), Refusal> {
-        let hint = Self::find_preferred_writer(context, self.descriptor());
+        let hint = self.select_writer(context);
         let writer = self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?;
         let range = &self.shard.descriptor.range;
         let is_inside = |key: &Vec<u8>| {
@@ -98,6 +89,15 @@ impl LocalShard {
         }
     }
 
+    pub(super) fn handle_move_request(&mut self, from: NodeId, node: NodeId) {
+        if let Some(writer) = &mut self.writer
+            && self.shard.descriptor.has_replica_node(&from)
+            && node.lab == from.lab
+        {
+            writer.reconfiguration.requested_node = Some(node);
+        }
+    }
+
     pub(super) fn handle_approval(&mut self, context: &Context, approval: Receipt) {
         if let Some((plan, approvals)) =
             self.writer.as_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
@@ -130,9 +130,7 @@ impl LocalShard {
         if context.poll_interval(&mut state.reviewed_at, interval) {
             let mut state = std::mem::take(state);
             self.refresh_standby(context, &mut state, update_count);
-            let plan = self
-                .plan_move(context, &mut state)
-                .or_else(|| self.plan_split(context, &mut state, update_count));
+            let plan = self.plan_move(context, &mut state).or_else(|| self.plan_split(context, &mut state));
             state.proposal.take_if(|(proposed, _)| Some(&*proposed) != plan.as_ref());
             if let Some(plan) = plan {
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
@@ -176,7 +174,8 @@ impl LocalShard {
 
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let excluded = self.collect_exclusions(context, state);
-        let placed = self.place_members(context, &excluded);
+        state.requested_node.take_if(|node| context.is_down(node));
+        let placed = self.place_members(context, &excluded, state.requested_node.as_slice());
         let learners: Vec<_> =
             placed.iter().copied().filter(|member| !self.descriptor().replicas.contains(member)).collect();
         if learners != state.learners {
@@ -207,24 +206,15 @@ impl LocalShard {
         })
     }
 
-    fn plan_split(
-        &self,
-        context: &Context,
-        state: &mut Reconfiguration,
-        update_count: u64,
-    ) -> Option<SealPlan> {
+    fn plan_split(&self, context: &Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let limits = context.membership.limits();
         let summary = context.ledger.get_summary(&self.shard.id);
-        let mut is_due =
-            summary.live_count > limits.split_record_count || summary.byte_count > limits.split_byte_count;
-        let (started_at, start_count) = state.rate_start;
-        if context.has_elapsed(started_at, RATE_INTERVAL) {
-            let rate = (update_count - start_count) * SECOND / context.now.abs_diff(started_at);
-            is_due |= rate > limits.split_updates_per_second && summary.live_count >= MIN_LOAD_SPLIT_RECORDS;
-            state.rate_start = (context.now, update_count);
-        }
+        let is_due = summary.live_count > limits.split_record_count
+            || summary.byte_count > limits.split_byte_count
+            || self.write_load.split_key.is_some();
         if is_due && state.split_key.is_none() {
-            state.split_key = context.ledger.find_median_key(&self.shard.id);
+            state.split_key =
+                self.write_load.split_key.clone().or_else(|| context.ledger.find_median_key(&self.shard.id));
         }
         // A split would discard the transfers that are in progress.
         let is_moving = state.learners.iter().any(|learner| !context.is_down(&learner.node))

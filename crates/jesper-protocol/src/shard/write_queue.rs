@@ -49,6 +49,10 @@ impl WriteQueue {
         self.0.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn has_full_commit(&self) -> bool {
         self.0.len() >= MAX_COMMIT_MUTATIONS
             || self
@@ -127,6 +131,7 @@ impl LocalShard {
             )));
         }
         context.pending_write_bytes += byte_count;
+        self.write_load.record_write(context, mutation.key.as_bytes());
         self.queue.0.push_back(QueuedWrite { token, mutation, condition, received_at: context.now });
         Ok(())
     }

@@ -6,7 +6,10 @@ use std::{collections::VecDeque, sync::Arc};
 use jesper_store::{AppliedBatch, CommitError, StagedCommit};
 use jesper_types::{wire::*, *};
 
-use super::{LocalShard, reconfiguration::Reconfiguration, write_queue::RecentRequests};
+use super::{
+    LocalShard, pacing::compute_commit_interval, reconfiguration::Reconfiguration,
+    write_queue::RecentRequests,
+};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -15,10 +18,6 @@ use crate::{
 
 const MAX_PIPELINE_LENGTH: usize = 16;
 const MAX_PIPELINE_BYTES: usize = 16 << 20;
-/// While commits are in flight, at most this many start per certification latency. Commits therefore
-/// grow with the load instead of multiplying.
-const COMMITS_PER_ROUND_TRIP: u64 = 3;
-const MAX_COMMIT_INTERVAL: u64 = 40 * MILLISECOND;
 const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
 const CERTIFICATE_DELAY: u64 = SECOND;
 
@@ -108,7 +107,7 @@ impl LocalShard {
             recent_requests: RecentRequests::new(
                 self.get_state(context).last_head().map_or(0, |head| head.timestamp),
             ),
-            reconfiguration: Reconfiguration::new(context.now),
+            reconfiguration: Reconfiguration::default(),
             update_count: 0,
             pipeline: VecDeque::new(),
             unsent_certificate: None,
@@ -133,9 +132,7 @@ impl LocalShard {
     /// Returns when the queued writes may be committed, unless they wait for a certificate.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
-        let interval = (writer.latency / COMMITS_PER_ROUND_TRIP)
-            .min(MAX_COMMIT_INTERVAL)
-            .max(context.min_commit_interval);
+        let interval = compute_commit_interval(writer.latency, context.cpu_percent, self.queue.len());
         let previous = writer.pipeline.back().filter(|pending| {
             !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval)
         });

@@ -1,6 +1,7 @@
 //! Scripted runs. Each one follows a trace on which a simpler rule failed in a protocol model.
 //! The seed varies only keys, placement and timing.
 
+mod balancing;
 mod disks;
 mod forks;
 mod quorums;
@@ -63,6 +64,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::read_from_replaced_replicas,
     seals::retire_three_replicas,
     seals::retire_four_replicas,
+    balancing::delegate_writers,
+    balancing::move_replicas_to_new_node,
     forks::fork_saved_commit,
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,

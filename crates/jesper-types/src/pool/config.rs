@@ -59,7 +59,9 @@ impl PoolConfig {
             .map(|(list, owner)| {
                 let replicas =
                     select_replicas(&id, candidates.iter().copied(), &owner.lab, Slot::default(), &|_| false);
-                let first_replicas = replicas.try_into().expect("five other founders have an active node");
+                let first_replicas = Vec::from_iter(replicas.iter().map(|nodes| nodes[0]))
+                    .try_into()
+                    .expect("five other founders have an active node");
                 Admission { weight_cap: get_weight_cap(list), first_replicas, lab: list.clone() }
             })
             .collect();

@@ -6,6 +6,9 @@
 use super::{Membership, NodeEntry};
 use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, Slot, hash_object};
 
+/// A lab may hold a replica on any of this many nodes, which lets it balance them.
+const CANDIDATES_PER_LAB: usize = 2;
+
 impl Membership {
     /// Returns one active node in each of the first five labs other than `owner` that have one for which
     /// `is_excluded` is false. The result is shorter if there are fewer such labs.
@@ -15,6 +18,16 @@ impl Membership {
         slot: Slot,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<NodeId> {
+        self.list_replica_candidates(owner, slot, is_excluded).iter().map(|nodes| nodes[0]).collect()
+    }
+
+    /// Returns, for each node of [`Self::place_replicas`], that node and the next one of its lab if there is one.
+    pub fn list_replica_candidates(
+        &self,
+        owner: &LabId,
+        slot: Slot,
+        is_excluded: &dyn Fn(&NodeId) -> bool,
+    ) -> Vec<Vec<NodeId>> {
         let candidates =
             self.list_labs().map(|lab| Candidate { lab: lab.id, weight: lab.weight, nodes: &lab.nodes });
         select_replicas(&self.pool_id(), candidates, owner, slot, is_excluded)
@@ -50,21 +63,22 @@ pub(super) fn select_replicas<'a>(
     owner: &LabId,
     slot: Slot,
     is_excluded: &dyn Fn(&NodeId) -> bool,
-) -> Vec<NodeId> {
+) -> Vec<Vec<NodeId>> {
     let seed = compute_seed(pool, owner, slot.id);
     let mut ranked: Vec<_> =
         candidates.filter(|candidate| candidate.lab != *owner && candidate.weight > 0).collect();
     ranked.sort_by_cached_key(|candidate| {
         (compute_score(&seed, &candidate.lab.0, candidate.weight), candidate.lab)
     });
-    let select_node = |Candidate { lab, nodes, .. }| {
+    let select_nodes = |Candidate { lab, nodes, .. }| {
         let eligible =
             nodes.iter().filter(|node| node.is_active() && !is_excluded(&NodeId { lab, key: node.key }));
-        eligible
-            .min_by_key(|node| (score_node(&seed, node), &node.key))
-            .map(|node| NodeId { lab, key: node.key })
+        let mut scored = Vec::from_iter(eligible.map(|node| (score_node(&seed, node), node.key)));
+        scored.sort_unstable();
+        let selected = scored.iter().take(CANDIDATES_PER_LAB).map(|&(_, key)| NodeId { lab, key });
+        (!scored.is_empty()).then(|| selected.collect())
     };
-    ranked.into_iter().filter_map(select_node).take(REPLICA_COUNT).collect()
+    ranked.into_iter().filter_map(select_nodes).take(REPLICA_COUNT).collect()
 }
 
 fn compute_seed(pool: &PoolId, owner: &LabId, slot_id: u64) -> Hash {

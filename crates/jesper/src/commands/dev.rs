@@ -65,6 +65,9 @@ struct LayoutArguments {
     /// Nodes in each lab, or a range such as 20-80 for uneven labs [default: 2]
     #[arg(long, value_name = "N", value_parser = parse_count_range)]
     nodes_per_lab: Option<(usize, usize)>,
+    /// Nodes in lab-00, if it differs from the others
+    #[arg(long, value_name = "N")]
+    first_lab_nodes: Option<usize>,
     /// Let the nodes run native commands in bubblewrap
     #[arg(long)]
     allow_native: bool,
@@ -147,6 +150,9 @@ impl LayoutArguments {
         let (min_nodes, max_nodes) =
             self.nodes_per_lab.unwrap_or((layout.node_counts[0], layout.node_counts[0]));
         layout.node_counts = compute_uneven_node_counts(lab_count, min_nodes, max_nodes);
+        if let Some((count, first_count)) = layout.node_counts.first_mut().zip(self.first_lab_nodes) {
+            *count = first_count;
+        }
         layout.settings = self.settings.build_settings()?;
         layout.node_options.jobs.allow_native = self.allow_native;
         layout.node_options.jobs.slots = self.job_slots.or(layout.node_options.jobs.slots);

@@ -1,0 +1,37 @@
+//! Decides how soon a writer starts a commit while earlier ones of the shard are in flight.
+//!
+//! A commit costs ten messages whatever its size, and waiting delays every queued write. The interval therefore
+//! grows with the machine's CPU utilization and shrinks with the queue (journal/scaling.md).
+
+use crate::MILLISECOND;
+
+/// On an idle machine, the interval is the one nearest to this that allows [`COMMITS_IN_FLIGHT`].
+const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
+const COMMITS_IN_FLIGHT: std::ops::RangeInclusive<u64> = 3..=12;
+const MAX_INTERVAL: u64 = 90 * MILLISECOND;
+/// At this CPU utilization, a single write waits for one certification latency.
+const REFERENCE_CPU_PERCENT: f64 = 65.0;
+/// The interval doubles with each step of this size in CPU utilization.
+const DOUBLING_CPU_PERCENT: f64 = 7.0;
+
+/// Returns the least time between two commits. `latency` is the time from a commit to its certificate.
+pub(super) fn compute_commit_interval(latency: u64, cpu_percent: u8, queue_length: usize) -> u64 {
+    let min_interval =
+        IDLE_INTERVAL.clamp(latency / COMMITS_IN_FLIGHT.end(), latency / COMMITS_IN_FLIGHT.start());
+    let factor = 2f64.powf((f64::from(cpu_percent) - REFERENCE_CPU_PERCENT) / DOUBLING_CPU_PERCENT);
+    min_interval.max((latency as f64 * factor) as u64 / queue_length.max(1) as u64).min(MAX_INTERVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interval_grows_with_cpu_utilization_and_shrinks_with_the_queue() {
+        let cases = [(3, 0, 1, 1), (84, 0, 1, 10), (84, 58, 1, 42), (84, 79, 1, 90), (84, 79, 16, 21)];
+        for (latency_ms, cpu_percent, queue_length, expected_ms) in cases {
+            let interval = compute_commit_interval(latency_ms * MILLISECOND, cpu_percent, queue_length);
+            assert_eq!(interval, expected_ms * MILLISECOND);
+        }
+    }
+}

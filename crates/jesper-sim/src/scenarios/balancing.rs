@@ -1,0 +1,78 @@
+//! Scenarios in which a lab balances writers and replicas among its nodes.
+
+use std::sync::Arc;
+
+use jesper_types::{KeyRange, Shard, status::ShardRole, wire::Request};
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+    workload::create_key,
+};
+
+const SHARD_COUNT: usize = 16;
+
+/// A busy node hands writers to the others, and gets them back when those nodes fail.
+pub fn delegate_writers(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let count_writers = |simulation: &Simulation, index| count_shards(simulation, index, ShardRole::Writer);
+    let busy_index = writers.into_iter().max_by_key(|&index| count_writers(simulation, index)).unwrap_or(0);
+    let initial_count = count_writers(simulation, busy_index);
+    simulation.nodes[busy_index].process.as_mut().expect("the node runs").core.set_cpu_percent(100);
+    simulation.config.mean_call_interval = 10 * MILLISECOND;
+    (0..4).try_for_each(|_| simulation.run_fault_phase())?;
+    let count = count_writers(simulation, busy_index);
+    ensure!(count + 3 <= initial_count, Robustness, "the busy node writes {count} of {initial_count} shards");
+
+    writers
+        .into_iter()
+        .filter(|&index| index != busy_index)
+        .for_each(|index| simulation.crash_node(index, true));
+    simulation.run_fault_phase()?;
+    simulation.wait_until(SECOND, 10 * SECOND, |simulation| {
+        Ok((count_writers(simulation, busy_index) < SHARD_COUNT).then_some("some shards have no writer"))
+    })?;
+    simulation.finish_run()
+}
+
+/// Every replica stays a candidate of its shard, so only balancing gives the lab's second node any shard.
+pub fn move_replicas_to_new_node(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.wait_until(SECOND, 90 * SECOND, |simulation| {
+        let [old_count, new_count] = [replicas[0], simulation.nodes.len() - 1]
+            .map(|index| count_shards(simulation, index, ShardRole::Replica));
+        Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
+    })?;
+    simulation.finish_run()
+}
+
+fn split_at_every_key(simulation: &mut Simulation, writers: &[usize]) -> CheckResult {
+    simulation.config.key_count = SHARD_COUNT;
+    let mut keys = Vec::from_iter((0..SHARD_COUNT).map(|index| create_key(index).as_bytes().to_vec()));
+    keys.sort();
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let shards: Vec<Arc<Shard>> =
+            simulation.merge_directories()?.list_shards(&simulation.pool.labs[0].id, &KeyRange::full());
+        for shard in &shards {
+            let inner_keys = Vec::from_iter(keys.iter().filter(|key| shard.descriptor.range.contains(key)));
+            for &index in writers.iter().filter(|_| inner_keys.len() > 1) {
+                let key = Some(inner_keys[inner_keys.len() / 2].clone());
+                simulation.submit_request(index, Request::Split { shard: shard.id, key });
+            }
+        }
+        Ok((shards.len() < SHARD_COUNT).then_some("the shards have not split"))
+    })?;
+    simulation.run_for(10 * SECOND)
+}
+
+fn count_shards(simulation: &Simulation, index: usize, role: ShardRole) -> usize {
+    let shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
+    shards.filter(|shard| shard.role == role).count()
+}
