@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest, Sha256};
 
 use crate::Hash;
 
@@ -21,12 +22,13 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> std::io::Result<T> {
 
 /// Returns BLAKE3 of `domain`, a zero byte, the format version and the encoding of `value`.
 pub fn hash_object<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash {
-    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-    BUFFER.with_borrow_mut(|buffer| {
-        buffer.clear();
-        append_preimage(buffer, domain, value);
-        blake3::hash(buffer).into()
-    })
+    hash_preimage(domain, value, hash_value)
+}
+
+/// Like [`hash_object`], with SHA-256. Heads and signed payloads are short and hashed one at a time,
+/// which takes half of BLAKE3's time on a CPU with SHA instructions (journal/signature-cost.md).
+pub(crate) fn hash_statement<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash {
+    hash_preimage(domain, value, |preimage| Sha256::digest(preimage).into())
 }
 
 /// Returns the plain BLAKE3 hash of a record's value.
@@ -38,4 +40,13 @@ pub(crate) fn append_preimage<T: BorshSerialize + ?Sized>(buffer: &mut Vec<u8>, 
     buffer.extend_from_slice(domain.as_bytes());
     buffer.extend_from_slice(&[0, FORMAT_VERSION]);
     value.serialize(buffer).expect("encoding to memory cannot fail");
+}
+
+fn hash_preimage<T: BorshSerialize + ?Sized>(domain: &str, value: &T, hash: fn(&[u8]) -> Hash) -> Hash {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        buffer.clear();
+        append_preimage(buffer, domain, value);
+        hash(buffer)
+    })
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::log::verify_inclusion;
 
-use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, hash_object};
+use crate::{Hash, Member, RecordHeader, ShardId, Signable, Timestamp, VerifyError, hash_statement};
 
 /// The period in which one writer process signs a shard's heads.
 #[derive(
@@ -80,7 +80,7 @@ impl Signable for Head {
 
 impl Head {
     pub fn compute_hash(&self) -> Hash {
-        hash_object("jesper.head-hash", self)
+        hash_statement("jesper.head-hash", self)
     }
 
     /// Returns whether this head's shard has ended at or before it.

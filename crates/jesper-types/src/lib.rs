@@ -6,6 +6,7 @@ pub mod commit;
 pub mod data_keys;
 pub mod descriptor;
 pub mod directory;
+mod ed25519;
 pub mod encoding;
 pub mod error;
 pub mod evidence;

@@ -6,10 +6,11 @@ use std::{fmt, ops::Deref, sync::Arc};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, PoolId, PublicKey, hash_object};
+use crate::{Hash, PoolId, PublicKey, hash_statement};
 
 /// The longest Merkle path that a signature may have.
 pub const MAX_SIGNATURE_PATH_LENGTH: usize = 8;
+pub(crate) const MAX_PAYLOADS_PER_SIGNATURE: usize = 1 << MAX_SIGNATURE_PATH_LENGTH;
 
 /// A payload with its own signature domain.
 pub trait Signable: BorshSerialize {
@@ -17,7 +18,7 @@ pub trait Signable: BorshSerialize {
 
     /// Returns the digest that a signature on this payload covers in `pool`.
     fn compute_digest(&self, pool: &PoolId) -> Hash {
-        hash_object(Self::DOMAIN, &(pool, self))
+        hash_statement(Self::DOMAIN, &(pool, self))
     }
 }
 
@@ -69,7 +70,7 @@ impl SecretKey {
 
     /// Returns one signature per digest from [`Signable::compute_digest`].
     pub fn sign_digests(&self, digests: &[Hash]) -> Vec<Signature> {
-        digests.chunks(1 << MAX_SIGNATURE_PATH_LENGTH).flat_map(|batch| self.sign_batch(batch)).collect()
+        digests.chunks(MAX_PAYLOADS_PER_SIGNATURE).flat_map(|batch| self.sign_batch(batch)).collect()
     }
 
     fn sign_batch(&self, digests: &[Hash]) -> impl Iterator<Item = Signature> {
@@ -124,5 +125,5 @@ impl fmt::Debug for SecretKey {
 
 /// Sorting the pair makes directions unnecessary: a payload's index in a batch has no meaning.
 fn hash_pair(first: Hash, second: &Hash) -> Hash {
-    hash_object("jesper.signature-batch", &(first.min(*second), first.max(*second)))
+    hash_statement("jesper.signature-batch", &(first.min(*second), first.max(*second)))
 }

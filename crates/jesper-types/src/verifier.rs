@@ -1,17 +1,14 @@
-//! Signature verification under the ZIP 215 rules, which give single and batch verification the
-//! same result, so evidence transfers. Decompressed keys and verified batch roots are cached.
+//! Verification of signed payloads, singly and in batches. Decompressed keys and valid signatures are cached.
 
-use curve25519_dalek::{
-    EdwardsPoint, Scalar,
-    constants::ED25519_BASEPOINT_POINT,
-    edwards::CompressedEdwardsY,
-    traits::{IsIdentity, VartimeMultiscalarMul},
-};
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use sha2::{Digest, Sha512};
+use sha2::{Digest, Sha256};
 
-use crate::{Hash, MAX_SIGNATURE_PATH_LENGTH, PoolId, PublicKey, Signable, Signature, Signed, VerifyError};
+use crate::{
+    Hash, MAX_PAYLOADS_PER_SIGNATURE, MAX_SIGNATURE_PATH_LENGTH, PoolId, PublicKey, SecretKey, Signable,
+    Signature, Signed, VerifyError,
+    ed25519::{Equation, KeyPoints, check_equations},
+};
 
 const ROOT_CACHE_SIZE: usize = 1 << 15;
 /// A simulation creates a verifier for every client and every restart of a node.
@@ -23,27 +20,16 @@ pub struct Verifier {
     pool: PoolId,
     /// A direct-mapped cache of the fingerprints of valid claims.
     verified: Box<[Mutex<Hash>]>,
-    points: RwLock<HashMap<PublicKey, EdwardsPoint>>,
+    points: RwLock<HashMap<PublicKey, KeyPoints>>,
 }
 
 /// The statement that `key` signed a batch root.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim {
     key: PublicKey,
     root: Hash,
     bytes: [u8; 64],
     fingerprint: Hash,
-}
-
-impl PublicKey {
-    /// Returns false for encodings that are no curve point and for small-order keys, which accept forgeries.
-    pub fn is_valid(&self) -> bool {
-        self.decompress().is_some()
-    }
-
-    fn decompress(&self) -> Option<EdwardsPoint> {
-        CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
-    }
 }
 
 impl Verifier {
@@ -74,10 +60,7 @@ impl Verifier {
     }
 
     pub fn create_claim<T: Signable>(&self, key: &PublicKey, payload: &T, signature: &Signature) -> Claim {
-        let root = signature.compute_root(payload.compute_digest(&self.pool));
-        let fingerprint =
-            blake3::Hasher::new().update(&key.0).update(&root).update(&signature.bytes).finalize().into();
-        Claim { key: *key, root, bytes: signature.bytes, fingerprint }
+        Claim::new(*key, signature.compute_root(payload.compute_digest(&self.pool)), signature.bytes)
     }
 
     /// Returns whether all claims hold, and if so caches them. Calling this first makes the
@@ -91,11 +74,14 @@ impl Verifier {
         if claims.is_empty() {
             return true;
         }
-        claims.sort_unstable_by_key(|claim| (claim.key, claim.fingerprint));
-        claims.dedup_by_key(|claim| claim.fingerprint);
-        let is_valid = self.compute_residual(&claims).is_some_and(|sum| sum.mul_by_cofactor().is_identity());
+        claims.sort_unstable();
+        claims.dedup();
+        let equations: Option<Vec<_>> =
+            claims.iter().map(|claim| Equation::parse(claim.key, &claim.root, &claim.bytes)).collect();
+        let is_valid =
+            equations.is_some_and(|equations| check_equations(&equations, |key| self.get_key_points(key)));
         if is_valid {
-            claims.iter().for_each(|claim| *self.get_cache_entry(claim).lock() = claim.fingerprint);
+            claims.iter().for_each(|claim| self.cache_claim(claim));
         }
         is_valid
     }
@@ -105,16 +91,33 @@ impl Verifier {
         *self.get_cache_entry(claim).lock() == claim.fingerprint
     }
 
+    /// Like [`SecretKey::sign_digests`], and caches the signatures, which peers return in certificates.
+    pub fn sign_digests(&self, secret: &SecretKey, digests: &[Hash]) -> Vec<Signature> {
+        let signatures = secret.sign_digests(digests);
+        for (digest, signature) in digests.iter().zip(&signatures).step_by(MAX_PAYLOADS_PER_SIGNATURE) {
+            self.cache_claim(&Claim::new(
+                secret.public_key(),
+                signature.compute_root(*digest),
+                signature.bytes,
+            ));
+        }
+        signatures
+    }
+
+    fn cache_claim(&self, claim: &Claim) {
+        *self.get_cache_entry(claim).lock() = claim.fingerprint;
+    }
+
     fn get_cache_entry(&self, claim: &Claim) -> &Mutex<Hash> {
         let index = u16::from_le_bytes([claim.fingerprint[0], claim.fingerprint[1]]);
         &self.verified[usize::from(index) % self.verified.len()]
     }
 
-    fn get_point(&self, key: &PublicKey) -> Option<EdwardsPoint> {
+    fn get_key_points(&self, key: &PublicKey) -> Option<KeyPoints> {
         if let Some(point) = self.points.read().get(key) {
             return Some(*point);
         }
-        let point = key.decompress()?;
+        let point = KeyPoints::new(key)?;
         let mut points = self.points.write();
         if points.len() >= MAX_CACHED_KEYS {
             points.clear();
@@ -122,74 +125,34 @@ impl Verifier {
         points.insert(*key, point);
         Some(point)
     }
-
-    /// Returns the sum of `weight * (R + k * A - s * B)` over `claims`, which are sorted by key.
-    fn compute_residual(&self, claims: &[Claim]) -> Option<EdwardsPoint> {
-        if let [claim] = claims {
-            let (commitment, challenge, response) = claim.parse_signature()?;
-            let key = self.get_point(&claim.key)?;
-            return Some(
-                commitment + EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response),
-            );
-        }
-        let mut scalars = vec![Scalar::ZERO];
-        let mut points = vec![ED25519_BASEPOINT_POINT];
-        for group in claims.chunk_by(|first, second| first.key == second.key) {
-            let mut key_scalar = Scalar::ZERO;
-            for claim in group {
-                let (commitment, challenge, response) = claim.parse_signature()?;
-                let weight = Scalar::from(rand::random::<u128>());
-                scalars[0] -= weight * response;
-                key_scalar += weight * challenge;
-                scalars.push(weight);
-                points.push(commitment);
-            }
-            scalars.push(key_scalar);
-            points.push(self.get_point(&group[0].key)?);
-        }
-        Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
-    }
 }
 
 impl Claim {
-    fn parse_signature(&self) -> Option<(EdwardsPoint, Scalar, Scalar)> {
-        let commitment = *self.bytes.first_chunk::<32>()?;
-        let response = Option::from(Scalar::from_canonical_bytes(*self.bytes.last_chunk()?))?;
-        let hash = Sha512::new().chain_update(commitment).chain_update(self.key.0).chain_update(self.root);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        Some((CompressedEdwardsY(commitment).decompress()?, challenge, response))
+    fn new(key: PublicKey, root: Hash, bytes: [u8; 64]) -> Self {
+        let hasher = Sha256::new().chain_update(key.0).chain_update(root).chain_update(bytes);
+        Self { key, root, bytes, fingerprint: hasher.finalize().into() }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SecretKey;
 
     impl Signable for u32 {
         const DOMAIN: &'static str = "test";
     }
 
     #[test]
-    fn single_and_batch_verification_agree_with_zebra_on_every_bit_flip() {
-        let pool = PoolId([1; 32]);
-        let secret = SecretKey::from_seed([2; 32]);
-        let key = secret.public_key();
-        let reference_key = ed25519_zebra::VerificationKey::try_from(key.0).unwrap();
-        let other = secret.sign(&pool, 8u32);
-        for bit in 0..=512 {
-            let mut signed = secret.sign(&pool, 7u32);
-            if bit < 512 {
-                signed.signature.bytes[bit / 8] ^= 1 << (bit % 8);
-            }
-            let expected =
-                reference_key.verify(&signed.signature.bytes.into(), &7u32.compute_digest(&pool)).is_ok();
-            assert_eq!(expected, bit == 512);
-            assert_eq!(Verifier::new(pool).verify(&key, &signed).is_ok(), expected);
-            let verifier = Verifier::new(pool);
-            let claims =
-                [&signed, &other].map(|item| verifier.create_claim(&key, &item.payload, &item.signature));
-            assert_eq!(verifier.verify_batch(claims.to_vec()), expected);
+    fn cache_accepts_only_the_exact_key_payload_and_signature() {
+        let (verifier, secret) = (Verifier::new(PoolId([1; 32])), SecretKey::from_seed([2; 32]));
+        let (key, other_key) = (secret.public_key(), SecretKey::from_seed([3; 32]).public_key());
+        let digests: Vec<_> = (0..300u32).map(|payload| payload.compute_digest(verifier.pool())).collect();
+        for (payload, mut signature) in (0u32..).zip(verifier.sign_digests(&secret, &digests)) {
+            assert!(verifier.is_cached(&verifier.create_claim(&key, &payload, &signature)));
+            assert!(verifier.verify_detached(&other_key, &payload, &signature).is_err());
+            assert!(verifier.verify_detached(&key, &300, &signature).is_err());
+            signature.bytes[payload as usize % 64] ^= 1;
+            assert!(verifier.verify_detached(&key, &payload, &signature).is_err());
         }
     }
 

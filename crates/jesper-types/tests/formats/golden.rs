@@ -1,6 +1,7 @@
 //! Golden bytes of format version 1, written from `docs/formats.md`. Changing one needs a new version.
 
 use jesper_types::*;
+use sha2::{Digest, Sha256};
 
 const MEMBER: Member =
     Member { node: NodeId { lab: LabId([0xa1; 16]), key: PublicKey([0xa2; 32]) }, incarnation: 3 };
@@ -16,8 +17,16 @@ fn parse_bytes(text: &str) -> Vec<u8> {
     groups.flat_map(|(digits, count)| hex::decode(digits).unwrap().repeat(count.parse().unwrap())).collect()
 }
 
+fn build_preimage(domain: &str, text: &str) -> Vec<u8> {
+    [domain.as_bytes(), &[0, 1], &parse_bytes(text)].concat()
+}
+
 fn compute_expected_hash(domain: &str, text: &str) -> Hash {
-    blake3::hash(&[domain.as_bytes(), &[0, 1], &parse_bytes(text)].concat()).into()
+    blake3::hash(&build_preimage(domain, text)).into()
+}
+
+fn compute_expected_sha256(domain: &str, text: &str) -> Hash {
+    Sha256::digest(build_preimage(domain, text)).into()
 }
 
 fn create_signature() -> Signature {
@@ -93,7 +102,7 @@ fn record_hash_is_pinned() {
 #[test]
 fn object_hashes_are_pinned() {
     let ((head, head_text), (descriptor, descriptor_text)) = (create_head(), create_descriptor());
-    assert_eq!(head.compute_hash(), compute_expected_hash("jesper.head-hash", &head_text));
+    assert_eq!(head.compute_hash(), compute_expected_sha256("jesper.head-hash", &head_text));
     assert_eq!(descriptor.compute_id().0, compute_expected_hash("jesper.descriptor", &descriptor_text));
     assert_eq!(LabId::from_root_key(&MEMBER.node.key).0, compute_expected_hash("jesper.lab", "a2*32")[..16]);
     let seal = Seal {
@@ -130,14 +139,14 @@ fn signature_digests_are_pinned() {
         (promise.compute_digest(&pool), "jesper.promise", promise_text),
         (Incarnation { member: MEMBER }.compute_digest(&pool), "jesper.incarnation", MEMBER_BYTES.into()),
     ] {
-        assert_eq!(digest, compute_expected_hash(domain, &format!("f0*32 {text}")), "{domain}");
+        assert_eq!(digest, compute_expected_sha256(domain, &format!("f0*32 {text}")), "{domain}");
     }
 }
 
 #[test]
 fn batch_signature_is_plain_ed25519_over_the_documented_root() {
     let signatures = SecretKey::from_seed([1; 32]).sign_digests(&[[0x22; 32], [0x11; 32]]);
-    let root = compute_expected_hash("jesper.signature-batch", "11*32 22*32");
+    let root = compute_expected_sha256("jesper.signature-batch", "11*32 22*32");
     let expected = hex::encode(ed25519_zebra::SigningKey::from([1; 32]).sign(&root).to_bytes());
     assert_eq!(encode(&signatures[0]), parse_bytes(&format!("01000000 11*32 {expected}")));
 }
