@@ -180,10 +180,11 @@ impl Context {
     pub fn add_succession(&mut self, succession: &Arc<Succession>) -> Result<bool, VerifyError> {
         let is_new = self.directory.add_succession(succession, &self.membership, &self.verifier)?;
         if is_new {
-            // Sequences rise along a lineage, so key order lists parents first.
-            let sequence = succession.certificate.head().counter.sequence.to_be_bytes();
+            // Counters rise along a lineage, so key order lists parents first. A forced seal can lower the sequence.
+            let Counter { term, sequence } = succession.certificate.head().counter;
+            let counter = [term.number, term.nonce, sequence].map(u64::to_be_bytes);
             self.ledger.put_metadata(
-                &[SUCCESSION_PREFIX, &sequence, &succession.parent().0].concat(),
+                &[SUCCESSION_PREFIX, counter.as_flattened(), &succession.parent().0].concat(),
                 encode(succession),
             );
             self.new_successions.push(succession.clone());

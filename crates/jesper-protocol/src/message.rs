@@ -116,7 +116,7 @@ pub enum FetchReply {
     Refused,
     Page {
         index: u64,
-        target: Arc<CertifiedHead>,
+        target: TransferTarget,
         page: Box<TransferPage>,
     },
     Tail {
@@ -126,6 +126,14 @@ pub enum FetchReply {
         anchor: Option<Arc<Commit>>,
         certified: Option<Arc<CertifiedHead>>,
     },
+}
+
+/// The head up to which a state transfer copies a shard.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TransferTarget {
+    pub certified: Arc<CertifiedHead>,
+    /// If the head precedes the shard's base: one proof per split since then, oldest first.
+    pub split_proofs: Vec<SplitProof>,
 }
 
 /// A node's statement that its log is durable up to `position`.

@@ -6,7 +6,7 @@ use jesper_client::{
     ChangeCursor, Error, ManualEnvironment, PendingOperation, ProvedPage, ReadOptions, RecordClient,
     SavedWrite, WriteOptions,
 };
-use jesper_types::{Key, KeyRange, LabId, Operation, Principal, RequestId, Timestamp, wire::Condition};
+use jesper_types::{Head, Key, KeyRange, LabId, Operation, Principal, RequestId, Timestamp, wire::Condition};
 use rand::Rng;
 
 use crate::{
@@ -75,6 +75,15 @@ impl Call {
 
     pub fn get_page(&self) -> Option<&jesper_client::Verified<ProvedPage>> {
         if let Some(Outcome::Page(page)) = &self.outcome { Some(page) } else { None }
+    }
+
+    /// Returns the certified head under which the call succeeded.
+    pub fn get_certified_head(&self) -> Option<&Head> {
+        match self.outcome.as_ref()? {
+            Outcome::Saved(saved) => Some(&saved.get_certified_head().head),
+            Outcome::Page(page) => Some(&page.head.head),
+            Outcome::Failed(_) => None,
+        }
     }
 
     pub fn get_error(&self) -> Option<&Error> {

@@ -36,6 +36,8 @@ pub struct Config {
     pub limits: Limits,
     pub threat: Threat,
     pub faults: Vec<Fault>,
+    /// Whether faults may destroy every copy of a saved write.
+    pub has_mass_loss: bool,
     /// The probability that a lying node falsifies a message.
     pub lie_probability: f64,
     pub client_reset_probability: f64,
@@ -58,6 +60,7 @@ impl Config {
             limits: Limits::default(),
             threat: Threat::None,
             faults: Vec::new(),
+            has_mass_loss: false,
             lie_probability: 0.0,
             client_reset_probability: 0.0,
             network_latency: MILLISECOND,
@@ -66,6 +69,15 @@ impl Config {
             mean_fault_interval: SECOND,
             fault_phase_duration: 5 * SECOND,
         }
+    }
+
+    /// Returns the run of `seed` without a liar, in which any number of disks can be destroyed.
+    /// It has no bit flips: one in the last copy of a value would leave the shard without a complete copy.
+    pub fn from_mass_loss_seed(seed: u64) -> Self {
+        let mut config = Self { threat: Threat::None, has_mass_loss: true, ..Self::from_seed(seed) };
+        config.faults.retain(|fault| *fault != Fault::BitFlip);
+        config.faults.extend([Fault::EmptyDisk, Fault::Split, Fault::DroppedMessageType]);
+        config
     }
 
     pub fn from_seed(seed: u64) -> Self {
@@ -98,6 +110,7 @@ impl Config {
             },
             threat,
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(fault_share)).collect(),
+            has_mass_loss: false,
             lie_probability: choose_value(rng, [0.1, 0.5, 0.9]),
             client_reset_probability: choose_value(rng, [0.01, 0.2]),
             network_latency: choose_value(rng, [200, 5 * MILLISECOND, 30 * MILLISECOND]),

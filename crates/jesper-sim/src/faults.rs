@@ -1,7 +1,7 @@
 //! Random faults, and the healing that ends them.
 //!
 //! Crashes, pauses and network faults are unlimited. Faults that destroy synced data stay within the
-//! trust model: together with the lying lab they affect at most [`MAX_FAULTY_LABS`] labs.
+//! trust model: together with the lying lab they affect at most [`MAX_FAULTY_LABS`] labs, except with mass loss.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -12,6 +12,7 @@ use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
     checkers::CheckResult,
+    client::Call,
     config::{Threat, choose_value},
     network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// A saved value is on three replicas, so one copy survives this many faulty labs.
-pub const MAX_FAULTY_LABS: usize = 2;
+const MAX_FAULTY_LABS: usize = 2;
 const MAX_ADDED_NODES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray, strum::IntoStaticStr)]
@@ -74,6 +75,7 @@ impl Simulation {
                     .for_each(|liar| liar.discards_commits ^= true);
             }
             Threat::LyingOwner => self.inject_owner_fault()?,
+            _ if self.config.has_mass_loss && self.rng.random_bool(0.1) => self.destroy_latest_holders()?,
             _ => {}
         }
         let Some(&fault) = self.config.faults.choose(&mut self.rng) else { return Ok(()) };
@@ -193,12 +195,36 @@ impl Simulation {
         if let Threat::LyingLab(lying_lab) | Threat::OldDisks(lying_lab) = self.config.threat {
             labs.insert(lying_lab);
         }
-        // Resuming after a fork can need the promises of all five replicas.
-        if labs.len() < MAX_FAULTY_LABS && self.config.threat != Threat::LyingOwner {
+        if labs.len() < MAX_FAULTY_LABS || self.config.has_mass_loss {
             labs.insert(lab);
         }
         // The only owner holds no values, so it can be a third gone member, which leads to forced seals.
         labs.contains(&lab) || (lab, self.config.owner_count) == (0, 1)
+    }
+
+    /// Destroys the members whose receipts certify the last saved write, or the base of its newest known shard.
+    fn destroy_latest_holders(&mut self) -> CheckResult {
+        let Some(saved) = self.history.iter().rev().find_map(Call::get_saved_write) else { return Ok(()) };
+        let (directory, key) = (self.merge_directories()?, saved.header.key.as_bytes());
+        let creation = directory
+            .find_shard(&saved.shard.descriptor.owner, key)
+            .and_then(|shard| shard.creation.as_ref());
+        let creation = creation.filter(|_| self.rng.random());
+        let certified =
+            creation.map_or(saved.get_certified_head(), |creation| &creation.certificate.certified).clone();
+        let Some(shard) = directory.get_shard(&certified.head.shard) else { return Ok(()) };
+        for receipt in &certified.receipts {
+            let member =
+                receipt.find_member(&shard.descriptor, &certified.head).expect("the receipt was verified");
+            let index = self.node_indexes[&member.node];
+            let fault = choose_value(&mut self.rng, [Fault::EmptyDisk, Fault::EmptyDisk, Fault::RetiredNode]);
+            let is_spared =
+                self.nodes[index].is_destroyed || member == certified.head.signer && self.rng.random();
+            if !is_spared && self.reserve_fault(fault, index) {
+                self.inject_fault(fault, index, SECOND)?;
+            }
+        }
+        Ok(())
     }
 
     fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {

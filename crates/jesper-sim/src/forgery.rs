@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Ancestor, Commit, CommitBody, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart, wire::Request,
+    Ancestor, Commit, CommitBody, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart,
+    wire::{Request, ResumePolicy},
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -29,7 +30,7 @@ impl Simulation {
         let Some(target) = self.choose_target() else { return Ok(()) };
         let Some(body) = self.create_write_body(&target, false) else { return Ok(()) };
         let key = self.nodes[target.node].key.clone();
-        let is_stored = self.deliver_commit(&target, target.last_head.counter.term, body, &key);
+        let is_stored = self.deliver_commit(&target, target.last_head.counter.term, body, &key).is_some();
         ensure!(!is_stored, Authenticity, "Node({}) stored a commit with a forged signature", target.node);
         Ok(())
     }
@@ -39,13 +40,13 @@ impl Simulation {
         let Some(target) = self.choose_target() else { return Ok(()) };
         match self.rng.random_range(0..24) {
             0 => return self.inject_invalid_term_start(&target),
-            1..=5 => self.fork_next_commit(&target),
+            1..=5 => self.fork_next_commit(&target, &[]),
             6 => {
                 // The time limit for evidence applies only while honest nodes can reach each other.
                 self.heal_faults()?;
                 return self.fork_old_commit(&target);
             }
-            7..=14 => self.resume_forked_shards(),
+            7..=14 => self.resume_forked_shards(false),
             _ => {}
         }
         Ok(())
@@ -65,21 +66,21 @@ impl Simulation {
             follows_seal: false,
         });
         let term = Term { number: counter.term.number + 1, nonce: self.rng.random() };
-        let is_stored = self.deliver_commit(target, term, body, &self.get_signer_key(&target.last_head));
+        let is_stored =
+            self.deliver_commit(target, term, body, &self.get_signer_key(&target.last_head)).is_some();
         ensure!(!is_stored, Authenticity, "Node({}) stored a term start without promises", target.node);
         Ok(())
     }
 
-    /// Gives the target a valid commit with the counter that the writer uses for its next one.
-    pub fn fork_next_commit(&mut self, target: &Target) {
-        if let Some(body) = self.create_write_body(target, true) {
-            self.statistics.increment("fault: ForkOfNextCommit");
-            self.deliver_commit(
-                target,
-                target.last_head.counter.term,
-                body,
-                &self.get_signer_key(&target.last_head),
-            );
+    /// Gives the target and `other_nodes` a valid commit with the counter that the writer uses for its next one.
+    pub fn fork_next_commit(&mut self, target: &Target, other_nodes: &[usize]) {
+        let Some(body) = self.create_write_body(target, true) else { return };
+        self.statistics.increment("fault: ForkOfNextCommit");
+        let (term, key) = (target.last_head.counter.term, self.get_signer_key(&target.last_head));
+        if let Some(commit) = self.deliver_commit(target, term, body, &key) {
+            other_nodes
+                .iter()
+                .for_each(|&index| self.submit_request(index, Request::Deliver(commit.clone())));
         }
     }
 
@@ -102,12 +103,20 @@ impl Simulation {
     }
 
     /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.
-    pub fn resume_forked_shards(&mut self) {
+    /// With `is_forced`, the request names the last head that a client has seen, as `--force` does.
+    pub fn resume_forked_shards(&mut self, is_forced: bool) {
         let is_lying_owner =
             |(index, _): &(usize, _)| self.nodes[*index].lab == 0 && self.config.threat == Threat::LyingOwner;
         let Some((index, core)) = self.list_cores().find(is_lying_owner) else { return };
         for shard in core.directory().list_shards(&self.pool.labs[0].id, &jesper_types::KeyRange::full()) {
-            self.submit_request(index, Request::Resume { shard: shard.id });
+            let heads = self
+                .history
+                .iter()
+                .filter_map(Call::get_certified_head)
+                .filter(|head| head.shard == shard.id);
+            let saved_head = heads.max_by_key(|head| head.counter).map(Head::compute_hash);
+            let policy = if is_forced { ResumePolicy::Forced { saved_head } } else { ResumePolicy::Lossless };
+            self.submit_request(index, Request::Resume { shard: shard.id, policy });
         }
     }
 
@@ -158,14 +167,18 @@ impl Simulation {
         Some(CommitBody::Write(vec![mutation]))
     }
 
-    /// Delivers `body` as the successor of the target's last head. Returns whether the target stored it.
-    fn deliver_commit(&mut self, target: &Target, term: Term, body: CommitBody, key: &SecretKey) -> bool {
+    /// Delivers `body` as the successor of the target's last head. Returns the commit if the target stored it.
+    fn deliver_commit(
+        &mut self,
+        target: &Target,
+        term: Term,
+        body: CommitBody,
+        key: &SecretKey,
+    ) -> Option<Arc<Commit>> {
         let ledger = self.nodes[target.node].process.as_mut().expect("a target is running").core.ledger_mut();
-        let Ok(staged) =
-            ledger.stage_commit(&target.shard, term, target.last_head.signer, self.scheduler.now, &body)
-        else {
-            return false;
-        };
+        let staged = ledger
+            .stage_commit(&target.shard, term, target.last_head.signer, self.scheduler.now, &body)
+            .ok()?;
         let commit = Arc::new(Commit { head: key.sign(self.verifier.pool(), staged.head.clone()), body });
         ledger.discard_staged(staged);
         self.trace_event(|| {
@@ -176,7 +189,7 @@ impl Simulation {
         });
         self.submit_request(target.node, Request::Deliver(commit.clone()));
         self.statements.injected_heads.push(commit.head.payload.clone());
-        self.has_stored_head(target, &commit.head)
+        self.has_stored_head(target, &commit.head).then_some(commit)
     }
 
     fn has_stored_head(&self, target: &Target, head: &Head) -> bool {

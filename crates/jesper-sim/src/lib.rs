@@ -33,13 +33,17 @@ pub use crate::{
 pub struct Options {
     /// A safety rule that the production code skips, to show that a checker then fails.
     pub disabled_rule: Option<Rule>,
+    /// Makes [`run_seed`] destroy any number of disks, and accept the losses that are reported.
+    pub has_mass_loss: bool,
     /// Prints every event to standard output.
     pub is_tracing: bool,
 }
 
 /// Runs the pool, workload and faults that `seed` determines.
 pub fn run_seed(seed: u64, options: Options) -> Result<Statistics, Violation> {
-    run_simulation(Config::from_seed(seed), options, |simulation| {
+    let config =
+        if options.has_mass_loss { Config::from_mass_loss_seed(seed) } else { Config::from_seed(seed) };
+    run_simulation(config, options, |simulation| {
         simulation.run_fault_phase()?;
         simulation.finish_run()
     })

@@ -28,6 +28,9 @@ struct Arguments {
     /// Runs a scripted scenario instead of random faults.
     #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| scenario.name).chain(["all"])))]
     scenario: Option<String>,
+    /// Destroys any number of disks, and checks that each loss is unavoidable and reported.
+    #[arg(long, conflicts_with_all = ["scenario", "nodes_per_lab"])]
+    mass_loss: bool,
     /// Runs 60 labs of this size instead, and reports each node's messages and peers.
     #[arg(long, conflicts_with_all = ["scenario", "count"])]
     nodes_per_lab: Option<NonZeroUsize>,
@@ -55,7 +58,11 @@ fn main() -> ExitCode {
 
 /// Performs the selected runs with `seed`. Prints each violation and returns `None` for it.
 fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
-    let options = Options { disabled_rule: arguments.disable, is_tracing: arguments.trace };
+    let options = Options {
+        disabled_rule: arguments.disable,
+        has_mass_loss: arguments.mass_loss,
+        is_tracing: arguments.trace,
+    };
     let report_result = |name: &str, result: Result<Statistics, Violation>| {
         result.inspect_err(|violation| println!("{name} seed {seed}: {violation}")).ok()
     };

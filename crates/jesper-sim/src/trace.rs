@@ -120,7 +120,7 @@ fn format_shard_message(message: &ShardMessage) -> String {
             format_counter(promise.last_head.as_ref().map(|head| head.counter))
         ),
         ShardMessage::Fetched { reply: FetchReply::Page { index, target, .. }, .. } => {
-            format!("Fetched page {index} of {}", format_counter(target.head.counter))
+            format!("Fetched page {index} of {}", format_counter(target.certified.head.counter))
         }
         ShardMessage::Fetched { reply: FetchReply::Tail { commits, .. }, .. } => {
             format!(

@@ -26,12 +26,14 @@ mod key_bits;
 mod leaf;
 mod proof;
 mod query;
+mod split;
 
 pub use error::{ProofError, UpdateError};
 pub use forest::{Forest, Iter, Root};
 pub use leaf::{Leaf, Summary};
 pub use proof::{MAX_PAGE_BYTES, MAX_PROOF_BYTES, Proof, ProvedEntry, ProvedRange, verify_proof};
 pub use query::{KeyRange, Query};
+pub use split::SplitProof;
 
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Descriptor, Hash, Head, HeadKind, Member, Mutation, NodeId, REPLICA_COUNT, Receipt, ShardId, Signable,
-    Signed, Term, hash_object, status::SuspicionReason,
+    Ancestor, Counter, Descriptor, Hash, Head, HeadKind, Member, Mutation, NodeId, REPLICA_COUNT, Receipt,
+    ShardId, Signable, Signed, Term, hash_object, status::SuspicionReason,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +45,7 @@ pub struct CitedPromise {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TermStart {
     /// The previous head in the log; `None` in a lab's first commit.
-    pub adopted: Option<Box<crate::Ancestor>>,
+    pub adopted: Option<Box<Ancestor>>,
     pub promises: Vec<CitedPromise>,
     /// The ids of the fork evidence after which the owner resumes.
     pub cited_evidence: Vec<Hash>,
@@ -61,13 +61,15 @@ pub struct Seal {
     pub excluded: Vec<(NodeId, SuspicionReason)>,
     /// Three replicas' signatures on the [`SealPlan`], sorted by member index. A forced seal has none.
     pub approvals: Vec<Receipt>,
-    /// Present if fewer than four members remain. The range may then have lost saved writes.
+    /// Present if gone members prevent a term start. The range may then have lost saved writes.
     pub forced: Option<ForcedStart>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ForcedStart {
-    pub promises: Vec<Signed<Promise>>,
+    /// The previous head in the log. It precedes the shard's base if every copy of the base is lost.
+    pub adopted: Option<Box<Ancestor>>,
+    pub promises: Vec<CitedPromise>,
     /// Covers the missing members that lost their disks. The membership shows the retired ones.
     pub incarnations: Vec<Signed<Incarnation>>,
 }
@@ -99,7 +101,29 @@ impl Signable for Incarnation {
     const DOMAIN: &'static str = "jesper.incarnation";
 }
 
+impl Promise {
+    pub fn get_last_counter(&self) -> Option<Counter> {
+        self.last_head.as_ref().map(|head| head.counter)
+    }
+}
+
+impl ForcedStart {
+    pub fn get_adopted_counter(&self) -> Option<Counter> {
+        self.adopted.as_ref().map(|adopted| adopted.head.counter)
+    }
+}
+
 impl Seal {
+    /// Returns whether the log that this seal ends may lack the certified head at `counter`.
+    pub fn may_abandon(&self, counter: Counter) -> bool {
+        self.forced.as_ref().is_some_and(|forced| {
+            let is_forked = forced.promises.iter().any(|cited| !cited.promise.branch.is_empty());
+            forced
+                .get_adopted_counter()
+                .is_none_or(|adopted| counter > adopted || is_forked && counter.term == adopted.term)
+        })
+    }
+
     pub fn compute_hash(&self) -> Hash {
         hash_object("jesper.seal", self)
     }
@@ -119,6 +143,24 @@ impl CommitBody {
         match self {
             Self::Write(mutations) => mutations,
             _ => &[],
+        }
+    }
+
+    pub fn get_forced_start(&self) -> Option<&ForcedStart> {
+        match self {
+            Self::Seal(seal) => seal.forced.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Returns the adopted head and the promises of a term start or forced seal.
+    pub fn get_term_opening(&self) -> Option<(Option<&Ancestor>, &[CitedPromise])> {
+        match self {
+            Self::TermStart(TermStart { adopted, promises, .. })
+            | Self::Seal(Seal { forced: Some(ForcedStart { adopted, promises, .. }), .. }) => {
+                Some((adopted.as_deref(), promises))
+            }
+            _ => None,
         }
     }
 

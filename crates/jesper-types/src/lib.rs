@@ -33,7 +33,7 @@ pub use error::*;
 pub use evidence::*;
 pub use head::*;
 pub use ids::*;
-pub use jesper_tree::{Hash, KeyRange, Proof, Query};
+pub use jesper_tree::{Hash, KeyRange, Proof, Query, SplitProof};
 pub use key::*;
 pub use pool::*;
 pub use record::*;

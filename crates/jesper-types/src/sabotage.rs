@@ -29,6 +29,7 @@ pub enum Rule {
     SealCoversKeys,
     NewIncarnation,
     SignerContinuesTerm,
+    ResumeWithoutLoss,
 }
 
 /// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,

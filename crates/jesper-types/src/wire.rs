@@ -51,6 +51,7 @@ pub enum Request {
     /// To a node of the owner: starts a term that cites the fork evidence.
     Resume {
         shard: ShardId,
+        policy: ResumePolicy,
     },
     Status,
     /// A call to a service of the node process, such as the job scheduler.
@@ -63,6 +64,15 @@ pub enum Request {
         shard: ShardId,
         range: KeyRange,
     },
+}
+
+/// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ResumePolicy {
+    /// Refuses to resume.
+    Lossless,
+    /// Keeps one branch, preferably the one that holds the head with hash `saved_head`.
+    Forced { saved_head: Option<Hash> },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

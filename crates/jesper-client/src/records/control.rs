@@ -11,7 +11,7 @@ use futures::{
 use jesper_types::{
     Counter, Evidence, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, Timestamp,
     status::NodeStatus,
-    wire::{MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response},
+    wire::{MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response, ResumePolicy},
 };
 
 use super::{Consistency, Environment, ReadOptions, RecordClient};
@@ -162,7 +162,20 @@ impl<E: Environment> RecordClient<E> {
 
     /// Lets the forked `shard` of this client's lab accept writes again, in a term that cites the evidence.
     pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
-        self.call_owner(shard, Request::Resume { shard: shard.id }).await
+        self.call_owner(shard, Request::Resume { shard: shard.id, policy: ResumePolicy::Lossless }).await
+    }
+
+    /// As [`Self::resume_shard`], but also if a replica is gone and several branches may hold saved writes.
+    /// It then keeps the branch of this client's watermark, and the range is reported as possible data loss.
+    pub async fn force_resume_shard(&self, shard: &Shard) -> Result<()> {
+        let route = self.find_route(shard.descriptor.owner, &shard.descriptor.range.start).await?;
+        let saved_head =
+            self.watermarks.get_watermark(&route)?.map(|watermark| watermark.head.compute_hash());
+        self.call_owner(
+            shard,
+            Request::Resume { shard: shard.id, policy: ResumePolicy::Forced { saved_head } },
+        )
+        .await
     }
 
     /// Returns one directory node in each of up to `count` random labs.

@@ -119,7 +119,7 @@ impl FakePool {
             self.keys.get_node_key(&replica.node).sign(&self.pool_id, notice)
         };
         let incarnations = self.shards[0].descriptor.replicas[2..].iter().map(sign_notice).collect();
-        self.seal_split(name, Some(ForcedStart { promises: Vec::new(), incarnations }));
+        self.seal_split(name, Some(ForcedStart { incarnations, ..ForcedStart::default() }));
         let certified = &mut Arc::make_mut(self.shards[0].succession.as_mut().unwrap()).certificate.certified;
         let payload = ReceiptPayload { head_hash: certified.head.compute_hash(), member: self.signer };
         let signature = self.keys.get_node_key(&self.signer.node).sign(&self.pool_id, payload).signature;

@@ -84,7 +84,7 @@ impl Core {
         {
             local.close(context, &Refusal::UnknownShard);
             context.ledger.drop_shard(&id);
-            LocalShard::delete_vote(context, &id);
+            LocalShard::delete_metadata(context, &id);
         }
         let previous =
             self.lifecycle.reviewed.replace((context.membership.clone(), context.liveness.generation));
@@ -155,12 +155,13 @@ impl Core {
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
         parent.settle_seal(context, succession);
+        parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
         let discarded_heads = std::mem::take(&mut parent.discarded_heads);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
         parent.close(context, &moved);
         context.ledger.derive_successors(&id, &succession.seal.successors);
-        LocalShard::delete_vote(context, &id);
+        LocalShard::delete_metadata(context, &id);
         for (_, token, _) in self.lifecycle.split_requests.extract_if(.., |request| request.0 == id) {
             context.reply(
                 token,

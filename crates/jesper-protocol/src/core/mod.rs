@@ -253,8 +253,9 @@ impl Core {
         self.for_each_dirty(|local, context| local.collect_receipt_claims(context, &mut claims));
         if !claims.is_empty() {
             self.context.verifier.verify_batch(claims);
-            self.for_each_dirty(|local, context| local.certify_commits(context));
         }
+        // A forced seal can need only the writer's own receipt, which makes no claim.
+        self.for_each_dirty(|local, context| local.certify_commits(context));
         self.activate_successions();
     }
 

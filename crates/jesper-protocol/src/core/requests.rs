@@ -80,10 +80,10 @@ impl Core {
                 self.lifecycle.split_requests.push((shard, token, self.context.now));
                 None
             }
-            Request::Resume { shard } => {
+            Request::Resume { shard, policy } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
                 let (local, context, _) = self.find_owned_shard(principal, &shard)?;
-                local.handle_resume(context, token);
+                local.handle_resume(context, token, policy);
                 None
             }
             Request::Status => Some(Response::Status(Box::new(self.get_status()))),

@@ -6,12 +6,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use jesper_types::*;
 use rand::{Rng, seq::IndexedRandom};
 
-use super::{LocalShard, validation::Rejection};
+use super::{LocalShard, ancestor_state::store_ancestor_state, resumption::LogEntry, validation::Rejection};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
     gossip::Gossip,
-    message::{FetchReply, FetchRequest, ShardMessage, count_value_bytes},
+    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
 };
 
 /// A gap is usually a commit that is still in transit.
@@ -77,7 +77,7 @@ impl LocalShard {
 
     pub(super) fn replay_buffered_commits(&mut self, context: &mut Context, gossip: &mut Gossip) {
         while let Some((counter, _)) = self.catch_up.buffer.first_key_value()
-            && self.has_base(context)
+            && self.has_usable_log(context)
             && self
                 .get_last_counter(context)
                 .is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
@@ -114,6 +114,9 @@ impl LocalShard {
                 || self.comparison.reports[node].0.get_certified_counter() <= last_counter
         };
         sources.retain(|node| !context.is_down(node) && (self.is_owner(context) || has_values(node)));
+        if self.candidate.as_ref().is_some_and(|candidate| candidate.ignores_owner_heads) {
+            sources.retain(|node| node.lab != context.me.node.lab);
+        }
         if sources.is_empty() {
             sources = self.list_peers(context);
             sources.retain(|node| !context.is_down(node));
@@ -132,16 +135,17 @@ impl LocalShard {
             .copied()
     }
 
+    pub(super) fn get_last_entry(&self, context: &Context) -> Option<LogEntry> {
+        self.get_state(context).last_head().map(|head| (head.counter.sequence, head.compute_hash()))
+    }
+
     pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
         self.cancel_fetch(context);
         self.settle_tail(context);
         let request = FetchRequest {
             id: context.rng.random(),
             settled_length: self.get_settled_length(context),
-            last_entry: self
-                .get_state(context)
-                .last_head()
-                .map(|head| (head.counter.sequence, head.compute_hash())),
+            last_entry: self.get_last_entry(context),
             with_values: !self.is_owner(context),
         };
         self.catch_up.fetch =
@@ -178,6 +182,16 @@ impl LocalShard {
                 result => result.map(drop),
             },
             FetchReply::Tail { commits, anchor, certified } => {
+                // A replica gives up its copy only for one that another replica holds, in a term that it can receipt.
+                let can_switch = self.is_owner(context)
+                    || self.descriptor().has_replica_node(&from)
+                        && anchor.as_ref().is_some_and(|anchor| anchor.head.counter.term >= self.vote.term());
+                if can_switch
+                    && commits.iter().any(|(commit, _)| self.is_abandoned_by(context, gossip, commit))
+                {
+                    self.discard_copy(context);
+                    return self.send_fetch(context, from);
+                }
                 let result = self.replay_tail(context, gossip, &commits, anchor.as_deref());
                 certified.inspect(|certified| self.accept_certificate(context, certified));
                 result.map_err(|error| error.to_string())
@@ -222,27 +236,32 @@ impl LocalShard {
         context: &mut Context,
         gossip: &mut Gossip,
         index: u64,
-        target: Arc<CertifiedHead>,
+        target: TransferTarget,
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
         if !context.ledger.has_space(page.byte_count() as u64) {
             return Err(Rejection::DiskFull.to_string());
         }
         if index == 0 {
-            let tree_root = self
-                .shard
-                .verify_head(&target, &context.membership, &context.verifier)
-                .map_err(|error| error.to_string())?;
-            if self.has_head(context, &target.head) {
-                self.accept_certificate(context, &target);
+            let tree_root =
+                self.verify_transfer_target(context, &target).map_err(|error| error.to_string())?;
+            let (head, counter) = (&target.certified.head, target.certified.head.counter);
+            if self.has_head(context, head) {
+                self.accept_certificate(context, &target.certified);
                 return Ok(true);
             }
-            self.compare_head(context, gossip, &target.head);
-            if Some(target.head.counter) <= self.get_last_counter(context) {
+            self.compare_head(context, gossip, head);
+            // Within one term, a certified head replaces even a longer tail: that tail is a branch of a fork.
+            if self.get_last_counter(context).is_some_and(|last| last.term > counter.term)
+                || counter.sequence < self.get_settled_length(context)
+            {
                 return Err(Rejection::Conflict.to_string());
             }
             self.remember_tail(context, 0);
-            context.ledger.begin_import(&self.shard.id, target, tree_root);
+            if self.is_below_base(Some(counter)) {
+                store_ancestor_state(context, &self.shard.id, &target);
+            }
+            context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
         }
         context.counters.transferred_bytes += page.byte_count() as u64;
         let had_base = self.has_base(context);
@@ -265,7 +284,7 @@ impl LocalShard {
         commits: &[(Arc<Commit>, Vec<Hash>)],
         anchor: Option<&Commit>,
     ) -> Result<(), Rejection> {
-        if !self.has_base(context) {
+        if !self.has_usable_log(context) {
             return Err(Rejection::Conflict);
         }
         if let Some(anchor) = anchor {

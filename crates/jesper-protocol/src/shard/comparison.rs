@@ -8,7 +8,7 @@ use std::{
 
 use jesper_types::*;
 
-use super::{LocalShard, placement::is_gone};
+use super::{LocalShard, ancestor_state::is_predecessor};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -124,12 +124,11 @@ impl LocalShard {
         for head in report.last_head.iter().chain(report.certified.iter().map(|certified| &certified.head)) {
             self.compare_head(context, gossip, head);
         }
-        let is_predecessor = || {
-            let parent =
-                self.descriptor().origin.and_then(|origin| context.directory.get_shard(&origin.parent));
-            parent.is_some_and(|parent| parent.descriptor.has_replica_node(&from))
-        };
-        if !self.is_member_node(&from) && !self.list_learners().contains(&from) && !is_predecessor() {
+        if !self.is_member_node(&from)
+            && !self.list_learners().contains(&from)
+            && !is_predecessor(context, &self.shard, &from)
+            && !self.list_donors(context).contains(&from)
+        {
             return;
         }
         self.comparison.reports.insert(from, (report.clone(), context.now));
@@ -143,9 +142,10 @@ impl LocalShard {
             recovery.entry(from).or_insert(certified_counter);
         }
         if self.is_following(context) {
-            let acceptable = report
-                .get_last_counter()
-                .filter(|counter| counter.term >= self.vote.term() && self.find_fork(counter.term).is_none());
+            let acceptable = report.get_last_counter().filter(|&counter| {
+                counter.term >= self.vote.term() && self.find_fork(counter.term).is_none()
+                    || self.is_below_base(Some(counter))
+            });
             acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
         }
         if let Some((counter, receipt)) = report.get_last_counter().zip(report.last_receipt.clone()) {
@@ -159,20 +159,23 @@ impl LocalShard {
         let last_counter = self.get_last_counter(context);
         // A node of the owner votes with what it has; a forked log cannot catch up before the next term.
         let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
-        let is_caught_up = is_exempt || recovery.values().all(|counter| *counter <= last_counter);
+        // The owner's index outlives the last copy of the values.
+        let may_be_lost = |node: &NodeId| {
+            self.may_have_lost_values(context)
+                && self.list_remaining_replicas(context).all(|member| member.node != *node)
+        };
+        let is_caught_up =
+            is_exempt || recovery.iter().all(|(node, counter)| *counter <= last_counter || may_be_lost(node));
         let lab_count = recovery
             .keys()
             .map(|node| node.lab)
             .filter(|lab| *lab != context.me.node.lab)
             .collect::<BTreeSet<_>>()
             .len();
-        let remaining = self
-            .descriptor()
-            .replicas
-            .iter()
-            .filter(|replica| replica.node != context.me.node && !is_gone(context, replica));
+        let remaining_count =
+            self.list_remaining_replicas(context).filter(|replica| replica.node != context.me.node).count();
         if is_caught_up
-            && lab_count >= remaining.count().min(RECOVERY_REPORT_COUNT)
+            && lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT)
             && !self.comparison.has_lost_receipted_head
         {
             self.comparison.recovery = None;
@@ -266,7 +269,8 @@ impl LocalShard {
     fn build_report(&self, context: &Context) -> Arc<Report> {
         // Peers stop probing a member that agrees, and old replicas then drop their copies.
         let is_durable = context.ledger.durable_position() >= self.base_position;
-        let last_head = self.get_state(context).last_head().filter(|_| is_durable && self.has_base(context));
+        let last_head =
+            self.get_state(context).last_head().filter(|_| is_durable && self.has_usable_log(context));
         let last_receipt = self
             .tail
             .last_receipt

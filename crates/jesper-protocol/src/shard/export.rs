@@ -1,6 +1,6 @@
 //! The source's side of catching up. State transfers share the node's repair bandwidth budget.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use jesper_store::Export;
 use jesper_types::*;
@@ -9,7 +9,7 @@ use super::{LocalShard, validation::opens_term};
 use crate::{
     SECOND,
     context::Context,
-    message::{FetchReply, FetchRequest, ShardMessage, count_value_bytes},
+    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
 };
 
 const MAX_EXPORT_COUNT: usize = 12;
@@ -24,7 +24,7 @@ pub(super) struct Exports(BTreeMap<NodeId, Transfer>);
 struct Transfer {
     id: u64,
     export: Export,
-    target: Arc<CertifiedHead>,
+    target: TransferTarget,
     next_index: u64,
     acknowledged_count: u64,
     active_at: Timestamp,
@@ -63,10 +63,11 @@ impl LocalShard {
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && !is_withheld;
-        let reply = match state.settled().filter(|settled| start <= settled.head.counter.sequence).cloned() {
-            _ if !self.has_base(context) => FetchReply::Refused,
-            None => self.build_tail_reply(context, start),
-            Some(target) if can_export && request.settled_length <= target.head.counter.sequence => {
+        let settled_length = self.get_settled_length(context);
+        let reply = match self.get_transfer_target(context) {
+            _ if !self.has_usable_log(context) => FetchReply::Refused,
+            _ if start >= settled_length => self.build_tail_reply(context, start),
+            Some(target) if can_export && request.settled_length < settled_length => {
                 let export =
                     context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
                 let transfer = Transfer {
@@ -81,7 +82,7 @@ impl LocalShard {
                 self.exports.0.insert(from, transfer);
                 return self.send_pages(context, from);
             }
-            Some(_) => FetchReply::Refused,
+            _ => FetchReply::Refused,
         };
         self.comparison.has_lost_receipted_head |= self.has_unrepairable_tail(context);
         self.send(context, from, ShardMessage::Fetched { id: request.id, reply });
@@ -150,7 +151,11 @@ impl LocalShard {
         let log_size = anchor.as_ref().map_or(0, |anchor| anchor.head.counter.sequence);
         let mut commits = Vec::new();
         let mut byte_count = 0;
-        for commit in tail.into_iter().filter(|commit| commit.head.counter.sequence >= start) {
+        // A forced seal can start before the requester's settled head.
+        let is_needed = |commit: &Commit| {
+            commit.head.counter.sequence >= start || commit.body.get_forced_start().is_some()
+        };
+        for commit in tail.into_iter().filter(|commit| is_needed(commit)) {
             let sequence = commit.head.counter.sequence;
             let path = if sequence < log_size {
                 context.ledger.prove_head(&self.shard.id, sequence, log_size)

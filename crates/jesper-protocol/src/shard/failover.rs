@@ -9,11 +9,7 @@ use jesper_types::{
 };
 use rand::Rng;
 
-use super::{
-    LocalShard,
-    placement::is_gone,
-    validation::{REPLICA_MAJORITY, find_majority_head, is_majority_head, is_valid_base},
-};
+use super::{LocalShard, placement::is_gone, resumption::LogEntry, validation::REPLICA_MAJORITY};
 use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::ShardMessage};
 
 const RESEND_INTERVAL: u64 = 300 * MILLISECOND;
@@ -27,14 +23,14 @@ const MAX_TERM_STEP: u64 = 1000;
 pub(super) struct Candidate {
     /// `None` during the pre-vote.
     pub term: Option<Term>,
-    promises: BTreeMap<Member, Signed<Promise>>,
+    pub promises: BTreeMap<Member, Signed<Promise>>,
     /// The nodes that have been sent a `Prepare`.
     prepared_nodes: BTreeSet<NodeId>,
     started_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
-    ignores_owner_heads: bool,
+    pub ignores_owner_heads: bool,
 }
 
 impl Candidate {
@@ -65,6 +61,7 @@ impl LocalShard {
         if let Some(head) = &promise.last_head {
             if head.counter.term >= promise.term
                 || (Some(head) != self.shard.base()
+                    && !self.is_ancestor_head(context, head)
                     && self.verify_head_signer(context, gossip, head).is_err())
             {
                 return;
@@ -88,7 +85,7 @@ impl LocalShard {
     /// Returns the commit that opens this node's term once it has won, and makes it the writer.
     pub(super) fn advance_candidate(&mut self, context: &mut Context) -> Option<CommitBody> {
         let candidate = self.candidate.as_ref()?;
-        if self.catch_up.is_fetching() || !self.has_base(context) || self.is_recovering() {
+        if self.catch_up.is_fetching() || !self.has_usable_log(context) || self.is_recovering() {
             return None;
         }
         let Some(term) = candidate.term else {
@@ -97,13 +94,26 @@ impl LocalShard {
         };
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
-        if self.has_lost_values(context, candidate) {
-            self.discard_copy(context);
+        if self.awaits_latest_copy(context, candidate) {
+            return None;
+        }
+        if self.discard_lost_commits(context) {
             self.candidate.as_mut()?.ignores_owner_heads = true;
             self.probe_members(context);
             return None;
         }
-        let majority_length = self.find_majority_length(context, candidate);
+        let candidate = self.candidate.as_ref()?;
+        match self.select_resumed_head(context, candidate) {
+            Ok(Some(entry)) if self.get_last_entry(context) != Some(entry) => {
+                self.switch_branch(context, entry);
+                return None;
+            }
+            Ok(_) => {}
+            Err(refusal) => {
+                self.resume_requests.refuse_all(context, &refusal);
+                return None;
+            }
+        }
         let body = self
             .build_term_start(context, candidate)
             .filter(|_| !candidate.ignores_owner_heads)
@@ -112,10 +122,8 @@ impl LocalShard {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
             self.start_writer(context, term);
-        } else if let Some(length) = majority_length {
-            self.truncate_tail(context, length);
         } else {
-            self.fetch_promised_head(context);
+            self.fetch_promised_head(context, None);
         }
         body
     }
@@ -144,6 +152,12 @@ impl LocalShard {
         self.send_prepares(context, silent);
         if term.is_none() {
             self.probe_members(context);
+        }
+        self.send_prepares(context, self.list_required_writers(context));
+        for donor in self.list_donors(context) {
+            // Without the invitation, a node that holds no copy would not answer.
+            self.send(context, donor, ShardMessage::Learn);
+            self.send_probe(context, donor);
         }
         self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
     }
@@ -191,7 +205,7 @@ impl LocalShard {
     }
 
     /// Returns the promises whose heads are not above this node's last head.
-    fn list_covered_promises<'a>(
+    pub(super) fn list_covered_promises<'a>(
         &self,
         context: &Context,
         candidate: &'a Candidate,
@@ -212,7 +226,7 @@ impl LocalShard {
 
     /// Removes the promises that name a node with a term above the adopted head's, unless that
     /// node's own promise remains or `is_excused` holds for it. Such a node may hold a saved write.
-    fn remove_contested_promises(
+    pub(super) fn remove_contested_promises(
         &self,
         context: &Context,
         promises: &mut Vec<&Signed<Promise>>,
@@ -233,109 +247,39 @@ impl LocalShard {
     }
 
     fn build_term_start(&self, context: &Context, candidate: &Candidate) -> Option<CommitBody> {
-        let state = self.get_state(context);
-        let adopted = state.last_head();
         let is_replica =
             |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
         let mut promises = self.list_covered_promises(context, candidate);
         let required_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
         if promises.iter().copied().filter(is_replica).count() < required_count {
             self.remove_contested_promises(context, &mut promises, |_| false);
-            let signer = adopted?.signer;
+            let signer = self.get_state(context).last_head()?.signer;
             promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerVote))?;
         }
         promises.retain(is_replica);
-        let reports = promises.iter().map(|promise| {
-            promise
-                .last_head
-                .as_deref()
-                .filter(|head| !self.has_head(context, head) && is_enforced(Rule::AdoptHighestHead))
-        });
-        let base = adopted.map(|head| &head.payload);
-        if !is_valid_base(base, reports.collect()) && !is_majority_head(base, &promises) {
+        if !self.permits_term_start(&self.describe_adoption(context, &promises)) {
             return None;
         }
-        let prove_head = |head: &Signed<Head>| {
-            context.ledger.prove_head(&self.shard.id, head.counter.sequence, state.next_sequence())
-        };
-        let cite_promise = |promise: &Signed<Promise>| CitedPromise {
-            path: promise
-                .last_head
-                .as_ref()
-                .filter(|head| self.has_head(context, head))
-                .map_or_else(Vec::new, prove_head),
-            promise: promise.clone(),
-        };
+        let (adopted, promises) = self.cite_promises(context, &promises);
         Some(CommitBody::TermStart(TermStart {
-            adopted: adopted.map(|head| Box::new(Ancestor { head: head.clone(), path: prove_head(head) })),
-            promises: promises.into_iter().map(cite_promise).collect(),
+            adopted,
+            promises,
             cited_evidence: self.find_stopping_fork(context).map(Evidence::compute_id).into_iter().collect(),
             follows_seal: self.is_sealed(context),
         }))
     }
 
-    /// Returns a forced seal if all remaining members have promised, but a term start needs one that is gone.
-    fn build_forced_seal(&self, context: &mut Context, candidate: &Candidate) -> Option<CommitBody> {
-        let replicas = self.descriptor().replicas;
-        let signer = self.get_voting_head(context).map(|head| head.signer);
-        let remaining: Vec<_> =
-            replicas.into_iter().chain(signer).filter(|member| !is_gone(context, member)).collect();
-        let mut promises = self.list_covered_promises(context, candidate);
-        self.remove_contested_promises(context, &mut promises, |member| is_gone(context, member));
-        if !self.may_need_forced_seal(context)
-            || !remaining.iter().all(|member| promises.iter().any(|promise| promise.member == *member))
-        {
-            return None;
+    /// Makes `entry` the last one of the log, or starts to fetch its branch.
+    fn switch_branch(&mut self, context: &mut Context, (sequence, hash): LogEntry) {
+        if context.ledger.get_head_hash(&self.shard.id, sequence) == Some(hash) {
+            self.truncate_tail(context, sequence + 1);
+        } else {
+            self.fetch_promised_head(context, Some(hash));
         }
-        promises.retain(|promise| replicas.contains(&promise.member) && remaining.contains(&promise.member));
-        // Only replicas hold values, so a successor needs at least one of them.
-        promises.first()?;
-        let forced = ForcedStart {
-            promises: promises.into_iter().cloned().collect(),
-            incarnations: replicas
-                .iter()
-                .filter_map(|replica| context.membership.get_incarnation(&replica.node).cloned())
-                .collect(),
-        };
-        if self.is_sealed(context) {
-            // That seal's successors may already run, so this commit only certifies it.
-            let (successors, excluded, approvals) = Default::default();
-            return Some(CommitBody::Seal(Seal { successors, excluded, approvals, forced: Some(forced) }));
-        }
-        let plan = self.plan_forced_replacement(context)?;
-        let successors = self.build_successors(context, candidate.term?, &plan, None);
-        Some(CommitBody::Seal(Seal {
-            successors,
-            excluded: plan.excluded,
-            approvals: Vec::new(),
-            forced: Some(forced),
-        }))
     }
 
-    /// Returns whether every replica that stored this node's settled head is gone.
-    fn has_lost_values(&self, context: &Context, candidate: &Candidate) -> bool {
-        let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
-        let is_behind =
-            |promise: &Signed<Promise>| promise.last_head.as_ref().map(|head| head.counter) < settled;
-        let lacks_head =
-            |member| is_gone(context, member) || candidate.promises.get(member).is_some_and(is_behind);
-        (1..REPLICA_MAJORITY).contains(&self.count_remaining_replicas(context))
-            && self.descriptor().replicas.iter().all(lacks_head)
-    }
-
-    /// Returns the length of the log up to the majority head, if this node holds a branch beyond that head.
-    fn find_majority_length(&self, context: &Context, candidate: &Candidate) -> Option<u64> {
-        let promises = Vec::from_iter(
-            self.descriptor().replicas.iter().filter_map(|replica| candidate.promises.get(replica)),
-        );
-        let (sequence, hash) = find_majority_head(&promises)?;
-        context.ledger.get_head_hash(&self.shard.id, sequence).filter(|own| *own == hash)?;
-        Some(sequence + 1).filter(|length| {
-            (self.get_settled_length(context)..self.get_state(context).next_sequence()).contains(length)
-        })
-    }
-
-    fn fetch_promised_head(&mut self, context: &mut Context) {
+    /// Fetches from a member whose promise reports a needed head, on a branch with `branch_hash` if that is given.
+    fn fetch_promised_head(&mut self, context: &mut Context, branch_hash: Option<Hash>) {
         let Some(candidate) = self
             .candidate
             .as_ref()
@@ -343,14 +287,17 @@ impl LocalShard {
         else {
             return;
         };
-        let is_resuming = self.leadership.is_resuming();
+        let is_resuming = !self.resume_requests.is_empty();
         let is_needed = |head: &Signed<Head>| {
             Some(head.counter) > self.get_last_counter(context)
                 || (is_resuming && !self.has_head(context, head))
         };
         let sources = candidate.promises.values().filter(|promise| {
             let is_ignored = candidate.ignores_owner_heads && promise.member.node.lab == context.me.node.lab;
-            promise.member != context.me && !is_ignored && promise.last_head.as_ref().is_some_and(is_needed)
+            promise.member != context.me
+                && !is_ignored
+                && promise.last_head.as_ref().is_some_and(is_needed)
+                && branch_hash.is_none_or(|hash| promise.branch.contains(&hash))
         });
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
         let Some(source) = self.select_source(context, &sources) else { return };

@@ -132,7 +132,7 @@ impl LocalShard {
         if self.find_stopping_fork(context).is_none() {
             return Vec::new();
         }
-        if !self.has_base(context) {
+        if !self.has_usable_log(context) {
             return Vec::from_iter(self.shard.base().map(|base| base.compute_hash()));
         }
         let first_sequence = self.get_settled_length(context).saturating_sub(1);

@@ -10,7 +10,6 @@ use crate::{MILLISECOND, SECOND, context::Context};
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
 const MIN_TERM_DURATION: u64 = 10 * SECOND;
-const RESUME_TIMEOUT: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Leadership {
@@ -18,18 +17,6 @@ pub(super) struct Leadership {
     is_preferred: bool,
     /// The start and length of the pause before the next campaign.
     delay: (Timestamp, u64),
-    /// Requests to resume after a fork, with their arrival times.
-    resume_requests: Vec<(u64, Timestamp)>,
-}
-
-impl Leadership {
-    pub fn is_resuming(&self) -> bool {
-        !self.resume_requests.is_empty()
-    }
-
-    pub fn complete_resume(&mut self, context: &mut Context) {
-        self.resume_requests.drain(..).for_each(|(token, _)| context.reply(token, Response::Done));
-    }
 }
 
 impl LocalShard {
@@ -40,15 +27,6 @@ impl LocalShard {
 
     pub fn set_preferred(&mut self, is_preferred: bool) {
         self.leadership.is_preferred = is_preferred;
-    }
-
-    pub fn handle_resume(&mut self, context: &mut Context, token: u64) {
-        // This node's last head may start a later term that no quorum ever accepted.
-        if self.find_fork_since(self.get_certified_counter(context)).is_some() {
-            self.leadership.resume_requests.push((token, context.now));
-        } else {
-            context.reply(token, Response::Done);
-        }
     }
 
     /// Ends this node's term or campaign because its incarnation changed.
@@ -63,14 +41,6 @@ impl LocalShard {
 
     /// On a node of the owner that is not the writer: campaigns, or redirects the queued writes.
     pub(super) fn route_writes(&mut self, context: &mut Context) {
-        for (token, _) in self
-            .leadership
-            .resume_requests
-            .extract_if(.., |(_, time)| context.has_elapsed(*time, RESUME_TIMEOUT))
-            .collect::<Vec<_>>()
-        {
-            context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
-        }
         if self.writer.is_some() && !context.is_stopping {
             return;
         }
@@ -95,7 +65,7 @@ impl LocalShard {
         }
         let is_selected = delegate.map_or(self.leadership.is_preferred, |node| node == context.me.node);
         let is_eligible =
-            self.leadership.is_resuming() || (is_selected && self.get_stop_refusal(context).is_none());
+            !self.resume_requests.is_empty() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.candidate = None;
         } else if self.candidate.is_none()
@@ -129,8 +99,13 @@ impl LocalShard {
             self.stop_writer(context, "a replica has promised a later term");
         } else if self.find_fork(writer.term).is_some() {
             self.stop_writer(context, "the term that continued from the seal has forked");
-        } else if self.count_remaining_replicas(context) + 1 < writer.get_required_count() {
+        } else if self.list_remaining_replicas(context).count() + 1 < writer.get_required_count() {
             self.stop_writer(context, "too few members remain, so the shard needs a forced seal");
+        } else if self.has_unreplayable_log(context) {
+            self.stop_writer(
+                context,
+                "no remaining replica can replay the log, so the shard needs a forced seal",
+            );
         }
     }
 

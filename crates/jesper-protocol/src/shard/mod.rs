@@ -1,11 +1,13 @@
 //! One node's part in one shard. The ledger owns the log and the trees; a [`LocalShard`] owns the
 //! rest, of which only its [`Vote`] is durable. Each submodule adds one protocol.
 
+mod ancestor_state;
 mod catch_up;
 mod comparison;
 mod delegation;
 mod export;
 mod failover;
+mod forced_seal;
 mod forks;
 mod leadership;
 mod pacing;
@@ -13,6 +15,8 @@ mod placement;
 mod reads;
 mod reconfiguration;
 mod replica;
+mod resumption;
+mod term_opening;
 mod validation;
 mod vote;
 mod write_load;
@@ -30,7 +34,8 @@ use jesper_types::{
 
 use self::{
     catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
-    reads::WaitingRead, replica::Tail, vote::Vote, write_queue::WriteQueue, writer::Writer,
+    reads::WaitingRead, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
+    writer::Writer,
 };
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
@@ -52,6 +57,7 @@ pub(crate) struct LocalShard {
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
     write_load: write_load::WriteLoad,
+    resume_requests: ResumeRequests,
     queue: WriteQueue,
     candidate: Option<Candidate>,
     writer: Option<Box<Writer>>,
@@ -78,6 +84,7 @@ impl LocalShard {
             leadership: Leadership::default(),
             delegation: None,
             write_load: Default::default(),
+            resume_requests: ResumeRequests::default(),
             queue: WriteQueue::default(),
             candidate: None,
             writer: None,
@@ -153,6 +160,7 @@ impl LocalShard {
         self.tick_tail(context, gossip);
         self.tick_reads(context);
         self.tick_queue(context);
+        self.tick_resume_requests(context);
         self.tick_candidate(context);
         self.tick_writer(context);
         self.tick_write_load(context);
@@ -163,12 +171,13 @@ impl LocalShard {
     pub fn close(mut self, context: &mut Context, refusal: &Refusal) {
         self.stop_writer(context, "the shard was closed");
         self.refuse_waiting_requests(context, refusal);
-        self.leadership.complete_resume(context);
+        self.resume_requests.complete_all(context);
         self.cancel_fetch(context);
         self.exports.cancel_all(context);
     }
 
-    pub fn delete_vote(context: &mut Context, id: &ShardId) {
+    pub fn delete_metadata(context: &mut Context, id: &ShardId) {
+        ancestor_state::delete_ancestor_states(context, id);
         context.ledger.delete_metadata(&vote::get_metadata_key(id));
     }
 
@@ -230,7 +239,7 @@ impl LocalShard {
 
     /// Returns the head that this member stands for in votes: its last one, or the base while it lacks that.
     fn get_voting_head<'a>(&'a self, context: &'a Context) -> Option<&'a Signed<Head>> {
-        if self.has_base(context) { self.get_state(context).last_head() } else { self.shard.base() }
+        if self.has_usable_log(context) { self.get_state(context).last_head() } else { self.shard.base() }
     }
 
     /// Returns whether the log holds this shard's own seal, which is not yet known to be certified.
@@ -241,7 +250,12 @@ impl LocalShard {
     }
 
     fn has_base(&self, context: &Context) -> bool {
-        self.shard.base().is_none_or(|base| self.get_state(context).next_sequence() > base.counter.sequence)
+        self.shard.base().is_none_or(|base| self.get_settled_length(context) > base.counter.sequence)
+    }
+
+    /// Returns whether the log has the base, or holds an ancestor's state that may have to replace a lost base.
+    fn has_usable_log(&self, context: &Context) -> bool {
+        self.has_base(context) || self.are_base_holders_gone(context)
     }
 
     fn has_head(&self, context: &Context, head: &Head) -> bool {

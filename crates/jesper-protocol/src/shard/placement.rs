@@ -155,20 +155,14 @@ impl LocalShard {
         replicas
     }
 
-    /// Returns whether the remaining replicas are too few for a quorum without the owner.
-    pub(super) fn may_need_forced_seal(&self, context: &Context) -> bool {
-        self.count_remaining_replicas(context) < QUORUM_SIZE
-    }
-
-    pub(super) fn count_remaining_replicas(&self, context: &Context) -> usize {
-        self.descriptor().replicas.iter().filter(|member| !is_gone(context, member)).count()
-    }
-
-    /// Returns the plan that keeps the remaining replicas and replaces those that are gone.
+    /// Returns the plan that keeps the remaining replicas and replaces those that are gone. Four remaining
+    /// replicas can approve an ordinary move later, so the plan then replaces none.
     pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
         let excluded = self.list_exclusions().to_vec();
-        let mut replicas: Vec<_> =
-            self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member)).collect();
+        let mut replicas = Vec::from_iter(self.list_remaining_replicas(context));
+        if replicas.len() >= QUORUM_SIZE {
+            replicas = self.descriptor().replicas.to_vec();
+        }
         let substitutes = [
             self.place_members(context, &excluded, &[]),
             self.place_members(context, &[], &[]),

@@ -53,7 +53,8 @@ impl LocalShard {
         if !self.can_vote(context) {
             return Err(Refusal::CatchingUp);
         }
-        let counter = match self.get_voting_head(context) {
+        let last_head = self.get_voting_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
+        let counter = match last_head.or(self.shard.base()) {
             Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,
             _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(
                 Counter::default,

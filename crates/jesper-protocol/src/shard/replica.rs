@@ -63,15 +63,10 @@ impl LocalShard {
         }
         let state = self.get_state(context);
         let continues_log = commit.head.counter.sequence <= state.next_sequence()
-            && self.has_base(context)
-            && match &commit.body {
-                CommitBody::TermStart(start) => {
-                    start.adopted.as_ref().is_none_or(|adopted| self.has_head(context, &adopted.head))
-                }
-                _ => {
-                    opens_term(&commit)
-                        || state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term)
-                }
+            && self.has_usable_log(context)
+            && match commit.body.get_term_opening() {
+                Some((adopted, _)) => adopted.is_none_or(|adopted| self.has_head(context, &adopted.head)),
+                None => state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
             };
         if !continues_log {
             self.buffer_commit(context, gossip, commit);
@@ -313,8 +308,10 @@ impl LocalShard {
                 }));
             }
         }
-        if succession.seal.forced.is_some() && !self.has_head(context, head) {
-            // A forced seal can abandon certified commits, so this log may not lead to it.
+        let settled = self.get_state(context).settled();
+        if !self.has_head(context, head)
+            && settled.is_some_and(|settled| succession.seal.may_abandon(settled.head.counter))
+        {
             self.discard_copy(context);
         }
         if self.has_head(context, head) && head.counter.sequence >= self.get_settled_length(context) {

@@ -377,6 +377,6 @@ impl LocalShard {
             }
         }
         self.apply_certificate(context, certified);
-        self.leadership.complete_resume(context);
+        self.resume_requests.complete_all(context);
     }
 }

@@ -1,9 +1,12 @@
 //! The last phase of a run: after healing, the pool must serve every call and restore five copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use jesper_client::ReadOptions;
-use jesper_types::{Directory, Key, KeyRange, LabId, Member, Shard};
+use jesper_types::{Directory, Key, KeyRange, LabId, Member, Shard, Succession};
 
 use super::{
     CheckResult,
@@ -14,7 +17,6 @@ use super::{
 use crate::{
     client::{Action, Read},
     config::Threat,
-    faults::MAX_FAULTY_LABS,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -53,10 +55,12 @@ impl Simulation {
             self.write_to_each_shard(lab, &directory)?;
         }
         let chains = self.read_final_chains()?;
-
+        if self.config.has_mass_loss {
+            self.check_reported_losses(&self.merge_directories()?)?;
+        }
         check_history(&self.history, &chains, self.config.threat, &self.membership, &self.verifier)?;
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
-            simulation.resume_forked_shards();
+            simulation.resume_forked_shards(true);
             simulation.find_incomplete_copy(&chains)
         })?;
         self.count_final_state()?;
@@ -66,13 +70,8 @@ impl Simulation {
     /// Returns the union of the running nodes' directories, which must agree on every seal.
     pub fn merge_directories(&self) -> CheckResult<Directory> {
         let mut directory = Directory::new(&self.membership);
-        let first_ids = Vec::from_iter(
-            self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id()),
-        );
         for (_, core) in self.list_cores() {
-            let list_successions =
-                |first| core.directory().list_descendants(first, &KeyRange::full(), usize::MAX);
-            for succession in first_ids.iter().flat_map(list_successions) {
+            for succession in self.list_successions(core.directory()) {
                 let result = directory.add_succession(&succession, core.membership(), &self.verifier);
                 ensure!(
                     result.is_ok(),
@@ -85,6 +84,12 @@ impl Simulation {
         Ok(directory)
     }
 
+    /// Lists the successions in `directory`, parents first.
+    pub fn list_successions(&self, directory: &Directory) -> Vec<Arc<Succession>> {
+        let first_ids = self.membership.list_first_descriptors().map(|descriptor| descriptor.compute_id());
+        first_ids.flat_map(|id| directory.list_descendants(&id, &KeyRange::full(), usize::MAX)).collect()
+    }
+
     /// Makes one call per key, concurrently, and repeats each until it succeeds. Returns their history indexes.
     pub fn retry_calls(
         &mut self,
@@ -95,7 +100,7 @@ impl Simulation {
     ) -> CheckResult<BTreeMap<Key, usize>> {
         let mut succeeded = BTreeMap::new();
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
-            simulation.resume_forked_shards();
+            simulation.resume_forked_shards(true);
             let mut calls = Vec::new();
             for key in keys.iter().filter(|key| !succeeded.contains_key(*key)) {
                 let action = create_action(simulation, key.clone());
@@ -152,8 +157,8 @@ impl Simulation {
 
     fn find_incomplete_copy(&self, chains: &Chains) -> CheckResult<Option<String>> {
         let directory = self.merge_directories()?;
-        let shards = self.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()));
-        let mut shards = shards.filter(|shard| !self.has_lost_base(shard, &directory));
+        let mut shards =
+            self.pool.labs.iter().flat_map(|lab| directory.list_shards(&lab.id, &KeyRange::full()));
         Ok(shards.find_map(|shard| {
             shard.descriptor.replicas.iter().find_map(|replica| {
                 let problem = self.check_copy(&shard, replica, chains).err()?;
@@ -163,25 +168,6 @@ impl Simulation {
                 ))
             })
         }))
-    }
-
-    /// Returns whether faults destroyed every copy of the state from which `shard` starts. That takes three
-    /// faulty replicas, so it happens only to an idle lab's shard, where the owner lab can be the third.
-    fn has_lost_base(&self, shard: &Shard, directory: &Directory) -> bool {
-        let Some((base, parent)) =
-            shard.base().and_then(|base| Some((base, directory.get_shard(&base.shard)?)))
-        else {
-            return false;
-        };
-        let replicas =
-            parent.descriptor.replicas.iter().map(|replica| &self.nodes[self.node_indexes[&replica.node]]);
-        let faulty =
-            replicas.filter(|node| node.has_lost_data || self.config.threat == Threat::LyingLab(node.lab));
-        let mut holders = self
-            .list_cores()
-            .filter(|(_, core)| core.ledger().get_head_hash(&shard.id, base.counter.sequence).is_some());
-        faulty.count() > MAX_FAULTY_LABS
-            && holders.all(|(index, _)| self.nodes[index].id.lab == shard.descriptor.owner)
     }
 
     fn check_copy(&self, shard: &Shard, replica: &Member, chains: &Chains) -> Result<(), &'static str> {
@@ -227,14 +213,15 @@ impl Simulation {
 
     fn count_final_state(&mut self) -> CheckResult {
         let directory = self.merge_directories()?;
-        for first in self.membership.list_first_descriptors() {
-            for succession in directory.list_descendants(&first.compute_id(), &KeyRange::full(), usize::MAX) {
-                self.statistics.increment(match succession.seal.successors.len() {
-                    _ if succession.seal.forced.is_some() => "forced seals",
-                    1 => "moves",
-                    _ => "splits",
-                });
-            }
+        for succession in self.list_successions(&directory) {
+            let base =
+                directory.get_shard(&succession.parent()).and_then(|shard| Some(shard.base()?.counter));
+            self.statistics.increment(match (&succession.seal.forced, succession.seal.successors.len()) {
+                (Some(forced), _) if forced.get_adopted_counter() < base => "forced seals below a lost base",
+                (Some(_), _) => "forced seals",
+                (None, 1) => "moves",
+                (None, _) => "splits",
+            });
         }
         for process in self.nodes.iter().filter_map(|node| node.process.as_ref()) {
             self.statistics.add_node_counters(process.core.get_status().counters);

@@ -12,6 +12,7 @@ const SAMPLING_INTERVAL: usize = 16;
 
 impl Simulation {
     /// Checks that no version that the call returned differs from one that an earlier call returned.
+    /// With mass loss only the final check can tell that, because it knows which calls a forced seal abandoned.
     pub fn check_version_uniqueness(&mut self, call_index: usize) -> CheckResult {
         let call = &self.history[call_index];
         let read = call.get_page().into_iter().flat_map(|page| &page.records).map(|record| &record.header);
@@ -22,7 +23,7 @@ impl Simulation {
             let RecordHeader { key, version, counter, .. } = header;
             let first = self.version_counters.entry((call.owner, key.clone(), *version)).or_insert(*counter);
             ensure!(
-                first == counter,
+                first == counter || self.config.has_mass_loss,
                 Durability,
                 "version {version} of {key:?} was saved at {first}, and again at {counter}"
             );

@@ -4,6 +4,7 @@ mod convergence;
 mod durability;
 mod evidence;
 mod history;
+mod loss;
 mod statements;
 
 pub use statements::Statements;

@@ -1,7 +1,12 @@
 //! Scenarios with a lying owner.
 
+use jesper_protocol::{PeerMessage, ShardMessage};
+
 use super::Roles;
-use crate::{checkers::CheckResult, config::Threat, forgery::Target, simulation::Simulation};
+use crate::{
+    checkers::CheckResult, config::Threat, faults::Fault, forgery::Target, scheduler::SECOND,
+    simulation::Simulation,
+};
 
 /// One replica gets a longer branch than the saved one. Neither its length nor its counter may win.
 pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
@@ -9,7 +14,7 @@ pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas 
     simulation.require_put()?;
     for _ in 0..3 {
         let target = select_target(simulation, replicas[4]);
-        simulation.fork_next_commit(&target);
+        simulation.fork_next_commit(&target, &[]);
     }
     simulation.restart_immediately(writers[0])?;
     detect_and_resume(simulation)
@@ -19,9 +24,34 @@ pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas 
 pub fn fork_into_five_branches(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     for index in replicas {
         let target = select_target(simulation, index);
-        simulation.fork_next_commit(&target);
+        simulation.fork_next_commit(&target, &[]);
     }
     detect_and_resume(simulation)
+}
+
+/// Two replicas hold the saved branch and two a longer one, and only the client has the certificate.
+/// No node can tell which branch is saved, so the shard must not resume before a request names it.
+pub fn fork_evenly_and_retire_fifth_replica(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
+    simulation.drop_messages_to(&replicas, |message| {
+        !matches!(message, PeerMessage::Shard(_, ShardMessage::Append { .. }))
+    });
+    simulation.require_put()?;
+    for _ in 0..2 {
+        let target = select_target(simulation, replicas[2]);
+        simulation.fork_next_commit(&target, &[replicas[3]]);
+    }
+    writers.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.retire_nodes(&replicas[4..])?;
+    simulation.check_stored_forks()?;
+    for _ in 0..10 {
+        simulation.resume_forked_shards(false);
+        simulation.run_for(SECOND)?;
+    }
+    simulation.require_forced_seal()
 }
 
 /// The forked commit is overwritten and never read, and the owner and two replicas are down.

@@ -4,16 +4,17 @@
 mod balancing;
 mod disks;
 mod forks;
+mod losses;
 mod quorums;
 mod seals;
 
 use jesper_client::ReadOptions;
 use jesper_protocol::PeerMessage;
-use jesper_types::{Key, REPLICA_COUNT};
+use jesper_types::{Key, NodeState, REPLICA_COUNT};
 
 use crate::{
     Options, Statistics,
-    checkers::CheckResult,
+    checkers::{CheckResult, ensure},
     client::{Action, Call, Read},
     config::{Config, Threat},
     liar::Liar,
@@ -62,10 +63,14 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::restart_signer_in_successor,
     seals::certify_seal_in_two_terms,
     seals::read_from_replaced_replicas,
-    seals::retire_three_replicas,
-    seals::retire_four_replicas,
     balancing::delegate_writers,
     balancing::move_replicas_to_new_node,
+    losses::retire_three_replicas,
+    losses::retire_four_replicas,
+    losses::replace_all_replicas_with_owner_offline,
+    losses::retire_holders_of_split,
+    losses::retire_holders_of_split_and_index,
+    forks::fork_evenly_and_retire_fifth_replica,
     forks::fork_saved_commit,
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,
@@ -147,6 +152,21 @@ impl Simulation {
     /// For scenarios outside the trust model: lets a later write reuse the version of an earlier one.
     fn allow_lost_writes(&mut self) {
         self.version_counters.clear();
+    }
+
+    fn retire_nodes(&mut self, indexes: &[usize]) -> CheckResult {
+        indexes.iter().try_for_each(|&index| self.replace_node(index, NodeState::Retired))
+    }
+
+    /// Finishes the run, and requires the lineage of the scenario's key to report a possible loss.
+    fn require_forced_seal(&mut self) -> CheckResult {
+        self.finish_run()?;
+        let directory = self.merge_directories()?;
+        let shard = directory.find_shard(&self.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+        let is_reported =
+            directory.get_lineage(&shard).iter().any(|succession| succession.seal.forced.is_some());
+        ensure!(is_reported, Durability, "the lineage does not report the possible loss");
+        Ok(())
     }
 
     fn restart_immediately(&mut self, index: usize) -> CheckResult {

@@ -1,4 +1,4 @@
-//! Scenarios for splits, moves and forced seals.
+//! Scenarios for splits and moves.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{NodeState, wire::Request};
@@ -87,26 +87,7 @@ pub fn read_from_replaced_replicas(
     simulation.finish_run()
 }
 
-/// Only one of the remaining replicas holds the last saved write.
-pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
-    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
-    simulation.require_put()?;
-    force_seal(simulation, &replicas[2..])?;
-    simulation.finish_run()
-}
-
-/// Every copy of the last saved write is destroyed, so it is lost. The shard must resume and report that.
-pub fn retire_four_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
-    let call_count = simulation.history.len();
-    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
-    simulation.require_put()?;
-    simulation.history[call_count..].iter_mut().for_each(|call| call.outcome = None);
-    simulation.allow_lost_writes();
-    force_seal(simulation, &replicas[1..])?;
-    simulation.finish_run()
-}
-
-fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult {
+pub(super) fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult {
     let shard = simulation
         .history
         .iter()
@@ -116,15 +97,4 @@ fn split_first_shard(simulation: &mut Simulation, writer: usize) -> CheckResult 
         .id;
     simulation.submit_request(writer, Request::Split { shard, key: Some(create_key(2).as_bytes().to_vec()) });
     simulation.run_for(2 * SECOND)
-}
-
-fn force_seal(simulation: &mut Simulation, retired: &[usize]) -> CheckResult {
-    retired.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Retired))?;
-    simulation.heal_faults()?;
-    simulation.require_put()?;
-    let directory = simulation.merge_directories()?;
-    let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
-    let is_reported = directory.get_lineage(&shard).iter().any(|succession| succession.seal.forced.is_some());
-    ensure!(is_reported, Durability, "the lineage does not report the possible loss");
-    Ok(())
 }

@@ -11,19 +11,16 @@ const MAX_SEARCH_SEEDS: u64 = 500;
 
 #[test]
 fn random_faults_violate_no_property() {
-    let run = |seed| {
-        run_seed(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
-    };
-    let mut totals = Statistics::default();
-    (0..SEED_COUNT)
-        .into_par_iter()
-        .map(run)
-        .collect::<Vec<_>>()
-        .iter()
-        .for_each(|statistics| totals.merge_counts(statistics));
+    let totals = run_seeds(SEED_COUNT, Options::default());
     for name in ["saved writes", "proved reads", "proved conflicts", "refused calls", "splits", "moves"] {
         assert!(totals.get_count(name) > 0, "the runs had no {name}");
     }
+}
+
+#[test]
+fn mass_loss_is_repaired_and_reported() {
+    let totals = run_seeds(SEED_COUNT / 3, Options { has_mass_loss: true, ..Options::default() });
+    assert!(totals.get_count("forced seals") > 0);
 }
 
 #[test]
@@ -44,7 +41,7 @@ fn seed_determines_the_run() {
 fn disabling_each_rule_violates_its_property() {
     Rule::VARIANTS.par_iter().for_each(|&rule| {
         let (scenario_name, expected) = get_expected_violation(rule);
-        let options = Options { disabled_rule: Some(rule), is_tracing: false };
+        let options = Options { disabled_rule: Some(rule), ..Options::default() };
         let mut violations =
             (0..MAX_SEARCH_SEEDS).filter_map(|seed| find_violation(scenario_name, seed, options));
         assert!(
@@ -76,8 +73,21 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::VerifyWorkReceipts => (None, Property::Authenticity),
         Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Durability),
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
+        Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::SignerContinuesTerm => (Some("certify_seal_in_two_terms"), Property::NoFalseConviction),
     }
+}
+
+fn run_seeds(seed_count: u64, options: Options) -> Statistics {
+    let run = |seed| run_seed(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    let mut totals = Statistics::default();
+    (0..seed_count)
+        .into_par_iter()
+        .map(run)
+        .collect::<Vec<_>>()
+        .iter()
+        .for_each(|statistics| totals.merge_counts(statistics));
+    totals
 }
 
 fn find_violation(scenario_name: Option<&str>, seed: u64, options: Options) -> Option<Violation> {

@@ -48,6 +48,11 @@ impl Ledger {
         root_hash
     }
 
+    /// Proves the root hashes of both halves of the settled tree, split before `key`.
+    pub fn prove_split(&self, shard_id: &ShardId, key: &[u8]) -> jesper_tree::SplitProof {
+        self.forest.prove_split(self.state.shards[shard_id].settled_root, key)
+    }
+
     /// Selects a key of the settled tree, uniformly or weighted by its retained bytes.
     pub fn select_record(&self, shard_id: &ShardId, random: u64, by_bytes: bool) -> Option<RecordLocation> {
         let root = self.get_shard(shard_id)?.settled_root;

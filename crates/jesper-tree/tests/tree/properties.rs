@@ -117,6 +117,18 @@ proptest! {
     }
 
     #[test]
+    fn split_proof_yields_only_the_restricted_roots(model in generate_model(30), key in generate_key(), other_key in generate_key()) {
+        let (mut forest, root) = build_forest(&model);
+        let ranges = [KeyRange { start: Vec::new(), end: Some(key.clone()) }, KeyRange { start: key.clone(), end: None }];
+        let expected = ranges.map(|range| forest.restrict(root, &range)).map(|half| forest.get_root_hash(half));
+        let (proof, root_hash) = (forest.prove_split(root, &key), forest.get_root_hash(root));
+        prop_assert_eq!(proof.verify_halves(&root_hash, &key), Ok(expected));
+        prop_assert!(proof.verify_halves(&[0; 32], &key).is_err());
+        let other_result = forest.prove_split(root, &other_key).verify_halves(&root_hash, &key);
+        prop_assert_eq!(other_result.unwrap_or(expected), expected);
+    }
+
+    #[test]
     fn large_batches_match_the_model(mut model in generate_model(200), updates in generate_entries(600)) {
         let (mut forest, root) = build_forest(&model);
         let keys: Vec<_> = updates.iter().map(|(key, _)| key).collect();

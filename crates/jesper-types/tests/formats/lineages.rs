@@ -65,7 +65,7 @@ fn forced_seal_needs_each_missing_members_own_notice_and_all_other_receipts() {
                     Incarnation { member: Member { incarnation: 1, ..replica } },
                 )
             });
-            seal.forced = Some(ForcedStart { promises: Vec::new(), incarnations: notices.collect() });
+            seal.forced = Some(ForcedStart { incarnations: notices.collect(), ..ForcedStart::default() });
         })
     };
     assert_eq!(add_forced_split(&[3, 4, WRITER_INDEX], [0, 1, 2]), Ok(true));

@@ -40,6 +40,9 @@ enum Command {
     Resume {
         /// An evidence id, or a unique prefix of one
         id: String,
+        /// If a replica is gone and several branches may hold saved writes, keep one and lose the others
+        #[arg(long = "force")]
+        is_forced: bool,
     },
 }
 
@@ -74,8 +77,8 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                     format!("Wrote evidence {id} to {path}"),
                 )
             }
-            Command::Resume { id } => {
-                let shard_count = resume_shards(&client, find_evidence(&list, &id)?).await?;
+            Command::Resume { id, is_forced } => {
+                let shard_count = resume_shards(&client, find_evidence(&list, &id)?, is_forced).await?;
                 context.print_result(
                     &json!({ "resumed_shard_count": shard_count }),
                     format!("Resumed {shard_count} shard(s)"),
@@ -136,7 +139,7 @@ fn find_evidence<'a>(list: &'a [Verified<Evidence>], id_prefix: &str) -> Result<
 }
 
 /// Resumes each stopped shard in the range of `evidence`, and returns their number.
-async fn resume_shards(client: &RecordClient, evidence: &Evidence) -> Result<usize> {
+async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bool) -> Result<usize> {
     let fork =
         evidence.as_fork().ok_or_else(|| ExitCode::Usage.with_message("only fork evidence stops a shard"))?;
     if evidence.offender() != client.lab() {
@@ -160,7 +163,10 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence) -> Result<usi
             let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
             match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
                 Err(Error::Forked(_)) => {
-                    client.resume_shard(&shard).await?;
+                    match is_forced {
+                        true => client.force_resume_shard(&shard).await?,
+                        false => client.resume_shard(&shard).await?,
+                    }
                     resumed_ids.insert(shard.id)
                 }
                 Err(error) => return Err(error.into()),

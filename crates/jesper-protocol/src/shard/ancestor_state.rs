@@ -1,0 +1,110 @@
+//! A copy that missed a seal holds an ancestor's state instead of the shard's base. This module keeps the
+//! proof of that state in the ledger's metadata, so that a forced seal can continue from it if the base is lost.
+
+use jesper_types::*;
+
+use super::{LocalShard, placement::is_gone};
+use crate::{context::Context, message::TransferTarget};
+
+impl LocalShard {
+    /// Stores, for each successor that the settled log does not reach, the proof of the state that it inherits.
+    pub fn pass_on_ancestor_state(&self, context: &mut Context, succession: &Succession) {
+        let is_before_seal =
+            |target: &TransferTarget| target.certified.head != *succession.certificate.head();
+        let Some(mut target) = self.get_transfer_target(context).filter(is_before_seal) else { return };
+        if let [_, right] = succession.seal.successors.as_slice() {
+            target.split_proofs.push(context.ledger.prove_split(&self.shard.id, &right.range.start));
+        }
+        for successor in &succession.seal.successors {
+            store_ancestor_state(context, &successor.compute_id(), &target);
+        }
+    }
+
+    /// Returns the settled head with the proof of this shard's tree root at that head.
+    pub(super) fn get_transfer_target(&self, context: &Context) -> Option<TransferTarget> {
+        let certified = self.get_state(context).settled()?.clone();
+        if self.has_base(context) {
+            return Some(TransferTarget { certified, split_proofs: Vec::new() });
+        }
+        let bytes = context.ledger.get_metadata(&get_metadata_key(&self.shard.id, &certified.head))?;
+        Some(decode(bytes).expect("the ledger returns the metadata that was stored"))
+    }
+
+    /// Verifies that `target` is a certified head of this shard or an ancestor, and returns this shard's tree root.
+    pub(super) fn verify_transfer_target(
+        &self,
+        context: &Context,
+        TransferTarget { certified, split_proofs }: &TransferTarget,
+    ) -> Result<Hash, VerifyError> {
+        let (mut shard, mut splits) = (&self.shard, Vec::new());
+        while shard.id != certified.head.shard && shard.base() != Some(&certified.head) {
+            let creation = shard.creation.as_ref().ok_or(VerifyError::WrongShard)?;
+            if creation.seal.may_abandon(certified.head.counter) {
+                return Err(VerifyError::InvalidSeal("a forced seal has abandoned the head"));
+            }
+            if let [_, right] = creation.seal.successors.as_slice() {
+                splits.push((&right.range.start, usize::from(shard.descriptor == *right)));
+            }
+            shard = context.directory.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
+        }
+        let mut tree_root = shard.verify_head(certified, &context.membership, &context.verifier)?;
+        let mut proofs = split_proofs.iter().filter(|_| split_proofs.len() == splits.len());
+        for (key, half_index) in splits.iter().rev() {
+            let halves = proofs.next().and_then(|proof| proof.verify_halves(&tree_root, key).ok());
+            tree_root = halves.ok_or(VerifyError::RootMismatch("split proof"))?[*half_index];
+        }
+        Ok(tree_root)
+    }
+
+    /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
+    pub(super) fn is_ancestor_head(&self, context: &Context, head: &Signed<Head>) -> bool {
+        self.is_below_base(Some(head.counter))
+            && context.directory.get_lineage(&self.shard.id).iter().any(|link| link.parent() == head.shard)
+            && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
+    }
+
+    pub(super) fn is_below_base(&self, counter: Option<Counter>) -> bool {
+        counter < self.shard.base().map(|base| base.counter)
+    }
+
+    /// Returns whether every replica whose receipt certifies the base is gone.
+    pub(super) fn are_base_holders_gone(&self, context: &Context) -> bool {
+        let Some((creation, predecessors)) =
+            self.shard.creation.as_ref().zip(find_predecessors(context, &self.shard))
+        else {
+            return false;
+        };
+        let receipts = creation.certificate.certified.receipts.iter();
+        receipts
+            .filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)))
+            .all(|holder| is_gone(context, holder))
+    }
+}
+
+/// Returns the replicas of the parent of `shard`.
+pub(super) fn find_predecessors(context: &Context, shard: &Shard) -> Option<[Member; REPLICA_COUNT]> {
+    Some(context.directory.get_shard(&shard.descriptor.origin?.parent)?.descriptor.replicas)
+}
+
+pub(super) fn is_predecessor(context: &Context, shard: &Shard, node: &NodeId) -> bool {
+    find_predecessors(context, shard).iter().flatten().any(|member| member.node == *node)
+}
+
+/// Call it before the ledger adopts the state: a crash in between then leaves only an unused entry.
+pub(super) fn store_ancestor_state(context: &mut Context, id: &ShardId, target: &TransferTarget) {
+    context.ledger.put_metadata(&get_metadata_key(id, &target.certified.head), encode(target));
+}
+
+pub(super) fn delete_ancestor_states(context: &mut Context, id: &ShardId) {
+    for (key, _) in context.ledger.list_metadata(&get_metadata_prefix(id)) {
+        context.ledger.delete_metadata(&key);
+    }
+}
+
+fn get_metadata_key(id: &ShardId, head: &Head) -> Vec<u8> {
+    [get_metadata_prefix(id), encode(&head.counter)].concat()
+}
+
+fn get_metadata_prefix(id: &ShardId) -> Vec<u8> {
+    [b"ancestor/".as_slice(), &id.0].concat()
+}

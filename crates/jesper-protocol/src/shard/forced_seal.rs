@@ -1,0 +1,183 @@
+//! Forced seals: how a shard continues when members are gone for good. Every remaining replica must
+//! promise and receipt, and the seal adopts the latest state whose values one of them still holds.
+//! If none remains, all nodes of the owner promise instead, and the successor continues from the latest other copy.
+
+use std::collections::BTreeSet;
+
+use jesper_types::*;
+
+use super::{
+    LocalShard, ancestor_state::find_predecessors, failover::Candidate, placement::is_gone,
+    resumption::LogSuffix, validation::REPLICA_MAJORITY,
+};
+use crate::{context::Context, gossip::Gossip, message::Report};
+
+impl LocalShard {
+    /// Returns whether the remaining replicas are too few for a quorum without the owner, or have lost the base.
+    pub(super) fn may_need_forced_seal(&self, context: &Context) -> bool {
+        self.list_remaining_replicas(context).count() < QUORUM_SIZE || self.may_have_lost_base(context)
+    }
+
+    pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
+        self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member))
+    }
+
+    /// Returns the promises of the remaining replicas, once all have promised.
+    pub(super) fn list_remaining_promises<'a>(
+        &self,
+        context: &Context,
+        candidate: &'a Candidate,
+    ) -> Option<Vec<&'a Signed<Promise>>> {
+        self.list_remaining_replicas(context).map(|member| candidate.promises.get(&member)).collect()
+    }
+
+    /// Returns the other nodes that may hold a copy, if the remaining replicas may have none with the base.
+    pub(super) fn list_donors(&self, context: &Context) -> BTreeSet<NodeId> {
+        let remaining = Vec::from_iter(self.list_remaining_replicas(context).map(|member| member.node));
+        if !remaining.is_empty() && !self.may_have_lost_base(context) {
+            return BTreeSet::new();
+        }
+        let learners = if remaining.is_empty() {
+            self.place_members(context, self.list_exclusions(), &[])
+        } else {
+            Vec::new()
+        };
+        let members =
+            find_predecessors(context, &self.shard).into_iter().flatten().chain(self.descriptor().replicas);
+        let nodes = members.chain(learners).map(|member| member.node);
+        nodes.filter(|node| !context.membership.is_retired(node) && !remaining.contains(node)).collect()
+    }
+
+    /// Returns the nodes of the owner if no replica remains. Only their promises then exclude a second seal.
+    pub(super) fn list_required_writers(&self, context: &Context) -> Vec<NodeId> {
+        let has_replica = self.list_remaining_replicas(context).next().is_some();
+        if has_replica { Vec::new() } else { context.membership.list_writers(self.descriptor()) }
+    }
+
+    /// Returns whether a donor or a remaining replica may hold a later state than this candidate would adopt.
+    pub(super) fn awaits_latest_copy(&self, context: &Context, candidate: &Candidate) -> bool {
+        let adopted = match self.list_remaining_promises(context, candidate) {
+            None => return self.may_have_lost_base(context),
+            Some(promises) if promises.is_empty() => self.get_last_counter(context),
+            Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
+        };
+        self.list_donors(context).iter().any(|donor| {
+            self.comparison
+                .reports
+                .get(donor)
+                .is_none_or(|(report, _)| self.find_settled_head(report).map(|head| head.counter) > adopted)
+        })
+    }
+
+    /// Removes from this candidate's log what no remaining replica can replay. Returns whether there was any.
+    pub(super) fn discard_lost_commits(&mut self, context: &mut Context) -> bool {
+        let promises =
+            self.candidate.as_ref().and_then(|candidate| self.list_remaining_promises(context, candidate));
+        let Some(promises) =
+            promises.filter(|promises| !promises.is_empty() && self.may_have_lost_values(context))
+        else {
+            return false;
+        };
+        let settled = self.get_state(context).settled();
+        if settled.is_some_and(|settled| promises.iter().all(|promise| lacks_head(promise, &settled.head))) {
+            self.discard_copy(context);
+            return true;
+        }
+        // A replica that copied a later state after its promise rejects the forced seal, so none certifies it.
+        let promised = promises.iter().filter_map(|promise| promise.get_last_counter()).max();
+        let rejected = self.list_tail_commits(context).into_iter().find(|commit| {
+            commit.body.get_forced_start().is_some_and(|forced| forced.get_adopted_counter() < promised)
+                && promised < Some(commit.head.counter)
+        });
+        rejected.inspect(|seal| self.truncate_tail(context, seal.head.counter.sequence)).is_some()
+    }
+
+    /// Returns whether the reports show that no remaining replica can replay this writer's log.
+    pub(super) fn has_unreplayable_log(&self, context: &Context) -> bool {
+        let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
+        let cannot_replay = |report: &Report| {
+            let base = self.shard.base().filter(|_| !self.are_base_holders_gone(context));
+            report.last_head.as_ref().or(base).map(|head| head.counter) < settled
+                || self.find_settled_head(report).is_some_and(|head| !self.has_head(context, head))
+        };
+        let mut remaining = self.list_remaining_replicas(context).peekable();
+        self.may_have_lost_values(context)
+            && remaining.peek().is_some()
+            && remaining.all(|member| self.get_report(&member).is_some_and(cannot_replay))
+    }
+
+    /// Returns whether `commit` is a valid forced seal that supersedes this log and starts before its settled head.
+    pub(super) fn is_abandoned_by(
+        &self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        commit: &Commit,
+    ) -> bool {
+        let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
+        commit.body.get_forced_start().is_some_and(|forced| forced.get_adopted_counter() < settled)
+            && self.get_last_counter(context).is_some_and(|last| last.term < commit.head.counter.term)
+            && self.verify_head_signer(context, gossip, &commit.head).is_ok()
+            && self.validate_term_opening(context, commit).is_ok()
+    }
+
+    /// Returns a forced seal if all remaining members have promised, and their promises permit one.
+    pub(super) fn build_forced_seal(
+        &self,
+        context: &mut Context,
+        candidate: &Candidate,
+    ) -> Option<CommitBody> {
+        let promises = self.list_remaining_promises(context, candidate)?;
+        let mut covered = self.list_covered_promises(context, candidate);
+        self.remove_contested_promises(context, &mut covered, |member| is_gone(context, member));
+        let signer =
+            self.get_voting_head(context).map(|head| head.signer).filter(|signer| !is_gone(context, signer));
+        let writers =
+            self.list_required_writers(context).into_iter().map(|node| context.membership.get_member(&node));
+        let mut members = promises.iter().map(|promise| promise.member).chain(signer).chain(writers);
+        if !members.all(|member| covered.iter().any(|promise| promise.member == member))
+            || !self.permits_forced_seal(context, &self.describe_adoption(context, &promises))
+        {
+            return None;
+        }
+        let (adopted, promises) = self.cite_promises(context, &promises);
+        let replicas = self.descriptor().replicas.iter();
+        let incarnations =
+            replicas.filter_map(|replica| context.membership.get_incarnation(&replica.node).cloned());
+        let forced = Some(ForcedStart { adopted, promises, incarnations: incarnations.collect() });
+        let mut seal = Seal { successors: Vec::new(), excluded: Vec::new(), approvals: Vec::new(), forced };
+        // An earlier seal's successors may already run, so this commit then only certifies that seal.
+        if !self.is_sealed(context) {
+            let plan = self.plan_forced_replacement(context)?;
+            seal.successors = self.build_successors(context, candidate.term?, &plan, None);
+            seal.excluded = plan.excluded;
+        }
+        Some(CommitBody::Seal(seal))
+    }
+
+    /// Returns the certified head of `report`, or the ancestor's head that it holds instead of the base.
+    fn find_settled_head<'a>(&self, report: &'a Report) -> Option<&'a Signed<Head>> {
+        let ancestor = report.last_head.as_ref().filter(|head| head.shard != self.shard.id);
+        report.certified.as_ref().map(|certified| &certified.head).or(ancestor)
+    }
+
+    /// Returns whether the certified copies of the base are gone, and no remaining replica is known to hold it.
+    fn may_have_lost_base(&self, context: &Context) -> bool {
+        let holds_base = |member: Member| match self.get_report(&member) {
+            Some(report) => report.certified.is_some(),
+            None => member == context.me && self.has_base(context),
+        };
+        self.are_base_holders_gone(context) && !self.list_remaining_replicas(context).any(holds_base)
+    }
+
+    /// Returns whether every copy of a saved value may be gone.
+    pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
+        self.list_remaining_replicas(context).count() < REPLICA_MAJORITY || self.may_have_lost_base(context)
+    }
+}
+
+/// Returns whether `promise` reports a log that ends before `head`, or is on another branch of a fork.
+fn lacks_head(promise: &Promise, head: &Head) -> bool {
+    let promised_hash = LogSuffix::from_promise(promise).and_then(|log| log.get_hash(head.counter.sequence));
+    promise.get_last_counter() < Some(head.counter)
+        || promised_hash.is_some_and(|hash| hash != head.compute_hash())
+}

@@ -1,0 +1,167 @@
+//! Selects the branch from which a forked shard resumes. A saved head had three holders, so it is
+//! known from the promises unless replicas are gone: each gone replica may have held any branch.
+
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    wire::*,
+    *,
+};
+
+use super::{LocalShard, failover::Candidate, validation::REPLICA_MAJORITY};
+use crate::{SECOND, context::Context};
+
+const RESUME_TIMEOUT: u64 = 10 * SECOND;
+
+/// The requests to resume after a fork: their tokens, policies and arrival times.
+#[derive(Default)]
+pub(super) struct ResumeRequests(Vec<(u64, ResumePolicy, Timestamp)>);
+
+/// The hashes of consecutive heads of one log. It is never empty.
+#[derive(Clone, Copy)]
+pub(super) struct LogSuffix<'a> {
+    first_sequence: u64,
+    hashes: &'a [Hash],
+}
+
+/// A sequence with the hash of the head at it.
+pub(super) type LogEntry = (u64, Hash);
+
+impl ResumeRequests {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn complete_all(&mut self, context: &mut Context) {
+        self.0.drain(..).for_each(|(token, ..)| context.reply(token, Response::Done));
+    }
+
+    pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
+        self.0.drain(..).for_each(|(token, ..)| context.refuse(token, refusal.clone()));
+    }
+}
+
+impl LocalShard {
+    pub fn handle_resume(&mut self, context: &mut Context, token: u64, policy: ResumePolicy) {
+        // This node's last head may start a later term that no quorum ever accepted.
+        if self.find_fork_since(self.get_certified_counter(context)).is_some() {
+            self.resume_requests.0.push((token, policy, context.now));
+        } else {
+            context.reply(token, Response::Done);
+        }
+    }
+
+    pub(super) fn tick_resume_requests(&mut self, context: &mut Context) {
+        let expired =
+            self.resume_requests.0.extract_if(.., |(.., time)| context.has_elapsed(*time, RESUME_TIMEOUT));
+        for (token, ..) in Vec::from_iter(expired) {
+            context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+    }
+
+    /// Returns the head from which to resume, once every remaining replica has promised with its branch.
+    /// Fails if several branches may hold saved writes and no request accepts the loss of one.
+    pub(super) fn select_resumed_head(
+        &self,
+        context: &Context,
+        candidate: &Candidate,
+    ) -> Result<Option<LogEntry>, Refusal> {
+        let Some(promises) = self.list_remaining_promises(context, candidate) else { return Ok(None) };
+        let branches = list_possibly_saved(&promises);
+        let forced = self.resume_requests.0.iter().rev().find_map(|(_, policy, _)| match policy {
+            ResumePolicy::Lossless => None,
+            ResumePolicy::Forced { saved_head } => Some(*saved_head),
+        });
+        if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
+            return Err(Refusal::Invalid(format!(
+                "{} branches of the fork may hold saved writes, because a replica is gone; resume with --force to keep one",
+                branches.len()
+            )));
+        }
+        let certified = candidate.promises.values().filter_map(|promise| promise.branch.first().copied());
+        let saved_hashes = Vec::from_iter(certified.chain(forced.flatten()));
+        let get_priority = |branch: &LogSuffix| {
+            let (_, hash) = branch.get_last_entry();
+            let promises = candidate.promises.values();
+            let mut heads = promises.clone().filter_map(|promise| promise.last_head.as_ref());
+            (
+                saved_hashes.iter().filter_map(|saved| branch.find_sequence(saved)).max(),
+                // The successors of a seal may already run.
+                heads.any(|head| head.is_sealed() && head.compute_hash() == hash),
+                promises.filter(|promise| promise.branch.contains(&hash)).count(),
+            )
+        };
+        Ok(branches.into_iter().max_by_key(get_priority).map(|branch| branch.get_last_entry()))
+    }
+}
+
+impl<'a> LogSuffix<'a> {
+    /// Returns the branch of `promise`, if it has one.
+    pub fn from_promise(promise: &'a Promise) -> Option<Self> {
+        let earlier_count = promise.branch.len().checked_sub(1)? as u64;
+        let first_sequence = promise.last_head.as_ref()?.counter.sequence.checked_sub(earlier_count)?;
+        Some(Self { first_sequence, hashes: &promise.branch })
+    }
+
+    pub fn get_hash(&self, sequence: u64) -> Option<Hash> {
+        self.hashes.get(usize::try_from(sequence.checked_sub(self.first_sequence)?).ok()?).copied()
+    }
+
+    fn find_sequence(&self, hash: &Hash) -> Option<u64> {
+        Some(self.first_sequence + self.hashes.iter().position(|own| own == hash)? as u64)
+    }
+
+    fn contains_entry(&self, (sequence, hash): LogEntry) -> bool {
+        self.get_hash(sequence) == Some(hash)
+    }
+
+    fn get_last_entry(&self) -> LogEntry {
+        let index = self.hashes.len() - 1;
+        (self.first_sequence + index as u64, self.hashes[index])
+    }
+}
+
+/// Returns whether the promises of all remaining replicas permit resuming from `adopted`.
+pub(super) fn is_resumable_head(adopted: Option<&Head>, promises: &[&Signed<Promise>]) -> bool {
+    adopted.is_some_and(|adopted| {
+        let entry = (adopted.counter.sequence, adopted.compute_hash());
+        promises.iter().all(|promise| get_last_term(promise) <= Some(adopted.counter.term))
+            && list_possibly_saved(promises).iter().any(|branch| branch.get_last_entry() == entry)
+    })
+}
+
+/// Lists the branches, each up to its last head that may be saved. None of them is a prefix of another.
+/// A replica that is missing from `promises` is gone.
+fn list_possibly_saved<'a>(promises: &[&'a Signed<Promise>]) -> Vec<LogSuffix<'a>> {
+    let required_count = REPLICA_MAJORITY.saturating_sub(REPLICA_COUNT - promises.len());
+    let promises = Vec::from_iter(promises.iter().filter(|promise| promise.last_head.is_some()));
+    let logs: Option<Vec<_>> = promises.iter().map(|promise| LogSuffix::from_promise(promise)).collect();
+    let logs = logs.unwrap_or_default();
+    // A branch starts at its member's last certified head, or at sequence 0 if it has none.
+    let certified =
+        logs.iter().map(|log| (log.first_sequence, log.hashes[0])).filter(|entry| entry.0 > 0).max();
+    let may_be_saved = |prefix: &LogSuffix| {
+        let last = prefix.get_last_entry();
+        certified.is_none_or(|certified| prefix.contains_entry(certified))
+            && (Some(last) == certified
+                || logs.iter().filter(|log| log.contains_entry(last)).count() >= required_count)
+    };
+    let last_term = promises.iter().filter_map(|promise| get_last_term(promise)).max();
+    let current = logs.iter().zip(&promises).filter(|(_, promise)| get_last_term(promise) == last_term);
+    let mut prefixes = Vec::from_iter(current.filter_map(|(log, _)| {
+        (1..=log.hashes.len())
+            .map(|length| LogSuffix { hashes: &log.hashes[..length], ..*log })
+            .rfind(may_be_saved)
+    }));
+    prefixes.sort_by_key(LogSuffix::get_last_entry);
+    let mut branches: Vec<LogSuffix> = Vec::new();
+    for prefix in prefixes.into_iter().rev() {
+        if !branches.iter().any(|branch| branch.contains_entry(prefix.get_last_entry())) {
+            branches.push(prefix);
+        }
+    }
+    branches
+}
+
+fn get_last_term(promise: &Promise) -> Option<Term> {
+    promise.get_last_counter().map(|counter| counter.term)
+}

@@ -1,0 +1,157 @@
+//! The rules for the head that a term start or forced seal adopts. Candidates and replicas apply the same ones.
+
+use std::collections::BTreeSet;
+
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    *,
+};
+
+use super::{LocalShard, resumption::is_resumable_head, validation::REPLICA_MAJORITY};
+use crate::context::Context;
+
+/// The head from which a term starts, with the promises of distinct replicas.
+pub(super) struct Adoption<'a> {
+    adopted: Option<&'a Head>,
+    promises: Vec<&'a Signed<Promise>>,
+    /// The number of promises that report an ancestor of `adopted`, or a head of a lower term.
+    support_count: usize,
+}
+
+impl<'a> Adoption<'a> {
+    /// `is_ancestor` receives the index of a promise and the head that it reports.
+    fn new(
+        adopted: Option<&'a Head>,
+        promises: Vec<&'a Signed<Promise>>,
+        is_ancestor: impl Fn(usize, &Head) -> bool,
+    ) -> Self {
+        let adopted_term = adopted.map(|head| head.counter.term);
+        let supporters = promises.iter().enumerate().filter(|(index, promise)| {
+            promise
+                .last_head
+                .as_ref()
+                .is_none_or(|head| Some(head.counter.term) < adopted_term || is_ancestor(*index, head))
+        });
+        Self { adopted, support_count: supporters.count(), promises }
+    }
+}
+
+impl LocalShard {
+    /// Returns the adoption of this node's last head under `promises`.
+    pub(super) fn describe_adoption<'a>(
+        &self,
+        context: &'a Context,
+        promises: &[&'a Signed<Promise>],
+    ) -> Adoption<'a> {
+        let adopted = self.get_state(context).last_head().map(|head| &head.payload);
+        let is_ancestor =
+            |_, head: &Head| self.has_head(context, head) || !is_enforced(Rule::AdoptHighestHead);
+        Adoption::new(adopted, promises.to_vec(), is_ancestor)
+    }
+
+    /// Returns this node's last head and `promises`, with their log paths to the next head.
+    pub(super) fn cite_promises(
+        &self,
+        context: &Context,
+        promises: &[&Signed<Promise>],
+    ) -> (Option<Box<Ancestor>>, Vec<CitedPromise>) {
+        let state = self.get_state(context);
+        let prove_head = |head: &Signed<Head>| {
+            context.ledger.prove_head(&self.shard.id, head.counter.sequence, state.next_sequence())
+        };
+        let cite_promise = |&promise: &&Signed<Promise>| CitedPromise {
+            path: promise
+                .last_head
+                .as_ref()
+                .filter(|head| self.has_head(context, head))
+                .map_or_else(Vec::new, prove_head),
+            promise: promise.clone(),
+        };
+        let adopted =
+            state.last_head().map(|head| Box::new(Ancestor { head: head.clone(), path: prove_head(head) }));
+        (adopted, promises.iter().map(cite_promise).collect())
+    }
+
+    pub(super) fn permits_term_start(
+        &self,
+        Adoption { adopted, promises, support_count }: &Adoption,
+    ) -> bool {
+        !self.is_below_base(adopted.map(|head| head.counter))
+            && (*support_count >= REPLICA_MAJORITY
+                || promises.len() == REPLICA_COUNT && is_resumable_head(*adopted, promises))
+    }
+
+    /// The adoption must hold the promises of all remaining replicas.
+    pub(super) fn permits_forced_seal(
+        &self,
+        context: &Context,
+        Adoption { adopted, promises, support_count }: &Adoption,
+    ) -> bool {
+        let is_below_base = self.is_below_base(adopted.map(|head| head.counter));
+        let extends_all = *support_count == promises.len() && (promises.len() < QUORUM_SIZE || is_below_base);
+        (!is_below_base || self.are_base_holders_gone(context))
+            && (extends_all || promises.len() < REPLICA_COUNT && is_resumable_head(*adopted, promises))
+    }
+
+    /// Checks the promises of a term start or forced seal. It needs nothing from this node's log.
+    pub(super) fn validate_term_opening(
+        &self,
+        context: &Context,
+        commit: &Commit,
+    ) -> Result<(), VerifyError> {
+        if !is_enforced(Rule::ValidateTermStart) {
+            return Ok(());
+        }
+        let head = &commit.head;
+        let opening = commit.body.get_term_opening().filter(|(_, promises)| promises.len() <= REPLICA_COUNT);
+        let (adopted, cited) = opening.ok_or(VerifyError::InvalidTermStart("the commit opens no term"))?;
+        let promises = Vec::from_iter(cited.iter().map(|cited| &cited.promise));
+        let indexes: BTreeSet<_> = promises
+            .iter()
+            .map(|promise| self.verify_promise(context, head, promise))
+            .collect::<Result<_, _>>()?;
+        match adopted {
+            Some(adopted) if adopted.head.counter.sequence.checked_add(1) == Some(head.counter.sequence) => {
+                head.verify_ancestor(&adopted.head, &adopted.path)?;
+            }
+            None if head.counter.sequence == 0 => {}
+            _ => return Err(VerifyError::InvalidTermStart("the adopted head is not its parent")),
+        }
+        let is_ancestor =
+            |index: usize, reported: &Head| head.verify_ancestor(reported, &cited[index].path).is_ok();
+        let adoption = Adoption::new(adopted.map(|adopted| &*adopted.head), promises, is_ancestor);
+        let is_permitted = match commit.body.get_forced_start() {
+            None => self.permits_term_start(&adoption),
+            Some(forced) => {
+                let remaining =
+                    forced.list_remaining(self.descriptor(), &context.membership, &context.verifier);
+                if !remaining.iter().all(|index| *index == WRITER_INDEX || indexes.contains(index)) {
+                    return Err(VerifyError::InvalidSeal(
+                        "a forced seal needs the promises of all remaining members",
+                    ));
+                }
+                self.permits_forced_seal(context, &adoption)
+            }
+        };
+        (is_permitted && indexes.len() == cited.len())
+            .then_some(())
+            .ok_or(VerifyError::InvalidTermStart("too few promises support the adopted head"))
+    }
+
+    /// Returns the index of the replica that signed `promise` for the term of `head`.
+    fn verify_promise(
+        &self,
+        context: &Context,
+        head: &Head,
+        promise: &Signed<Promise>,
+    ) -> Result<u8, VerifyError> {
+        if (promise.shard, promise.term, promise.candidate) != (self.shard.id, head.counter.term, head.signer)
+        {
+            return Err(VerifyError::InvalidTermStart("a promise is for another shard, term or candidate"));
+        }
+        context.verifier.verify(&promise.member.node.key, promise)?;
+        self.descriptor()
+            .find_replica_index(&promise.member)
+            .ok_or(VerifyError::InvalidTermStart("a promise is not from a replica"))
+    }
+}

@@ -1,0 +1,70 @@
+//! Scenarios in which three or more replicas are destroyed, so that a shard needs a forced seal.
+
+use super::{Roles, seals::split_first_shard};
+use crate::{
+    checkers::CheckResult, faults::Fault, liar::carries_commits, scheduler::SECOND, simulation::Simulation,
+};
+
+/// Only one of the remaining replicas holds the last saved write.
+pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    simulation.require_put()?;
+    simulation.retire_nodes(&replicas[2..])?;
+    simulation.require_forced_seal()
+}
+
+/// Every copy of the last saved write is destroyed, so it is lost. The shard must resume and report that.
+pub fn retire_four_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
+    save_losable_write(simulation)?;
+    simulation.retire_nodes(&replicas[1..])?;
+    simulation.require_forced_seal()
+}
+
+/// Learners restore the copies after each loss, but none of them has a vote when the owner returns without its index.
+pub fn replace_all_replicas_with_owner_offline(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    writers.into_iter().for_each(|index| simulation.crash_node(index, true));
+    for (index, fault) in replicas.into_iter().zip([Fault::RetiredNode, Fault::EmptyDisk].into_iter().cycle())
+    {
+        simulation.inject_fault(fault, index, SECOND)?;
+        (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+        simulation.run_for(8 * SECOND)?;
+    }
+    writers.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.require_forced_seal()
+}
+
+/// Both halves must continue from the older state of the two replicas that missed the split.
+pub fn retire_holders_of_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    destroy_split_base(simulation, roles)?;
+    simulation.require_forced_seal()
+}
+
+/// No node of the owner has an index either, so only the remaining replicas' proofs show the older state.
+pub fn retire_holders_of_split_and_index(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    destroy_split_base(simulation, roles)?;
+    roles
+        .writers
+        .into_iter()
+        .try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.require_forced_seal()
+}
+
+fn destroy_split_base(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.drop_messages_to(&replicas[3..], carries_commits);
+    save_losable_write(simulation)?;
+    split_first_shard(simulation, writers[0])?;
+    simulation.retire_nodes(&replicas[..3])
+}
+
+/// Saves a write whose loss the checkers accept. Every other saved write must survive.
+fn save_losable_write(simulation: &mut Simulation) -> CheckResult {
+    let call_count = simulation.history.len();
+    simulation.require_put()?;
+    simulation.history[call_count..].iter_mut().for_each(|call| call.outcome = None);
+    simulation.allow_lost_writes();
+    Ok(())
+}
