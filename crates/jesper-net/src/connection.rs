@@ -27,7 +27,7 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves the connection until it fails or is closed.
-pub(crate) async fn run_connection(stream: Box<SecureStream>, guard: LinkGuard) {
+pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
     let is_dialer = guard.lane.is_some();
     let mut connection = Connection {
         stream,
@@ -50,7 +50,7 @@ pub(crate) async fn run_connection(stream: Box<SecureStream>, guard: LinkGuard) 
 }
 
 struct Connection {
-    stream: Box<SecureStream>,
+    stream: SecureStream,
     decoder: FrameDecoder,
     dispatcher: Dispatcher,
     /// The part of the current segment that is not encrypted yet.
@@ -121,9 +121,7 @@ impl Connection {
         self.stream.write_plaintext(&plaintext)?;
         poll_fn(|context| self.stream.poll_flush(context)).await?;
         // Closing a socket with unread input resets the connection, which can discard the final frame.
-        loop {
-            poll_fn(|context| self.stream.poll_read(context, |_| Ok(()))).await?;
-        }
+        Ok(self.stream.discard_input().await?)
     }
 }
 

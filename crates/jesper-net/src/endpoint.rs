@@ -262,30 +262,30 @@ impl Drop for LinkGuard {
 
 async fn run_dialer(mut guard: LinkGuard, address: String) {
     let handshake = async {
-        let socket = TcpStream::connect(&address).await?;
+        let mut socket = TcpStream::connect(&address).await?;
         configure_socket(&socket)?;
-        let (stream, key) = guard.shared.identity.connect_tls(socket).await?;
-        Ok((SecureStream::new(stream, guard.shared.counters.clone()), key))
+        let session = guard.shared.identity.connect_tls(&mut socket).await?;
+        Ok((session.remote_key, SecureStream::new(socket, session, guard.shared.counters.clone())))
     };
     let result = limit_handshake(handshake).await;
     let reason = match result {
-        Ok((stream, key)) if key == guard.key => return run_connection(stream, guard).await,
+        Ok((key, stream)) if key == guard.key => return run_connection(stream, guard).await,
         Ok(_) => NetError::WrongKey { address },
         Err(error) => NetError::Unreachable { address, cause: error.to_string() },
     };
     guard.close(reason);
 }
 
-async fn run_acceptor(shared: Arc<Shared>, socket: TcpStream, permit: OwnedSemaphorePermit) {
+async fn run_acceptor(shared: Arc<Shared>, mut socket: TcpStream, permit: OwnedSemaphorePermit) {
     let handshake = async {
         configure_socket(&socket)?;
-        let (stream, key) = shared.identity.accept_tls(socket).await?;
-        Ok((SecureStream::new(stream, shared.counters.clone()), key))
+        let session = shared.identity.accept_tls(&mut socket).await?;
+        Ok((session.remote_key, SecureStream::new(socket, session, shared.counters.clone())))
     };
     let result = limit_handshake(handshake).await;
     drop(permit);
     match result {
-        Ok((stream, key)) => {
+        Ok((key, stream)) => {
             let link = Link::new(shared.counters.clone());
             run_connection(stream, LinkGuard { shared, link, key, lane: None }).await;
         }

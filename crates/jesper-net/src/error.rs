@@ -70,3 +70,9 @@ impl From<std::io::Error> for NetError {
         Self::ConnectionLost(error.to_string())
     }
 }
+
+impl From<rustls::Error> for NetError {
+    fn from(error: rustls::Error) -> Self {
+        Self::ConnectionLost(error.to_string())
+    }
+}

@@ -13,6 +13,7 @@ mod error;
 mod frame;
 mod handler;
 mod link;
+mod records;
 mod statistics;
 mod stream;
 mod tls;

@@ -95,7 +95,9 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 struct State {
-    segments: VecDeque<Vec<u8>>,
+    full_segments: VecDeque<Vec<u8>>,
+    /// Follows `full_segments`. Small frames never touch that queue's own allocation.
+    open_segment: Vec<u8>,
     queued_bytes: usize,
     pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
     next_request_id: u32,
@@ -159,8 +161,9 @@ impl Link {
 
     /// Removes the oldest buffer of whole frames.
     pub fn take_segment(&self) -> Option<Vec<u8>> {
-        let mut state = self.state.lock();
-        let segment = state.segments.pop_front()?;
+        let mut state = Some(self.state.lock()).filter(|state| state.queued_bytes > 0)?;
+        let segment =
+            state.full_segments.pop_front().unwrap_or_else(|| std::mem::take(&mut state.open_segment));
         state.queued_bytes -= segment.len();
         self.counters.queued_bytes.fetch_sub(segment.len() as u64, Relaxed);
         Some(segment)
@@ -170,7 +173,7 @@ impl Link {
     pub fn close(&self, reason: NetError) -> NetError {
         let mut state = self.state.lock();
         let reason = state.close_reason.get_or_insert(reason).clone();
-        state.segments = VecDeque::new();
+        (state.full_segments, state.open_segment) = Default::default();
         self.counters.queued_bytes.fetch_sub(std::mem::take(&mut state.queued_bytes) as u64, Relaxed);
         let pending_requests = std::mem::take(&mut state.pending_requests);
         wake_task(state);
@@ -203,10 +206,10 @@ impl Link {
             return Err(NetError::QueueFull);
         }
         let frame_length = HEADER_BYTES + payload_length;
-        let has_room = |segment: &mut Vec<u8>| segment.len() + frame_length <= SEGMENT_BYTES;
-        let mut segment = state.segments.pop_back_if(has_room).unwrap_or_default();
-        append_frame(&mut segment, kind, request_id, payload_length, payload);
-        state.segments.push_back(segment);
+        if !state.open_segment.is_empty() && state.open_segment.len() + frame_length > SEGMENT_BYTES {
+            state.full_segments.push_back(std::mem::take(&mut state.open_segment));
+        }
+        append_frame(&mut state.open_segment, kind, request_id, payload_length, payload);
         state.queued_bytes += frame_length;
         self.counters.queued_bytes.fetch_add(frame_length as u64, Relaxed);
         Ok(())

@@ -1,10 +1,10 @@
-//! Moves bytes between a socket and its TLS state with as few system calls as possible.
+//! Moves bytes between a socket and its record layer with as few system calls and copies as possible.
 //!
-//! rustls reads about 4 KiB per call and keeps that buffer per connection. Here all connections of a thread
-//! share one large read buffer instead, so one `read` drains a socket and an idle connection stays small.
+//! All connections of a thread share one large read buffer, so one `read` drains a socket, the buffer stays in
+//! the CPU cache, and an idle connection stays small.
 
 use std::cell::RefCell;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,10 +14,11 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 
 use crate::NetError;
+use crate::records::{RecordLayer, split_off_record};
 use crate::statistics::Counters;
+use crate::tls::TlsSession;
 
 /// The most bytes that a connection reads, or encrypts, before the thread's other tasks run.
 pub(crate) const IO_QUANTUM_BYTES: usize = 256 << 10;
@@ -42,27 +43,24 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 
 pub(crate) struct SecureStream {
     socket: TcpStream,
-    tls: rustls::Connection,
+    records: RecordLayer,
+    /// Received ciphertext that is not decrypted yet: an incomplete record, or what followed the handshake.
+    unread: Vec<u8>,
+    /// The encrypted records of the last write, and how many of their bytes the socket has taken.
+    unsent: (Vec<Vec<u8>>, usize),
     counters: Arc<Counters>,
 }
 
 impl SecureStream {
-    /// Boxed, because an async function stores each value that it moves once more.
-    pub fn new(stream: TlsStream<TcpStream>, counters: Arc<Counters>) -> Box<Self> {
-        let (socket, mut tls) = match stream {
-            TlsStream::Client(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, rustls::Connection::from(tls))
-            }
-            TlsStream::Server(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, rustls::Connection::from(tls))
-            }
-        };
-        // The caller encrypts one quantum at a time.
-        tls.set_buffer_limit(None);
+    pub fn new(socket: TcpStream, session: TlsSession, counters: Arc<Counters>) -> Self {
         counters.open_connections.fetch_add(1, Relaxed);
-        Box::new(Self { socket, tls, counters })
+        Self {
+            socket,
+            records: session.records,
+            unread: session.unread,
+            unsent: Default::default(),
+            counters,
+        }
     }
 
     /// Reads the socket once, passes the plaintext to `consume`, and returns the count of bytes read.
@@ -71,39 +69,42 @@ impl SecureStream {
         context: &mut Context<'_>,
         mut consume: impl FnMut(&[u8]) -> Result<(), NetError>,
     ) -> Poll<Result<usize, NetError>> {
-        // The handshake may already have read the first frames.
-        self.drain_plaintext(&mut consume)?;
+        // The handshake may already have read whole records.
+        if split_off_record(&mut &mut *self.unread)?.is_some() {
+            let mut ciphertext = std::mem::take(&mut self.unread);
+            self.decrypt_records(&mut ciphertext, &mut consume)?;
+        }
         ready!(self.socket.poll_read_ready(context))?;
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
+            buffer.put_slice(&self.unread);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
-            let mut ciphertext = buffer.filled();
-            self.counters.received_bytes.fetch_add(ciphertext.len() as u64, Relaxed);
-            loop {
-                if self.tls.read_tls(&mut ciphertext)? == 0 {
-                    return Poll::Ready(Err(NetError::ConnectionLost(
-                        "closed by the remote endpoint".into(),
-                    )));
-                }
-                self.tls.process_new_packets().map_err(io::Error::other)?;
-                self.drain_plaintext(&mut consume)?;
-                if ciphertext.is_empty() {
-                    return Poll::Ready(Ok(buffer.filled().len()));
-                }
+            let length = buffer.filled().len() - self.unread.len();
+            if length == 0 {
+                return Poll::Ready(Err(NetError::ConnectionLost("closed by the remote endpoint".into())));
             }
+            self.counters.received_bytes.fetch_add(length as u64, Relaxed);
+            Poll::Ready(self.decrypt_records(buffer.filled_mut(), &mut consume).map(|()| length))
         })
     }
 
+    /// Reads and discards input until the remote endpoint closes the connection.
+    pub async fn discard_input(&mut self) -> io::Result<()> {
+        tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await.map(drop)
+    }
+
     /// Encrypts `plaintext` for the next [`Self::poll_flush`].
-    pub fn write_plaintext(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        self.tls.writer().write_all(plaintext)
+    pub fn write_plaintext(&mut self, plaintext: &[u8]) -> Result<(), NetError> {
+        Ok(self.records.encrypt_records(plaintext, &mut self.unsent.0)?)
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.tls.wants_write() {
+        let (records, sent_length) = &mut self.unsent;
+        while *sent_length < records.iter().map(Vec::len).sum() {
             ready!(self.socket.poll_write_ready(context))?;
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
+            match write_records(&self.socket, records, *sent_length) {
                 Ok(length) => {
+                    *sent_length += length;
                     self.counters.sent_bytes.fetch_add(length as u64, Relaxed);
                     self.counters.write_calls.fetch_add(1, Relaxed);
                 }
@@ -111,19 +112,19 @@ impl SecureStream {
                 Err(error) => return Poll::Ready(Err(error)),
             }
         }
+        self.unsent = Default::default();
         Poll::Ready(Ok(()))
     }
 
-    fn drain_plaintext(
+    fn decrypt_records(
         &mut self,
+        mut ciphertext: &mut [u8],
         consume: &mut impl FnMut(&[u8]) -> Result<(), NetError>,
     ) -> Result<(), NetError> {
-        let mut reader = self.tls.reader();
-        while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
-            let length = plaintext.len();
+        while let Some(plaintext) = self.records.decrypt_record(&mut ciphertext)? {
             consume(plaintext)?;
-            reader.consume(length);
         }
+        self.unread = ciphertext.to_vec();
         Ok(())
     }
 }
@@ -134,22 +135,13 @@ impl Drop for SecureStream {
     }
 }
 
-struct SocketWriter<'a>(&'a TcpStream);
-
-impl Write for SocketWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
+/// Writes `records`, without their first `offset` bytes, in one system call.
+fn write_records(socket: &TcpStream, records: &[Vec<u8>], offset: usize) -> io::Result<usize> {
+    if let [record] = records {
+        // `send` skips the file layer that `writev` passes through.
+        return socket.try_write(&record[offset..]);
     }
-
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match slices {
-            // `send` skips the file layer that `writev` passes through.
-            [slice] => self.0.try_write(slice),
-            _ => self.0.try_write_vectored(slices),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    let mut slices = &mut *Vec::from_iter(records.iter().map(|record| IoSlice::new(record)));
+    IoSlice::advance_slices(&mut slices, offset);
+    socket.try_write_vectored(slices)
 }

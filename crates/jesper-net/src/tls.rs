@@ -18,54 +18,103 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, CommonState, Connection, DigitallySignedStruct,
+    DistinguishedName, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::KeyBytes;
+use crate::records::{CIPHER_SUITE, RecordLayer, split_off_record};
 
 /// The DER that precedes the 32-byte seed in an Ed25519 PKCS #8 document (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes the 32-byte key in an Ed25519 SubjectPublicKeyInfo (RFC 8410).
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// Holds a whole flight of the handshake.
+const HANDSHAKE_BUFFER_BYTES: usize = 1024;
 
 /// What an endpoint presents to others: its key, its pool and its credential.
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) pool_id: [u8; 32],
     pub(crate) credential: Vec<u8>,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
+}
+
+/// The result of a handshake.
+pub(crate) struct TlsSession {
+    /// The key that the remote endpoint proved.
+    pub remote_key: KeyBytes,
+    pub records: RecordLayer,
+    /// The bytes that were read after the handshake's last record.
+    pub unread: Vec<u8>,
 }
 
 impl Identity {
     /// `secret_seed` is an Ed25519 private key. `credential` is passed to the remote endpoint's authorizer.
     pub fn new(secret_seed: &[u8; 32], pool_id: [u8; 32], credential: Vec<u8>) -> Self {
         let (client, server) = build_configs(secret_seed).expect("every 32-byte seed is a valid Ed25519 key");
-        Self { pool_id, credential, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
+        Self { pool_id, credential, client_config: Arc::new(client), server_config: Arc::new(server) }
     }
 
-    /// Runs the dialer's TLS handshake alone, and returns the stream with the key that the acceptor proved.
-    pub async fn connect_tls(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, KeyBytes)> {
+    /// Returns the dialer's TLS settings, with which any rustls client can connect to a node.
+    pub fn get_client_config(&self) -> Arc<ClientConfig> {
+        self.client_config.clone()
+    }
+
+    pub(crate) async fn connect_tls(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<TlsSession> {
         // Keys identify endpoints. An IP address as the name suppresses the SNI extension.
-        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let stream = self.connector.connect(name, socket).await?;
-        let key = get_remote_key(stream.get_ref().1)?;
-        Ok((stream.into(), key))
+        let tls = ClientConnection::new(self.get_client_config(), Ipv4Addr::UNSPECIFIED.into());
+        run_handshake(socket, tls.map_err(io::Error::other)?.into()).await
     }
 
-    pub(crate) async fn accept_tls(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, KeyBytes)> {
-        let stream = self.acceptor.accept(socket).await?;
-        let key = get_remote_key(stream.get_ref().1)?;
-        Ok((stream.into(), key))
+    pub(crate) async fn accept_tls(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<TlsSession> {
+        let tls = ServerConnection::new(self.server_config.clone());
+        run_handshake(socket, tls.map_err(io::Error::other)?.into()).await
+    }
+}
+
+/// Gives `tls` one record at a time, so that it buffers none of the data that follows the handshake.
+async fn run_handshake(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    mut tls: Connection,
+) -> io::Result<TlsSession> {
+    let mut unread = Vec::with_capacity(HANDSHAKE_BUFFER_BYTES);
+    loop {
+        while tls.is_handshaking()
+            && let Some(record) = split_off_record(&mut &mut *unread).map_err(io::Error::other)?
+        {
+            let (length, mut record) = (record.len(), &*record);
+            while !record.is_empty() && tls.read_tls(&mut record)? > 0 {}
+            tls.process_new_packets().map_err(io::Error::other)?;
+            unread.drain(..length);
+        }
+        let mut flight = Vec::new();
+        while tls.wants_write() {
+            tls.write_tls(&mut flight)?;
+        }
+        socket.write_all(&flight).await?;
+        if !tls.is_handshaking() {
+            let remote_key = get_remote_key(&tls)?;
+            let records = RecordLayer::new(tls.dangerous_extract_secrets().map_err(io::Error::other)?);
+            return Ok(TlsSession { remote_key, records, unread });
+        }
+        if socket.read_buf(&mut unread).await? == 0 {
+            return Err(io::Error::other("the remote endpoint closed the connection during the handshake"));
+        }
     }
 }
 
 fn build_configs(secret_seed: &[u8; 32]) -> Result<(ClientConfig, ServerConfig), rustls::Error> {
     let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        cipher_suites: vec![*CIPHER_SUITE],
         kx_groups: vec![aws_lc_rs::kx_group::X25519],
         ..aws_lc_rs::default_provider()
     });
@@ -81,6 +130,7 @@ fn build_configs(secret_seed: &[u8; 32]) -> Result<(ClientConfig, ServerConfig),
         .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
     client.resumption = Resumption::disabled();
+    client.enable_secret_extraction = true;
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
@@ -88,6 +138,7 @@ fn build_configs(secret_seed: &[u8; 32]) -> Result<(ClientConfig, ServerConfig),
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
+    server.enable_secret_extraction = true;
     Ok((client, server))
 }
 

@@ -8,6 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 const POOL_ID: [u8; 32] = [1; 32];
 const CREDENTIAL: &[u8] = b"member";
@@ -65,8 +66,8 @@ impl TestNode {
         let listener = bind_listener(address.parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let acceptor = tokio::spawn(endpoint.accept_connections(listener));
-        let socket = TcpStream::connect(&address).await.unwrap();
-        let (_, key) = create_identity(0).connect_tls(socket).await.unwrap();
+        let stream = connect_with_rustls(&address).await;
+        let key = *stream.get_ref().1.peer_certificates().unwrap()[0].last_chunk().unwrap();
         Self { endpoint, events, key, address, acceptor }
     }
 
@@ -89,10 +90,16 @@ fn create_identity(seed: u8) -> Identity {
     Identity::new(&[seed; 32], POOL_ID, CREDENTIAL.to_vec())
 }
 
+/// Connects with rustls's own record layer, which shows that the endpoint's is compatible with it.
+async fn connect_with_rustls(address: &str) -> TlsStream<TcpStream> {
+    let socket = TcpStream::connect(address).await.unwrap();
+    let name = socket.peer_addr().unwrap().ip().into();
+    TlsConnector::from(create_identity(9).get_client_config()).connect(name, socket).await.unwrap()
+}
+
 /// Sends a hello of `version` and then `suffix`, and returns the node's rejection.
 async fn get_rejection(node: &TestNode, version: u16, suffix: &[u8]) -> Rejection {
-    let socket = TcpStream::connect(&node.address).await.unwrap();
-    let (mut stream, _) = create_identity(9).connect_tls(socket).await.unwrap();
+    let mut stream = connect_with_rustls(&node.address).await;
     let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, CREDENTIAL)).unwrap();
     let header = borsh::to_vec(&(hello.len() as u32, 0u8, 0u32)).unwrap();
     stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();

@@ -33,7 +33,8 @@ async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_fr
     );
 
     let socket = TcpStream::connect(node.listen_address).await.unwrap();
-    let (mut stream, _) = other_pool.connect_tls(socket).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(other_pool.get_client_config());
+    let mut stream = connector.connect(node.listen_address.ip().into(), socket).await.unwrap();
     stream.write_u32_le(1 << 30).await.unwrap();
     let mut frame = vec![0; 5 + stream.read_u32_le().await.unwrap() as usize];
     stream.read_exact(&mut frame).await.unwrap();
