@@ -74,6 +74,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    jesper_jobs::sandbox::run_compiler_if_requested();
     let Err(error) = run_until_signal(CommandLine::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref::<std::io::Error>().is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");

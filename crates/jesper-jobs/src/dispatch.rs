@@ -13,12 +13,13 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 
 use crate::{
+    Runtime,
     backoff::compute_backoff,
     protocol::{Lease, LeaseReply, LeaseState, ServiceRequest, call_node},
     sandbox::{MAX_LOG_BYTES, TaskError},
 };
 
-/// A lease lasts at most this much longer than its time limit and the transfer of its data.
+/// A lease lasts at most this much longer than its time limits and the transfer of its data.
 const LEASE_OVERHEAD: Duration = Duration::from_secs(60);
 const MAX_RENEWAL_RETRIES: u32 = 2;
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -206,7 +207,9 @@ fn compute_lease_timeout(lease: &Lease) -> Duration {
         .map(|file| file.size)
         .chain(definition.environment.iter().map(|archive| archive.unpacked_bytes));
     let byte_count = sizes.fold(definition.limits.output_bytes, u64::saturating_add);
+    let is_compiled = definition.program.runtime != Runtime::Native;
     definition.limits.get_timeout()
+        + definition.limits.get_compiler_timeout() * u32::from(is_compiled)
         + LEASE_OVERHEAD
         + Duration::from_secs(byte_count / MIN_TRANSFER_BYTES_PER_SECOND)
 }

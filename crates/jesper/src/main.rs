@@ -28,6 +28,7 @@ struct CommandLine {
 }
 
 fn main() -> std::process::ExitCode {
+    jesper_jobs::sandbox::run_compiler_if_requested();
     let CommandLine { command, context } = CommandLine::parse();
     match command.run(&context) {
         Ok(()) => std::process::ExitCode::SUCCESS,

@@ -1,6 +1,8 @@
 //! The two sandboxes. A task sees its read-only mounts and nothing else of the node: no network,
 //! no keys and no data. Its standard output is the result and its standard error is the log.
 
+mod compiler;
+mod module_cache;
 mod native;
 mod process_tree;
 mod seccomp;
@@ -12,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+pub(crate) use compiler::OWN_EXECUTABLE;
+pub use compiler::run_compiler_if_requested;
 pub use native::NativeSandbox;
 pub use wasi::WasiSandbox;
 
@@ -65,6 +69,10 @@ pub enum TaskError {
     FuelLimit,
     #[error("the limit of {} processes and threads was exceeded", native::MAX_THREADS)]
     ThreadLimit,
+    #[error("compiling the module exceeded the time limit (--time)")]
+    CompilerTimeLimit,
+    #[error("compiling the module exceeded the memory limit (--mem)")]
+    CompilerMemoryLimit,
 }
 
 impl TaskLimits {

@@ -2,18 +2,17 @@
 //! does not pay for it.
 
 use std::{
-    collections::HashMap,
     io,
+    path::PathBuf,
     pin::Pin,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     task::{Context, Poll},
     time::Instant,
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::{io::AsyncWrite, runtime::Handle, sync::oneshot};
-use wasmtime::{Config, Engine, InstancePre, Linker, Module, ResourceLimiter, Store, Trap};
+use wasmtime::{Engine, Linker, ResourceLimiter, Store, Trap};
 use wasmtime_wasi::{
     FsPerms, I32Exit, WasiCtxBuilder, WasiView,
     cli::{IsTerminal, StdoutStream},
@@ -21,9 +20,11 @@ use wasmtime_wasi::{
     p2::{OutputStream, Pollable, StreamError, pipe::MemoryInputPipe},
 };
 
-use super::{AppendFunction, Capture, Execution, Invocation, TaskError};
+use super::{
+    AppendFunction, Capture, Execution, Invocation, TaskError, compiler::create_engine,
+    module_cache::ModuleCache,
+};
 
-const MAX_CACHED_MODULES: usize = 16;
 const MAX_TABLE_ELEMENTS: usize = 1 << 20;
 /// Open files are descriptors of the node process, so a task must not exhaust them.
 const MAX_OPEN_RESOURCES: usize = 64;
@@ -32,10 +33,15 @@ const MAX_WRITE_BYTES: usize = 64 << 10;
 const FUEL_PER_YIELD: u64 = 1_000_000;
 
 /// Runs WASI commands and caches their compiled code.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct WasiSandbox(Arc<ModuleCache>);
 
 impl WasiSandbox {
+    /// The `main` of `compiler_executable` must call [`run_compiler_if_requested`](super::run_compiler_if_requested).
+    pub fn new(compiler_executable: impl Into<PathBuf>) -> Self {
+        Self(Arc::new(ModuleCache::new(compiler_executable.into())))
+    }
+
     /// Runs `module` on a blocking thread. Dropping the future stops the run.
     pub async fn run_module(&self, module: Bytes, invocation: Invocation) -> Execution {
         let capture = Capture::new(&invocation.limits);
@@ -55,15 +61,7 @@ impl WasiSandbox {
     }
 }
 
-#[derive(Default)]
-struct ModuleCache {
-    linker: OnceLock<Result<Linker<Guest>, String>>,
-    modules: Mutex<HashMap<blake3::Hash, InstancePre<Guest>>>,
-    /// A compilation cannot be interrupted, so only one runs at a time.
-    compiler: tokio::sync::Mutex<()>,
-}
-
-struct Guest {
+pub(super) struct Guest {
     wasi: WasiP1Ctx,
     memory_limit: u64,
     was_memory_refused: bool,
@@ -78,9 +76,8 @@ async fn run_command(
     invocation: Invocation,
     capture: Arc<Capture>,
 ) -> Result<(), TaskError> {
-    let describe_start_error = |error: wasmtime::Error| TaskError::Start(format!("{error:#}"));
     let timeout = invocation.limits.get_timeout();
-    let compiled = cache.compile_module(module).await.map_err(describe_start_error)?;
+    let compiled = cache.load_module(module, &invocation.limits).await?;
     let mut store =
         create_store(compiled.module().engine(), invocation, capture).map_err(describe_start_error)?;
     let run = async {
@@ -100,8 +97,12 @@ async fn run_command(
     }
 }
 
-fn create_linker() -> wasmtime::Result<Linker<Guest>> {
-    let mut linker = Linker::new(&Engine::new(Config::new().consume_fuel(true))?);
+pub(super) fn describe_start_error(error: wasmtime::Error) -> TaskError {
+    TaskError::Start(format!("{error:#}"))
+}
+
+pub(super) fn create_linker() -> wasmtime::Result<Linker<Guest>> {
+    let mut linker = Linker::new(&create_engine()?);
     p1::add_to_linker_async(&mut linker, |guest: &mut Guest| &mut guest.wasi)?;
     Ok(linker)
 }
@@ -132,29 +133,6 @@ fn create_store(
     store.set_fuel(invocation.limits.fuel)?;
     store.fuel_async_yield_interval(Some(FUEL_PER_YIELD))?;
     Ok(store)
-}
-
-impl ModuleCache {
-    async fn compile_module(&self, module: &[u8]) -> wasmtime::Result<InstancePre<Guest>> {
-        let hash = blake3::hash(module);
-        let find_cached = || self.modules.lock().get(&hash).cloned();
-        let _compiler = match find_cached() {
-            Some(compiled) => return Ok(compiled),
-            None => self.compiler.lock().await,
-        };
-        if let Some(compiled) = find_cached() {
-            return Ok(compiled);
-        }
-        let linker = self.linker.get_or_init(|| create_linker().map_err(|error| error.to_string()));
-        let linker = linker.as_ref().map_err(|error| wasmtime::Error::msg(error.clone()))?;
-        let compiled = linker.instantiate_pre(&Module::from_binary(linker.engine(), module)?)?;
-        let mut modules = self.modules.lock();
-        if modules.len() >= MAX_CACHED_MODULES {
-            modules.clear();
-        }
-        modules.insert(hash, compiled.clone());
-        Ok(compiled)
-    }
 }
 
 impl ResourceLimiter for Guest {

@@ -11,7 +11,7 @@ use super::cache::{Content, MountCache};
 use crate::{
     JobError, Result, Runtime, TaskDefinition,
     protocol::Lease,
-    sandbox::{Execution, Invocation, NativeSandbox, TaskError, WasiSandbox},
+    sandbox::{Execution, Invocation, NativeSandbox, OWN_EXECUTABLE, TaskError, WasiSandbox},
 };
 
 pub(crate) struct Executor {
@@ -30,7 +30,13 @@ impl Executor {
         protected_paths: Vec<PathBuf>,
     ) -> Self {
         let cache = MountCache::new(client, scratch_directory, settings.max_cache_bytes);
-        Self { settings, protected_paths, cache, wasi: WasiSandbox::default(), native: OnceCell::new() }
+        Self {
+            settings,
+            protected_paths,
+            cache,
+            wasi: WasiSandbox::new(OWN_EXECUTABLE),
+            native: OnceCell::new(),
+        }
     }
 
     /// Returns the reason why this node does not run `definition`, if there is one.

@@ -1,5 +1,4 @@
-//! Tests of the sandboxes and of work receipts. Tests on a running pool are in the `jesper` crate.
+//! Tests of the native sandbox and of work receipts. Tests that need the binary are in the `jesper` crate.
 
 mod native_sandbox;
 mod receipts;
-mod wasi_sandbox;

@@ -7,6 +7,7 @@ mod failover;
 mod recount;
 mod retry_storm;
 mod tiers;
+mod wasi_sandbox;
 
 use std::ops::Deref;
 

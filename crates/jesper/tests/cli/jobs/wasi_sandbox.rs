@@ -1,8 +1,10 @@
 //! The WASI sandbox.
 
-use std::fs;
+use std::{fs, pin::pin};
 
-use jesper_jobs::sandbox::{Execution, Invocation, TaskError, WasiSandbox};
+use jesper_jobs::sandbox::{Execution, Invocation, TaskError, TaskLimits, WasiSandbox};
+
+use crate::harness::EXECUTABLE;
 
 /// `$open` returns the error number and stores the descriptor at address 16. `$copy` copies up to
 /// 100 bytes between two descriptors.
@@ -38,7 +40,7 @@ async fn run_body(body: &str, customize: impl FnOnce(&mut Invocation)) -> Execut
         ..Invocation::default()
     };
     customize(&mut invocation);
-    WasiSandbox::default().run_module(module.into(), invocation).await
+    WasiSandbox::new(EXECUTABLE).run_module(module.into(), invocation).await
 }
 
 #[tokio::test]
@@ -74,11 +76,13 @@ async fn loops_and_sleeps_end_at_their_limits() {
     let spin = "(loop $next (br $next))";
     let write_logs = "(drop (memory.grow (i32.const 1000))) (i32.store (i32.const 4) (i32.const 60000000))
         (loop $next (drop (call $write (i32.const 2) (i32.const 0) (i32.const 1) (i32.const 8))) (br $next))";
+    let fill_memory = "(drop (memory.grow (i32.const 1000)))
+        (loop $next (memory.fill (i32.const 0) (i32.const 1) (i32.const 60000000)) (br $next))";
     let sleep =
         "(i32.store (i32.const 1040) (i32.const 1)) (i64.store (i32.const 1048) (i64.const 600000000000))
         (drop (call $poll (i32.const 1024) (i32.const 2048) (i32.const 1) (i32.const 8)))";
     assert_eq!(run_body(spin, |run| run.limits.fuel = 1_000_000).await.output, Err(TaskError::FuelLimit));
-    for body in [spin, sleep, write_logs] {
+    for body in [spin, sleep, write_logs, fill_memory] {
         assert_eq!(run_body(body, |run| run.limits.time_ms = 100).await.output, Err(TaskError::TimeLimit));
     }
 }
@@ -93,8 +97,38 @@ async fn memory_is_limited() {
     );
 }
 
+/// Returns a module with one function whose `size` variables are all live in `size` nested loops.
+/// The compiler's time and memory are at least quadratic in `size`.
+pub fn create_expensive_module(size: usize) -> Vec<u8> {
+    let increment = |index| format!("(local.set {index} (i32.add (local.get {index}) (i32.const 1)))");
+    let (locals, increments) = (" i32".repeat(size), String::from_iter((0..size).map(increment)));
+    let (loop_starts, loop_ends) =
+        ("loop ".repeat(size), "(br_if 0 (i32.eqz (local.get 0))) end ".repeat(size));
+    let function =
+        format!(r#"(func (export "_start") (local{locals}) {loop_starts}{increments}{loop_ends})"#);
+    wat::parse_str(format!("(module {function})")).unwrap()
+}
+
+#[tokio::test]
+async fn compilation_ends_at_its_limits_and_delays_no_other_module() {
+    let sandbox = WasiSandbox::new(EXECUTABLE);
+    let run_module = async |size, time_ms, memory_bytes| {
+        let limits = TaskLimits { time_ms, memory_bytes, ..TaskLimits::default() };
+        let invocation = Invocation { limits, ..Invocation::default() };
+        sandbox.run_module(create_expensive_module(size).into(), invocation).await.output
+    };
+    assert_eq!(run_module(8000, 600_000, 1 << 20).await, Err(TaskError::CompilerMemoryLimit));
+    let mut slow_run = pin!(run_module(2000, 1, 4 << 30));
+    tokio::select! {
+        biased;
+        output = &mut slow_run => panic!("the small module waited for the large one: {output:?}"),
+        output = run_module(2, 600_000, 1 << 20) => assert_eq!(output, Ok("".into())),
+    }
+    assert_eq!(slow_run.await, Err(TaskError::CompilerTimeLimit));
+}
+
 #[tokio::test]
 async fn invalid_module_is_a_start_error() {
-    let execution = WasiSandbox::default().run_module("print(1)".into(), Invocation::default()).await;
+    let execution = WasiSandbox::new(EXECUTABLE).run_module("print(1)".into(), Invocation::default()).await;
     assert!(matches!(execution.output, Err(TaskError::Start(_))));
 }
