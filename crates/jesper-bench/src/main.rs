@@ -1,11 +1,13 @@
 //! The load generator, history checker and peer comparisons. `docs/benchmarks.md` is its manual.
 
+mod burst;
 mod check;
 mod compare;
 mod executor;
 mod forks;
 mod liar;
 mod measurement;
+mod overlap;
 mod pool;
 mod presplit;
 mod report;

@@ -84,7 +84,8 @@ impl TaskAudit {
     }
 
     /// Requires that each worker gained one unit per accepted task, and at most one per refused task.
-    pub async fn finish(self, pool: &Pool, history: &[HistoryLine], report: &mut Report) {
+    /// `is_partial` states that tasks outside `history` may have added more.
+    pub async fn finish(self, pool: &Pool, history: &[HistoryLine], is_partial: bool, report: &mut Report) {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         let after = loop {
             match recount_receipts(pool.get_observer()).await {
@@ -99,7 +100,7 @@ impl TaskAudit {
             |&lab| after.get_accepted_count(lab) as i64 - self.before.get_accepted_count(lab) as i64;
         let labs = after.counts.keys().chain(self.before.counts.keys());
         let gains = labs.filter_map(|lab| Some((pool.find_lab_index(*lab)?, compute_gain(lab)))).collect();
-        let (counts, messages) = compare_gains(history, &gains, after.unread_shards.len() as u64);
+        let (counts, messages) = compare_gains(history, &gains, after.unread_shards.len() as u64, is_partial);
         report.tasks = Some(counts);
         report.add_violations(
             messages
@@ -115,6 +116,7 @@ fn compare_gains(
     history: &[HistoryLine],
     gains: &BTreeMap<usize, i64>,
     unread_shards: u64,
+    is_partial: bool,
 ) -> (TaskCounts, Vec<String>) {
     let mut credited_workers = HashMap::new();
     for entry in history {
@@ -127,7 +129,7 @@ fn compare_gains(
     credited_workers.values().flatten().for_each(|&worker| *accepted_counts.entry(worker).or_default() += 1);
     let (task_count, total_gain) = (credited_workers.len() as i64, gains.values().sum::<i64>());
     let mut messages = Vec::new();
-    if total_gain > task_count {
+    if total_gain > task_count && !is_partial {
         messages.push(format!("the recount gained {total_gain} results from {task_count} distinct tasks"));
     }
     for worker in BTreeSet::from_iter(accepted_counts.keys().chain(gains.keys())) {
@@ -162,9 +164,11 @@ mod tests {
         };
         let history = [("a", None), ("a", Some(1)), ("a", Some(1)), ("b", None)].map(create_attempt);
         let is_valid = |worker, gain, unread_shards| {
-            compare_gains(&history, &[(worker, gain)].into(), unread_shards).1.is_empty()
+            compare_gains(&history, &[(worker, gain)].into(), unread_shards, false).1.is_empty()
         };
         assert!(is_valid(1, 1, 0) && is_valid(1, 2, 0) && is_valid(1, 0, 1));
         assert!(!is_valid(1, 3, 0) && !is_valid(1, 3, 1) && !is_valid(1, 0, 0) && !is_valid(2, 1, 0));
+        let count_partial_violations = |gain| compare_gains(&history, &[(1, gain)].into(), 0, true).1.len();
+        assert_eq!([0, 3].map(count_partial_violations), [1, 0]);
     }
 }

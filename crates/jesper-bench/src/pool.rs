@@ -78,6 +78,10 @@ impl Pool {
         Ok(Self { is_new: true, ..Self::from_dev_pool(dev_pool, options)? })
     }
 
+    pub fn directory(&self) -> &Path {
+        self.dev_pool.directory()
+    }
+
     pub fn get_lab_count(&self) -> usize {
         self.clients.len()
     }

@@ -26,6 +26,8 @@ pub struct Report {
     pub timeline: BTreeMap<u64, BTreeMap<String, Distribution>>,
     /// The time from each fork's start to its evidence, at the `first_node` and at `all_labs`.
     pub evidence: BTreeMap<String, Distribution>,
+    /// With `--burst`: its updates, and the other labs' updates and reads before it and in it.
+    pub burst: BTreeMap<String, Distribution>,
     pub tasks: Option<TaskCounts>,
     /// Only the nodes of a dev pool on this machine.
     pub nodes: ResourceUsage,
@@ -72,16 +74,11 @@ pub trait Merge {
 }
 
 impl Report {
-    /// An operation without an answer is a miss: its latency counts as at least `timeout_us`.
     pub fn from_history(history: &[HistoryLine], start_us: u64, timeout_us: u64) -> Self {
         let mut report = Self::default();
-        for HistoryLine { trace, started_us, finished_us, outcome } in history {
+        for entry @ HistoryLine { trace, started_us, outcome, .. } in history {
             let (name, status) = (trace.get_operation_name(), outcome.status);
-            let latency_us = finished_us.saturating_sub(trace.at_us).max(if status.is_answered() {
-                0
-            } else {
-                timeout_us
-            });
+            let latency_us = compute_latency(entry, timeout_us);
             let second = report.timeline.entry((trace.at_us - start_us) / 1_000_000).or_default();
             for distributions in [second, &mut report.operations] {
                 distributions.entry(name.into()).or_default().add_sample(status, latency_us);
@@ -122,6 +119,15 @@ impl Report {
 }
 
 impl Distribution {
+    pub fn from_entries<'a>(entries: impl Iterator<Item = &'a HistoryLine>, timeout_us: u64) -> Self {
+        let mut distribution = Self::default();
+        entries.for_each(|entry| {
+            distribution.add_sample(entry.outcome.status, compute_latency(entry, timeout_us))
+        });
+        distribution.update_percentiles();
+        distribution
+    }
+
     pub fn get_count(&self, status: Status) -> u64 {
         self.counts.get(&status).copied().unwrap_or(0)
     }
@@ -155,6 +161,7 @@ impl Merge for Report {
         self.owners.merge_part(other.owners);
         self.timeline.merge_part(other.timeline);
         self.evidence.merge_part(other.evidence);
+        self.burst.merge_part(other.burst);
         if let Some(counts) = other.tasks {
             let tasks = self.tasks.get_or_insert_default();
             tasks.accepted += counts.accepted;
@@ -218,6 +225,7 @@ impl fmt::Display for Report {
         let slowest_owner = self.owners.iter().max_by_key(|(_, distribution)| distribution.p99_us);
         let rows = (self.operations.iter().map(|(name, row)| (name.clone(), row)))
             .chain(slowest_owner.map(|(owner, row)| (format!("slowest owner ({owner})"), row)))
+            .chain(self.burst.iter().map(|(name, row)| (name.clone(), row)))
             .chain(self.evidence.iter().map(|(stage, row)| (format!("evidence {stage}"), row)));
         for (name, row) in rows {
             let counts = [Status::Ok, Status::Absent, Status::Refused, Status::Forked]
@@ -255,6 +263,12 @@ impl fmt::Display for Report {
         }
         write!(formatter, "violations: {}", self.violation_count)
     }
+}
+
+/// An operation without an answer is a miss: its latency counts as at least `timeout_us`.
+fn compute_latency(entry: &HistoryLine, timeout_us: u64) -> u64 {
+    let latency_us = entry.finished_us.saturating_sub(entry.trace.at_us);
+    if entry.outcome.status.is_answered() { latency_us } else { latency_us.max(timeout_us) }
 }
 
 #[cfg(test)]

@@ -6,13 +6,17 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use jesper_admin::DevLayout;
 
+use crate::burst::{Burst, summarize_burst};
 use crate::check::{CheckOptions, Promise, Violation, check_history};
 use crate::executor::PoolExecutor;
 use crate::measurement::{
     Measurement, Pacing, RECOVERY_POLL_INTERVAL, RECOVERY_TIMEOUT, TaskAudit, measure_trace,
 };
+use crate::overlap::OverlapDetector;
 use crate::pool::{Pool, PoolOptions};
 use crate::presplit::split_key_spaces;
 use crate::report::Report;
@@ -40,6 +44,9 @@ pub struct RunArguments {
     /// First connect to every node and run a third of the load for this time, checked but not reported
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     warmup: Option<std::time::Duration>,
+    /// The first lab is offered this many more updates per second during the second half of the load
+    #[arg(long, value_name = "RATE")]
+    burst: Option<f64>,
     /// For a new pool
     #[arg(long, default_value_t = 2)]
     nodes_per_lab: usize,
@@ -82,6 +89,9 @@ struct OutputOptions {
     /// Write the history as JSON Lines
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Other clients write the same keys, run tasks or fork meanwhile. Other generators with this --dir are detected
+    #[arg(long)]
+    partial: bool,
 }
 
 /// Preloads the pool, measures the workload, and lists every namespace again to show that nothing is lost.
@@ -96,6 +106,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         &arguments.build_layout(),
         &arguments.pool,
     )?);
+    let detector = OverlapDetector::start(pool.directory())?;
     let lab_count = *workload.labs.get_or_insert(pool.get_lab_count());
     pool.get_client(lab_count - 1)?;
     let executor = PoolExecutor::new(pool.clone());
@@ -115,6 +126,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     pool.fetch_routes().await;
     let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.list_runtimes().len());
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
+    let burst =
+        arguments.burst.map(|rate| Burst::new(&pool, &arguments.pool, &workload, rate)).transpose()?;
     if let Some(duration) = arguments.warmup {
         pool.connect_readers(&assignment).await?;
         history.extend(
@@ -127,16 +140,22 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
             "--start-at {start_at} passed before this part was ready"
         );
     }
-    let Measurement { history: measured, mut report, .. } =
-        measure_trace(&executor, &assignment, workload.generate_trace(), arguments.pacing).await;
-    history.extend(measured);
-    if let Some(audit) = audit {
-        audit.finish(&pool, &history, &mut report).await;
-    }
+    let start_us =
+        arguments.pacing.start_at.map_or_else(get_time_us, |seconds| seconds.saturating_mul(1_000_000));
+    let (Measurement { history: measured, mut report, .. }, burst_history) = tokio::join!(
+        measure_trace(&executor, &assignment, workload.generate_trace(), arguments.pacing),
+        OptionFuture::from(burst.as_ref().map(|burst| burst.run(start_us))).map(Option::unwrap_or_default),
+    );
+    report.burst = summarize_burst(&measured, &burst_history, arguments.pool.timeout.as_micros() as u64);
+    history.extend(measured.into_iter().chain(burst_history));
     if is_whole {
         report.add_violations(read_back_namespaces(&executor, &workload, &mut history).await);
     }
-    let options = CheckOptions { empty_start: pool.is_new, partial: !is_whole, clock_skew_us: 0 };
+    let partial = !is_whole || arguments.output.is_partial(&detector)?;
+    if let Some(audit) = audit {
+        audit.finish(&pool, &history, partial, &mut report).await;
+    }
+    let options = CheckOptions { empty_start: pool.is_new && !partial, partial, clock_skew_us: 0 };
     files.check_and_write(&history, options, report)
 }
 
@@ -155,16 +174,18 @@ pub async fn replay_trace(arguments: ReplayArguments) -> Result<Report> {
             trace.iter().filter_map(|line| Some((line.get_owner(), line.get_namespace()?))).collect(),
         )
         .await?;
+    let detector = OverlapDetector::start(pool.directory())?;
     let has_tasks = trace.iter().any(|line| matches!(line.action, Action::Task { .. }));
     let audit = if has_tasks { TaskAudit::start(&pool).await } else { None };
     let assignment = ThreadAssignment::from_trace(trace.iter().cloned(), pool.list_runtimes().len());
     let Measurement { start_us, mut history, mut report } =
         measure_trace(&executor, &assignment, trace.into_iter(), arguments.pacing).await;
+    let partial = arguments.output.is_partial(&detector)?;
     if let Some(audit) = audit {
-        audit.finish(&pool, &history, &mut report).await;
+        audit.finish(&pool, &history, partial, &mut report).await;
     }
     history.iter_mut().for_each(|entry| entry.subtract_origin(start_us));
-    files.check_and_write(&history, CheckOptions::default(), report)
+    files.check_and_write(&history, CheckOptions { partial, ..CheckOptions::default() }, report)
 }
 
 impl RunArguments {
@@ -257,6 +278,15 @@ struct OutputFiles {
 }
 
 impl OutputOptions {
+    /// Returns whether the checks must allow for operations outside the history.
+    fn is_partial(&self, detector: &OverlapDetector) -> Result<bool> {
+        let has_overlap = detector.has_overlap()?;
+        if has_overlap {
+            eprintln!("another generator used the pool, so the history is checked with --partial");
+        }
+        Ok(self.partial || has_overlap)
+    }
+
     fn create_files(&self) -> Result<OutputFiles> {
         let create_file =
             |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));

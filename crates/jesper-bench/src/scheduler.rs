@@ -13,7 +13,7 @@ use crate::threads::{ThreadAssignment, extend_pacing};
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
-const MAX_OPEN_OPERATIONS: usize = 100_000;
+const MAX_OPEN_OPERATIONS: usize = 1_000_000;
 /// The dispatcher sleeps at least this long, so that each wake-up of a runtime starts several operations.
 const MIN_DISPATCH_INTERVAL_US: u64 = 1000;
 const MIN_OPEN_OPERATIONS_PER_RUNTIME: usize = 8;

@@ -112,3 +112,23 @@ fn the_parts_of_a_run_merge_into_one_report_and_one_valid_history() {
     );
     assert_eq!(run_for_json(&directory, "check history0 history1 --empty-start")["violation_count"], 0);
 }
+
+#[test]
+fn overlapping_runs_report_no_violation_and_their_joint_history_is_complete() {
+    let directory = TempDir::new().unwrap();
+    let _pool = start_pool(&directory);
+    let run_seed = |seed: u64, options: &str| {
+        let arguments =
+            format!("run peak --dir pool --rate 200 --duration 3s --seed {seed} --history history{seed}");
+        run_for_json(&directory, &format!("{arguments} {options}"))
+    };
+    let report = std::thread::scope(|scope| {
+        scope.spawn(|| run_seed(1, "--warmup 100ms --threads 2"));
+        run_seed(2, "--burst 200")
+    });
+    for row in ["burst", "updates before burst", "updates in burst", "reads before burst", "reads in burst"] {
+        assert!(report["burst"][row]["max_us"].as_u64() > Some(0), "{row}");
+    }
+    assert_eq!(run_for_json(&directory, "check history1 history2 --empty-start")["violation_count"], 0);
+    assert_fails_with(&directory, "check history1", "P2 violated");
+}

@@ -50,6 +50,8 @@ pub struct Answers(pub Vec<(String, Answer)>);
 pub enum Answer {
     #[error("no reply before the timeout")]
     NoReply,
+    #[error("is overloaded, so the write was not sent; retry later")]
+    Backlogged,
     #[error("voted")]
     Voted,
     #[error("reported commit {sequence}, for which no replica served a certificate")]

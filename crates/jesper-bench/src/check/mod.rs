@@ -50,9 +50,29 @@ pub struct Violation {
     pub message: String,
 }
 
+/// Owners are independent, so their records are checked in parallel.
 pub fn check_history(history: &[HistoryLine], options: CheckOptions) -> Vec<Violation> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut groups = vec![Vec::new(); thread_count];
+    for (entry, line) in history.iter().zip(1..) {
+        groups[entry.trace.get_owner() % thread_count].push((entry, line));
+    }
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(groups.iter().map(|group| scope.spawn(move || check_records(group, options))));
+        let mut violations = Vec::from_iter(check_tasks(history).chain(check_forks(history, options)));
+        violations.extend(
+            threads.into_iter().flat_map(|thread| thread.join().expect("the checker does not panic")),
+        );
+        violations.sort_by_key(|violation| violation.line);
+        violations
+    })
+}
+
+/// `entries` holds all operations on some owners' records, with their line numbers.
+fn check_records(entries: &[(&HistoryLine, usize)], options: CheckOptions) -> Vec<Violation> {
     let mut checker = Checker { options, registers: BTreeMap::new(), violations: Vec::new() };
-    let intervals = history.iter().zip(1..).map(|(entry, line)| {
+    let intervals = entries.iter().map(|&(entry, line)| {
         let finished_us = entry.finished_us.saturating_add(options.clock_skew_us);
         (entry, Interval { line, started_us: entry.started_us, finished_us })
     });
@@ -69,7 +89,6 @@ pub fn check_history(history: &[HistoryLine], options: CheckOptions) -> Vec<Viol
             checker.violations.extend(result.err());
         }
     }
-    checker.violations.extend(check_tasks(history).chain(check_forks(history, options)));
     checker.violations
 }
 

@@ -21,6 +21,8 @@ pub(super) struct NodeHealth {
     failure_count: AtomicU64,
     /// The time of the last request or failure.
     used_at: AtomicU64,
+    /// The time of the last reply to a write or a probe, for any shard.
+    pub replied_at: AtomicU64,
 }
 
 #[derive(Default)]

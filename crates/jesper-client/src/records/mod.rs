@@ -80,6 +80,7 @@ impl<E: Environment> RecordClient<E> {
 
     /// Returns a client of `lab` with the connections of `environment` and its own empty watermarks. It shares
     /// this client's membership, routes and verification caches, so that one process verifies each of them once.
+    /// Both environments must have the same clock.
     pub fn new_identity(&self, environment: E, lab: LabId) -> Self {
         Self::from_view(environment, lab, self.shared.view.clone()).with_timeout(self.timeout)
     }

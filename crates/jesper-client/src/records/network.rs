@@ -2,7 +2,7 @@
 
 use std::{
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -25,10 +25,12 @@ const MAX_CONTROL_PAYLOAD_BYTES: usize = 128 << 10;
 const MAX_CONTROL_PAGE_VALUES: u32 = 16;
 const MAX_CONTROL_PAGE_HEADERS: u32 = 256;
 
+/// All environments of a process have one clock, because their clients can share timestamps of nodes and routes.
+static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
 /// One identity's connections to the pool. Its methods need a tokio runtime.
 pub struct NetEnvironment {
     endpoint: Endpoint,
-    started_at: Instant,
 }
 
 /// Holds `None` if the membership has no address for the node.
@@ -57,7 +59,7 @@ impl RecordClient {
 impl NetEnvironment {
     pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
         let identity = Identity::new(key.seed(), membership.pool_id().0, lab.to_credential());
-        Self { endpoint: Endpoint::new_client(identity), started_at: Instant::now() }
+        Self { endpoint: Endpoint::new_client(identity) }
     }
 
     pub fn endpoint(&self) -> &Endpoint {
@@ -70,7 +72,7 @@ impl Environment for NetEnvironment {
     type Timer = Pin<Box<Sleep>>;
 
     fn get_time(&self) -> Timestamp {
-        self.started_at.elapsed().as_micros() as u64
+        CLOCK_ORIGIN.elapsed().as_micros() as u64
     }
 
     fn get_wall_time(&self) -> Timestamp {
@@ -87,7 +89,7 @@ impl Environment for NetEnvironment {
     }
 
     fn sleep_until(&self, time: Timestamp) -> Self::Timer {
-        Box::pin(tokio::time::sleep_until(self.started_at + Duration::from_micros(time)))
+        Box::pin(tokio::time::sleep_until(*CLOCK_ORIGIN + Duration::from_micros(time)))
     }
 
     async fn yield_now(&self) {

@@ -2,6 +2,9 @@
 //!
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
+use std::{pin::pin, sync::atomic::Ordering::Relaxed};
+
+use futures::future::{Either, select};
 use jesper_types::{
     KeyRange, NodeId, Operation, Timestamp, get_required_receipt_count,
     wire::{Refusal, Request, Response, WriteRequest},
@@ -11,6 +14,7 @@ use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
     exchange::{Event, Exchange},
     view::Route,
+    write_window::WritePermit,
 };
 use crate::{Answer, Error, Result, Violation};
 
@@ -24,6 +28,11 @@ const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// Per earlier failure, a value is sent again at most at this rate.
 const RESEND_BYTES_PER_US: u64 = 4;
+/// With an exhausted retry budget, a write that was refused for overload waits this much longer.
+const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
+/// A write that waits for a permit checks this often whether its shard has successors.
+const SEAL_POLL_INTERVAL_US: u64 = 500_000;
+const MIN_POLLS_PER_WAIT: u64 = 5;
 
 /// What is known about a write's attempts, across shards.
 pub(super) struct Attempts {
@@ -45,7 +54,7 @@ pub(super) struct Submission<'a, E: Environment> {
     attempts: &'a mut Attempts,
     /// The node of the current or next attempt.
     target: Option<NodeId>,
-    last_probe_result: Option<(NodeId, Timestamp)>,
+    is_refused_for_overload: bool,
     /// The earliest time of the next attempt on any node.
     resend_at: Timestamp,
 }
@@ -87,42 +96,71 @@ impl<'a, E: Environment> Submission<'a, E> {
                 .filter(|node| exchange.membership.is_active(node));
             signer.or_else(|| exchange.membership.list_writers(&route.shard.descriptor).first().copied())
         });
-        Self { exchange, request, attempts, target, last_probe_result: None, resend_at: 0 }
+        Self { exchange, request, attempts, target, is_refused_for_overload: false, resend_at: 0 }
     }
 
     /// Returns the saved write, or `None` if the shard has successors.
     pub async fn run(mut self) -> Result<Option<SavedWrite>> {
-        let mut wait_count = 0;
-        let permit = loop {
-            if let Some(permit) = self.exchange.route.write_window.try_acquire_permit() {
-                break permit;
-            }
-            let wake_at = self.exchange.compute_retry_time(wait_count, &Answer::NoReply);
-            wait_count += 1;
-            self.exchange.wait_for_event(wake_at).await;
-            if self.exchange.now >= self.exchange.deadline {
-                return Err(self.create_error());
-            }
-            if self.exchange.client.view().is_sealed(&self.request.shard) {
-                return Ok(None);
-            }
+        let permit = match self.exchange.route.write_window.try_acquire_permit() {
+            None => Box::pin(self.wait_for_permit()).await?,
+            permit => permit,
         };
+        let Some(permit) = permit else { return Ok(None) };
         let started_at = self.exchange.now;
         let result = self.run_attempts().await;
-        permit.record_outcome(self.exchange.now.saturating_sub(started_at), matches!(result, Ok(Some(_))));
+        match self.is_refused_for_overload {
+            true => permit.record_congestion(),
+            false => permit
+                .record_outcome(self.exchange.now.saturating_sub(started_at), matches!(result, Ok(Some(_)))),
+        }
         result
+    }
+
+    /// Returns `None` if the shard has successors.
+    async fn wait_for_permit(&mut self) -> Result<Option<WritePermit<'a>>> {
+        let Exchange { client, route, deadline, now: queued_at, .. } = self.exchange;
+        let poll_interval =
+            deadline.saturating_sub(queued_at).div_ceil(MIN_POLLS_PER_WAIT).min(SEAL_POLL_INTERVAL_US);
+        let mut acquisition = pin!(route.write_window.acquire_permit());
+        loop {
+            let timer = client.environment().sleep_until(deadline.min(self.exchange.now + poll_interval));
+            let input = select(&mut acquisition, timer).await;
+            self.exchange.now = client.environment().get_time();
+            if self.exchange.now >= deadline {
+                return Err(self.create_error());
+            }
+            if client.view().is_sealed(&self.request.shard) {
+                return Ok(None);
+            }
+            // Under a lasting overload, every write would otherwise start too late to be saved before its deadline.
+            let shed_at = queued_at.midpoint(deadline);
+            let is_making_progress = route.last_writer.lock().is_some_and(|(_, saved_at)| saved_at > shed_at);
+            match input {
+                Either::Left((permit, _)) => return Ok(Some(permit)),
+                _ if is_making_progress => return Err(self.create_error_with(Answer::Backlogged)),
+                _ => {}
+            }
+        }
     }
 
     async fn run_attempts(&mut self) -> Result<Option<SavedWrite>> {
         loop {
             let wake_at = self.send_attempt();
-            let (node, result) = match self.exchange.wait_for_event(wake_at).await {
+            let event = self.exchange.wait_for_event(wake_at).await;
+            if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
+                self.exchange
+                    .client
+                    .view()
+                    .get_health(call.node)
+                    .replied_at
+                    .store(self.exchange.now, Relaxed);
+            }
+            let (node, result) = match event {
                 Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),
                 Event::Reply(call, result) => {
                     if matches!(result, Err(Answer::Unreachable(_))) && self.target == Some(call.node) {
                         self.select_next_target();
                     }
-                    self.last_probe_result = Some((call.node, self.exchange.now));
                     continue;
                 }
                 Event::Wake => continue,
@@ -197,17 +235,10 @@ impl<'a, E: Environment> Submission<'a, E> {
         Some(probed_at.map_or(limit, |time| limit.min(time + scale_timeout(PROBE_TIMEOUT_US))))
     }
 
-    /// Returns when `node`, which has an open attempt, last got it, answered a probe or saved any write.
+    /// Returns when `node`, which has an open attempt, last got it or answered any write or probe of this process.
     fn get_last_activity(&self, node: NodeId) -> Option<Timestamp> {
         let sent_at = self.get_send_time(node, Purpose::Attempt)?;
-        let events = [*self.exchange.route.last_writer.lock(), self.last_probe_result];
-        Some(
-            events
-                .into_iter()
-                .flatten()
-                .filter(|event| event.0 == node)
-                .fold(sent_at, |latest, (_, time)| latest.max(time)),
-        )
+        Some(sent_at.max(self.exchange.client.view().get_health(node).replied_at.load(Relaxed)))
     }
 
     fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
@@ -286,8 +317,12 @@ impl<'a, E: Environment> Submission<'a, E> {
                 return Err(Error::Forked(evidence));
             }
             Answer::Refused(Refusal::Overloaded { .. }) => {
-                if retry_at >= self.exchange.deadline || !self.exchange.client.shared.retry_budget.try_spend()
-                {
+                self.is_refused_for_overload = true;
+                self.exchange.route.write_window.record_overload();
+                if !self.exchange.client.shared.retry_budget.try_spend() {
+                    self.resend_at = self.resend_at.max(retry_at + UNBUDGETED_RETRY_DELAY_US);
+                }
+                if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());
                 }
             }
@@ -314,6 +349,11 @@ impl<'a, E: Environment> Submission<'a, E> {
     }
 
     fn create_error(&self) -> Error {
+        self.create_error_with(Answer::NoReply)
+    }
+
+    /// `unsent_answer` explains a write that only waited for a permit.
+    fn create_error_with(&self, unsent_answer: Answer) -> Error {
         let mut answers: Vec<_> =
             self.attempts.failures.iter().map(|failure| (failure.node, failure.answer.clone())).collect();
         for call in &self.exchange.calls {
@@ -322,8 +362,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             }
         }
         if answers.is_empty() {
-            // The write waited for a permit behind writes that the target had not answered.
-            answers.extend(self.target.map(|node| (node, Answer::NoReply)));
+            answers.extend(self.target.map(|node| (node, unsent_answer)));
         }
         let error = self.exchange.name_answers(answers).into_error();
         if self.has_open_attempt() { mark_outcome_unknown(error) } else { error }

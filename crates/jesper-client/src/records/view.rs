@@ -88,6 +88,11 @@ impl PoolView {
         self.read_directory(|directory| directory.get_shard(id).cloned())
     }
 
+    pub fn get_health(&self, node: NodeId) -> Arc<NodeHealth> {
+        let known = self.routes.read().health.get(&node).cloned();
+        known.unwrap_or_else(|| self.routes.write().health.entry(node).or_default().clone())
+    }
+
     pub fn is_sealed(&self, shard: &ShardId) -> bool {
         self.read_directory(|directory| directory.get_succession(shard).is_some())
     }

@@ -4,6 +4,7 @@
 //! A write that waits in the client can expire or take a new route at no cost to the writer.
 
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// This many writes may always be in flight.
 const MIN_LIMIT: usize = 32;
@@ -11,53 +12,75 @@ const MIN_LIMIT: usize = 32;
 const FAST_WRITE_US: u64 = 500_000;
 /// A write that is in flight for longer lowers the limit to the number of writes that remain in flight.
 const SLOW_WRITE_US: u64 = 1_000_000;
+/// Stands for no limit.
+const MAX_LIMIT: usize = 1 << 24;
 
-/// Limits the writes in flight. There is no limit until a write is slow.
-pub(super) struct WriteWindow(Mutex<State>);
+/// Limits the writes in flight, and starts the others in arrival order. There is no limit until a write is slow
+/// or is refused for overload.
+pub(super) struct WriteWindow {
+    permits: Semaphore,
+    /// The available and the held permits together.
+    limit: Mutex<usize>,
+}
 
 /// Counts as one write in flight until it is dropped.
-pub(super) struct WritePermit<'a>(&'a WriteWindow);
-
-struct State {
-    in_flight_count: usize,
-    limit: usize,
+pub(super) struct WritePermit<'a> {
+    window: &'a WriteWindow,
+    permit: SemaphorePermit<'a>,
 }
 
 impl WriteWindow {
     /// A successor starts with the limit of `ancestor`, because it starts with the same writer.
     pub fn new(ancestor: Option<&Self>) -> Self {
-        let limit = ancestor.map_or(usize::MAX, |window| window.0.lock().limit);
-        Self(Mutex::new(State { in_flight_count: 0, limit }))
+        let limit = ancestor.map_or(MAX_LIMIT, |window| *window.limit.lock());
+        Self { permits: Semaphore::new(limit), limit: Mutex::new(limit) }
     }
 
     pub fn try_acquire_permit(&self) -> Option<WritePermit<'_>> {
-        let mut state = self.0.lock();
-        (state.in_flight_count < state.limit).then(|| {
-            state.in_flight_count += 1;
-            WritePermit(self)
-        })
+        Some(WritePermit { window: self, permit: self.permits.try_acquire().ok()? })
+    }
+
+    pub async fn acquire_permit(&self) -> WritePermit<'_> {
+        WritePermit {
+            window: self,
+            permit: self.permits.acquire().await.expect("the semaphore is never closed"),
+        }
+    }
+
+    /// Lowers the limit to the number of writes in flight.
+    pub fn record_overload(&self) {
+        let mut limit = self.limit.lock();
+        *limit -= self.permits.forget_permits(*limit - MIN_LIMIT);
     }
 }
 
 impl WritePermit<'_> {
     pub fn record_outcome(self, latency_us: u64, is_saved: bool) {
-        let mut state = self.0.0.lock();
         if latency_us > SLOW_WRITE_US {
-            state.limit = state.limit.min(state.in_flight_count - 1).max(MIN_LIMIT);
-        } else if is_saved && latency_us < FAST_WRITE_US {
-            state.limit = state.limit.saturating_add(1);
+            return self.record_congestion();
+        }
+        let mut limit = self.window.limit.lock();
+        if is_saved && latency_us < FAST_WRITE_US && *limit < MAX_LIMIT {
+            *limit += 1;
+            self.window.permits.add_permits(1);
         }
     }
-}
 
-impl Drop for WritePermit<'_> {
-    fn drop(&mut self) {
-        self.0.0.lock().in_flight_count -= 1;
+    /// Lowers the limit to the number of writes that remain in flight.
+    pub fn record_congestion(self) {
+        self.window.record_overload();
+        let mut limit = self.window.limit.lock();
+        if *limit > MIN_LIMIT {
+            *limit -= 1;
+            self.permit.forget();
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const OFFERED_COUNT: usize = 1000;
@@ -83,6 +106,17 @@ mod tests {
         assert_eq!(run_round(&window, 0, false), MIN_LIMIT);
         assert_eq!(run_round(&window, 0, true), MIN_LIMIT);
         assert_eq!(run_round(&window, 0, true), 2 * MIN_LIMIT);
+    }
+
+    #[test]
+    fn overload_stops_new_writes_and_a_waiting_write_precedes_them() {
+        let window = WriteWindow::new(None);
+        let mut permits = acquire_permits(&window);
+        window.record_overload();
+        let mut waiting = Box::pin(window.acquire_permit());
+        assert!((&mut waiting).now_or_never().is_none());
+        permits.pop();
+        assert!(window.try_acquire_permit().is_none() && waiting.now_or_never().is_some());
     }
 
     #[test]
