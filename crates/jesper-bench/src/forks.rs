@@ -24,6 +24,8 @@ use crate::value::ValueReader;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that does not answer within this time counts as not running.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The real writer does not reach a sequence this far ahead during a run.
+const FRESH_SEQUENCE_OFFSET: u64 = 1 << 32;
 const MAX_FORKED_VALUE_BYTES: u64 = 1 << 20;
 
 pub struct ForkInjector {
@@ -69,8 +71,8 @@ impl ForkInjector {
         Self { pool, forks: Mutex::default(), verified_evidence: Mutex::default() }
     }
 
-    /// Signs two values with one counter and delivers them to two running replicas. The counter is the shard's
-    /// latest, or for an odd seed that of the key's current version, however old.
+    /// Signs two values with one counter and delivers them to two running replicas. No log holds that counter, so
+    /// only an exchange of heads reveals the fork. An odd seed instead uses the counter of the key's current version.
     pub async fn inject_fork(&self, client: &RecordClient, line: &TraceLine, put: &Put) -> Result<()> {
         let key = Key::new(&put.namespace, &put.key)?;
         let options = ReadOptions {
@@ -83,12 +85,13 @@ impl ForkInjector {
         let descriptor = page.shard.descriptor.clone();
         let mut template = Head { shard: page.shard.id, ..page.head.head.payload.clone() };
         let first_sequence = descriptor.origin.map_or(0, |origin| origin.counter.sequence + 1);
-        if let Some(header) =
-            current.filter(|header| put.seed % 2 == 1 && header.counter.commit.term == template.counter.term)
-        {
-            template.counter = header.counter.commit;
-        }
-        template.counter.sequence = template.counter.sequence.max(first_sequence);
+        let old_counter = current
+            .map(|header| header.counter.commit)
+            .filter(|counter| put.seed % 2 == 1 && counter.term == template.counter.term);
+        template.counter.sequence = match old_counter {
+            Some(counter) => counter.sequence.max(first_sequence),
+            None => template.counter.sequence + FRESH_SEQUENCE_OFFSET,
+        };
 
         let signer = self.pool.load_node_key(&template.signer.node)?;
         template.signer.node.key = signer.public_key();

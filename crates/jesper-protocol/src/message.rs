@@ -91,7 +91,7 @@ pub struct CertificateNotice {
 }
 
 /// A node's state of one shard.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub incarnation: u64,
     pub promised_term: Term,

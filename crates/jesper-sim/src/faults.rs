@@ -63,6 +63,12 @@ impl Simulation {
         if self.rng.random_bool(0.3) {
             self.heal_network();
         }
+        // A busy node delegates its writers. This adds to the other faults instead of displacing one.
+        let (index, cpu_percent) =
+            (self.choose_node(|lab| lab == 0), choose_value(&mut self.rng, [0, 0, 100]));
+        if let Some(process) = self.nodes[index].process.as_mut().filter(|_| !self.config.faults.is_empty()) {
+            process.core.set_cpu_percent(cpu_percent);
+        }
         match self.config.threat {
             Threat::OldDisks(lab) if self.rng.random_bool(0.4) => {
                 let index = self.choose_node(|node_lab| node_lab == lab);

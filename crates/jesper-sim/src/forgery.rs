@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Ancestor, Commit, CommitBody, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart,
+    Ancestor, Commit, CommitBody, Counter, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart,
     wire::{Request, ResumePolicy},
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -15,6 +15,8 @@ use crate::{
     simulation::Simulation,
     workload::create_key,
 };
+
+const FUTURE_SEQUENCE_OFFSET: u64 = 1 << 20;
 
 /// A running replica of one of lab 0's shards.
 #[derive(Clone)]
@@ -47,6 +49,10 @@ impl Simulation {
                 return self.fork_old_commit(&target);
             }
             7..=14 => self.resume_forked_shards(false),
+            15 => {
+                self.heal_faults()?;
+                return self.fork_future_commit(&target);
+            }
             _ => {}
         }
         Ok(())
@@ -99,6 +105,27 @@ impl Simulation {
             .sign(self.verifier.pool(), Head { timestamp: head.timestamp + 1, ..head.payload });
         let term = head.counter.term;
         self.submit_request(target.node, Request::Deliver(Arc::new(Commit { head, body })));
+        self.check_fork_evidence(term)
+    }
+
+    /// Gives two replicas different heads with a counter that no log reaches, and checks that evidence spreads.
+    pub fn fork_future_commit(&mut self, target: &Target) -> CheckResult {
+        let Head { counter: Counter { term, sequence }, .. } = *target.last_head;
+        let replicas =
+            Vec::from_iter(self.list_targets().into_iter().filter(|other| other.shard == target.shard));
+        let Some(replicas) = replicas.choose_multiple_array::<_, 2>(&mut self.rng) else { return Ok(()) };
+        self.statistics.increment("fault: ForkOfFutureCommit");
+        for Target { node, .. } in replicas {
+            self.trace_event(|| format!("fault ForkOfFutureCommit of {:?} on Node({node})", target.shard));
+            let counter = Counter { term, sequence: sequence + FUTURE_SEQUENCE_OFFSET };
+            let head =
+                Head { shard: target.shard, counter, batch_root: self.rng.random(), ..*target.last_head };
+            let head = self.get_signer_key(&head).sign(self.verifier.pool(), head);
+            self.submit_request(
+                node,
+                Request::Deliver(Arc::new(Commit { head, body: CommitBody::Write(Vec::new()) })),
+            );
+        }
         self.check_fork_evidence(term)
     }
 

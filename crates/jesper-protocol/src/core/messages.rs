@@ -39,7 +39,7 @@ impl Core {
             .shards
             .values_mut()
             .filter(|local| local.descriptor().owner == *owner && local.descriptor().range.overlaps(range));
-        related.find_map(|local| local.compare_head(&mut self.context, &mut self.gossip, head))
+        related.find_map(|local| local.compare_reported_head(&mut self.context, &mut self.gossip, head))
     }
 
     fn process_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -97,6 +97,10 @@ impl Core {
                 _ => false,
             };
             if !is_invited && !descriptor.has_replica_node(&me) {
+                // Before a forced seal, the owner must learn that this node has neither a copy nor a seal.
+                if from.lab == descriptor.owner && matches!(message, ShardMessage::Probe(_)) {
+                    self.context.send_shard_message(from, id, ShardMessage::Report(Default::default()));
+                }
                 return;
             }
             self.open_shard(&shard);

@@ -26,6 +26,8 @@ pub(super) struct Candidate {
     pub promises: BTreeMap<Member, Signed<Promise>>,
     /// The nodes that have been sent a `Prepare`.
     prepared_nodes: BTreeSet<NodeId>,
+    /// The nodes that have sent a report, and so know no seal of the shard.
+    pub reporting_nodes: BTreeSet<NodeId>,
     started_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
@@ -39,6 +41,7 @@ impl Candidate {
             term: None,
             promises: BTreeMap::new(),
             prepared_nodes: BTreeSet::new(),
+            reporting_nodes: BTreeSet::new(),
             started_at: now,
             sent_at: now,
             fetched_at: 0,
@@ -94,7 +97,7 @@ impl LocalShard {
         };
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
-        if self.awaits_latest_copy(context, candidate) {
+        if self.awaits_latest_copy(context, candidate) || self.awaits_directories(context, candidate) {
             return None;
         }
         if self.discard_lost_commits(context) {
@@ -154,11 +157,7 @@ impl LocalShard {
             self.probe_members(context);
         }
         self.send_prepares(context, self.list_required_writers(context));
-        for donor in self.list_donors(context) {
-            // Without the invitation, a node that holds no copy would not answer.
-            self.send(context, donor, ShardMessage::Learn);
-            self.send_probe(context, donor);
-        }
+        self.probe_non_members(context);
         self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
     }
 
@@ -182,8 +181,10 @@ impl LocalShard {
         let highest = numbers.pop().unwrap_or(0);
         let credible = numbers.pop().unwrap_or(0).max(self.vote.term().number);
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
+        // If every member of a quorum may be gone, nobody reports its terms, but clients may have seen them.
+        let step = if self.may_have_lost_values(context) { MAX_TERM_STEP } else { 1 };
         let term = Term {
-            number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(1),
+            number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(step),
             nonce,
         };
         self.candidate = Some(Candidate { term: Some(term), ..Candidate::new(context.now) });

@@ -11,15 +11,42 @@ use jesper_types::{
 use super::LocalShard;
 use crate::{SECOND, context::Context, gossip::Gossip, message::PeerMessage};
 
-const MAX_DISCARDED_HEADS: usize = 32;
-const DISCARDED_HEAD_LIFETIME: u64 = 30 * SECOND;
-const DISCARDED_HEAD_INTERVAL: u64 = 2 * SECOND;
+const MAX_UNLOGGED_HEADS: usize = 32;
+const UNLOGGED_HEAD_LIFETIME: u64 = 30 * SECOND;
+const UNLOGGED_HEAD_INTERVAL: u64 = 2 * SECOND;
+/// A commit that arrives ahead of the log usually enters it within this time.
+const FIRST_COMPARISON_DELAY: u64 = SECOND / 2;
 
-/// Uncertified heads that recently left the log. Each may be one side of a fork.
+/// Owner-signed heads that recently left the log or could not enter it. Each may be one side of a fork.
 #[derive(Clone, Default)]
-pub(crate) struct DiscardedHeads {
-    heads: Vec<(Signed<Head>, Timestamp)>,
-    compared_at: Timestamp,
+pub(crate) struct UnloggedHeads(Vec<UnloggedHead>);
+
+#[derive(Clone)]
+struct UnloggedHead {
+    head: Signed<Head>,
+    source: HeadSource,
+    added_at: Timestamp,
+    compared_at: Option<Timestamp>,
+}
+
+/// Each source has its own limit, so that heads from other nodes cannot displace those from the log.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum HeadSource {
+    /// Its sender also informs the other replicas.
+    Report,
+    Commit,
+    Tail,
+}
+
+impl UnloggedHeads {
+    /// The signature of `head` must be verified.
+    pub(super) fn add_head(&mut self, head: &Signed<Head>, source: HeadSource, now: Timestamp) {
+        if let Some(known) = self.0.iter_mut().find(|known| known.head == *head) {
+            known.source = known.source.max(source);
+        } else if self.0.iter().filter(|known| known.source == source).count() < MAX_UNLOGGED_HEADS {
+            self.0.push(UnloggedHead { head: head.clone(), source, added_at: now, compared_at: None });
+        }
+    }
 }
 
 impl LocalShard {
@@ -30,9 +57,9 @@ impl LocalShard {
         gossip: &mut Gossip,
         head: &Signed<Head>,
     ) -> Option<Evidence> {
-        for (discarded, _) in &self.discarded_heads.heads {
-            if (discarded.shard, discarded.counter) == (head.shard, head.counter) {
-                self.compare_head_pair(context, gossip, discarded, head);
+        for UnloggedHead { head: known, .. } in &self.unlogged_heads.0 {
+            if (known.shard, known.counter) == (head.shard, head.counter) {
+                self.compare_head_pair(context, gossip, known, head);
             }
         }
         let Counter { term, sequence } = head.counter;
@@ -59,6 +86,21 @@ impl LocalShard {
         let evidence = publish_fork(context, gossip, [head.clone(), later.clone()], conflict)?;
         self.add_evidence(context, &evidence);
         Some(evidence)
+    }
+
+    /// As [`Self::compare_head`], and remembers a head that is ahead of the log for later comparisons.
+    pub fn compare_reported_head(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        head: &Signed<Head>,
+    ) -> Option<Evidence> {
+        if head.counter.sequence >= self.get_state(context).next_sequence()
+            && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
+        {
+            self.unlogged_heads.add_head(head, HeadSource::Report, context.now);
+        }
+        self.compare_head(context, gossip, head)
     }
 
     pub fn add_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
@@ -90,40 +132,44 @@ impl LocalShard {
     pub(super) fn remember_tail(&mut self, context: &Context, first_sequence: u64) {
         let state = self.get_state(context);
         let sequences = first_sequence.max(self.get_settled_length(context))..state.next_sequence();
-        let heads = &mut self.discarded_heads.heads;
         for head in sequences.filter_map(|sequence| state.get_tail_head(sequence)) {
-            if heads.len() < MAX_DISCARDED_HEADS && heads.iter().all(|(known, _)| known != head) {
-                heads.push((head.clone(), context.now));
-            }
+            self.unlogged_heads.add_head(head, HeadSource::Tail, context.now);
         }
     }
 
-    /// Compares the discarded heads with the log that replaced them, and has the co-replicas do the same.
+    /// Compares the unlogged heads with the log, and has the co-replicas do the same.
     pub(super) fn tick_forks(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        if self.catch_up.is_importing()
-            || !context.poll_interval(&mut self.discarded_heads.compared_at, DISCARDED_HEAD_INTERVAL)
-        {
+        if self.catch_up.is_importing() {
             return;
         }
-        for (head, discarded_at) in std::mem::take(&mut self.discarded_heads.heads) {
-            self.compare_head(context, gossip, &head);
-            if self.has_head(context, &head) || self.find_fork(head.counter.term).is_some() {
-                continue;
+        let mut entries = std::mem::take(&mut self.unlogged_heads.0);
+        entries.retain_mut(|UnloggedHead { head, source, added_at, compared_at }| {
+            let (start, delay) = compared_at
+                .map_or((*added_at, FIRST_COMPARISON_DELAY), |time| (time, UNLOGGED_HEAD_INTERVAL));
+            if !context.has_elapsed(start, delay) {
+                return true;
             }
-            // After a move, the other side of the fork may be known only to another replaced replica.
-            let replicas = context
-                .directory
-                .get_shard(&head.shard)
-                .into_iter()
-                .flat_map(|shard| shard.descriptor.replicas);
-            let peers: BTreeSet<_> =
-                replicas.map(|replica| replica.node).chain(self.list_peers(context)).collect();
-            for peer in peers {
-                context.send(peer, PeerMessage::CompareHead(Box::new(head.clone())));
+            *compared_at = Some(context.now);
+            self.compare_head(context, gossip, head);
+            if self.has_head(context, head) || self.find_fork(head.counter.term).is_some() {
+                return false;
             }
-            if !context.has_elapsed(discarded_at, DISCARDED_HEAD_LIFETIME) {
-                self.discarded_heads.heads.push((head, discarded_at));
+            if *source != HeadSource::Report {
+                self.forward_head(context, head);
             }
+            !context.has_elapsed(*added_at, UNLOGGED_HEAD_LIFETIME)
+        });
+        self.unlogged_heads.0 = entries;
+    }
+
+    fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
+        // After a move, the other side of the fork may be known only to another replaced replica.
+        let replicas =
+            context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);
+        let peers: BTreeSet<_> =
+            replicas.map(|replica| replica.node).chain(self.list_peers(context)).collect();
+        for peer in peers {
+            context.send(peer, PeerMessage::CompareHead(Box::new(head.clone())));
         }
     }
 

@@ -52,7 +52,7 @@ pub(crate) struct LocalShard {
     history_cursors: Vec<reads::HistoryCursor>,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
-    pub discarded_heads: forks::DiscardedHeads,
+    pub unlogged_heads: forks::UnloggedHeads,
     is_divergent: bool,
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
@@ -79,7 +79,7 @@ impl LocalShard {
             waiting_reads: Vec::new(),
             history_cursors: Vec::new(),
             forks: Vec::new(),
-            discarded_heads: Default::default(),
+            unlogged_heads: Default::default(),
             is_divergent: false,
             leadership: Leadership::default(),
             delegation: None,

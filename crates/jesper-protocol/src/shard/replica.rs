@@ -10,6 +10,7 @@ use jesper_types::{
 
 use super::{
     LocalShard,
+    forks::HeadSource,
     validation::{Rejection, opens_term},
 };
 use crate::{
@@ -56,6 +57,19 @@ impl LocalShard {
             self.receipt_last_head(context);
             return Err(Rejection::Replayed);
         }
+        let result = self.replay_or_buffer_commit(context, gossip, &commit);
+        if result.is_err() {
+            self.unlogged_heads.add_head(&commit.head, HeadSource::Commit, context.now);
+        }
+        result
+    }
+
+    fn replay_or_buffer_commit(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        commit: &Arc<Commit>,
+    ) -> Result<(), Rejection> {
         if self.is_owner(context)
             || (commit.head.counter.term < self.vote.term() && is_enforced(Rule::HonorPromise))
         {
@@ -69,10 +83,11 @@ impl LocalShard {
                 None => state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
             };
         if !continues_log {
-            self.buffer_commit(context, gossip, commit);
+            self.unlogged_heads.add_head(&commit.head, HeadSource::Commit, context.now);
+            self.buffer_commit(context, gossip, commit.clone());
             return Ok(());
         }
-        self.replay_commit(context, gossip, &commit, None)?;
+        self.replay_commit(context, gossip, commit, None)?;
         self.replay_buffered_commits(context, gossip);
         Ok(())
     }

@@ -68,6 +68,13 @@ pub fn fork_old_counter_during_outage(
     detect_and_resume(simulation)
 }
 
+/// Neither head can enter a log, so only the exchange of unlogged heads reveals the fork.
+pub fn fork_future_counter(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let target = select_target(simulation, replicas[0]);
+    simulation.fork_future_commit(&target)?;
+    simulation.finish_run()
+}
+
 pub fn start_term_without_promises(
     simulation: &mut Simulation,
     Roles { replicas, .. }: Roles,

@@ -72,6 +72,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     losses::retire_holders_of_split_and_index,
     forks::fork_evenly_and_retire_fifth_replica,
     forks::fork_saved_commit,
+    forks::fork_future_counter,
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,
     forks::start_term_without_promises,
