@@ -1,14 +1,17 @@
 //! Iteration in key order.
 
+use super::descent::MAX_PREFETCHED_LEAVES;
 use super::nodes::{NodeId, Nodes};
 use super::{Forest, Root};
-use crate::Leaf;
+use crate::{Leaf, Summary};
 
 /// The iterator that [`Forest::iter_from`] returns.
 pub struct Iter<'a> {
     nodes: &'a Nodes,
     /// Unvisited subtrees; the last has the smallest keys.
     stack: Vec<NodeId>,
+    /// The subtrees from this index of `stack` on are prefetched.
+    prefetched_index: Option<usize>,
     changed_since: Option<u64>,
 }
 
@@ -21,7 +24,7 @@ impl Forest {
         if let Some(id) = root.0 {
             self.partition_at(id, start, |subtree, is_less| stack.extend((!is_less).then_some(subtree)));
         }
-        Iter { nodes: &self.nodes, stack, changed_since }
+        Iter { nodes: &self.nodes, stack, prefetched_index: None, changed_since }
     }
 }
 
@@ -29,16 +32,23 @@ impl<'a> Iterator for Iter<'a> {
     type Item = (&'a [u8], Leaf);
 
     fn next(&mut self) -> Option<Self::Item> {
+        let changed_since = self.changed_since;
+        let is_excluded =
+            |summary: &Summary| changed_since.is_some_and(|sequence| summary.max_sequence <= sequence);
         loop {
             let id = self.stack.pop()?;
-            if self.changed_since.is_some_and(|sequence| self.nodes.get_summary(id).max_sequence <= sequence)
-            {
+            self.prefetched_index.take_if(|index| *index > self.stack.len());
+            let summary = self.nodes.get_summary(id);
+            if is_excluded(&summary) {
                 continue;
             }
             let Some(inner) = self.nodes.get_inner(id) else {
                 return Some((self.nodes.get_key(id), self.nodes.get_leaf(id)));
             };
-            self.nodes.prefetch_children(inner);
+            if self.prefetched_index.is_none() && summary.leaf_count <= MAX_PREFETCHED_LEAVES {
+                self.prefetched_index = Some(self.stack.len());
+                self.nodes.prefetch_subtree(id, is_excluded);
+            }
             self.stack.extend(inner.children.iter().rev());
         }
     }

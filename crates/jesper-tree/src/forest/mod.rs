@@ -2,6 +2,7 @@
 //! its trees after a restart.
 
 mod arena;
+pub(crate) mod descent;
 mod dirty;
 mod iter;
 pub(crate) mod nodes;
@@ -12,7 +13,8 @@ use std::fmt;
 
 pub use iter::Iter;
 
-use self::nodes::{LOCKSTEP_KEY_COUNT, NodeId, Nodes};
+use self::descent::LOCKSTEP_KEY_COUNT;
+use self::nodes::{NodeId, Nodes};
 use crate::hashing::{BatchHasher, Commitment, hash_root};
 use crate::{Hash, Leaf, Summary};
 

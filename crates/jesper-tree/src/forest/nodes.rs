@@ -13,9 +13,6 @@ use crate::key_bits::{BitIndex, SYMBOL_BITS, get_bit};
 use crate::leaf::{decode_integer, encode_u48};
 use crate::{Hash, Leaf, MAX_KEY_BYTES, Summary};
 
-/// The maximum number of keys that descend in lockstep.
-pub(super) const LOCKSTEP_KEY_COUNT: usize = 64;
-
 const LEAF_FLAG: u32 = 1 << 31;
 /// Leaves room for the unused ends of chunks below the 31-bit limit of a leaf index.
 const MAX_LEAF_WORDS: usize = (1 << 31) - (1 << 20);
@@ -128,49 +125,6 @@ impl Nodes {
         self.get_inner(id).map_or(0, |inner| decode_integer(&inner.shape) as usize >> HEIGHT_SHIFT)
     }
 
-    /// Returns a leaf under `id` that shares the longest bit prefix with `key`.
-    #[inline]
-    pub fn find_nearest_leaf(&self, mut id: NodeId, key: &[u8]) -> NodeId {
-        while let Some(inner) = self.get_inner(id) {
-            // Most callers read the siblings of this path next.
-            self.prefetch_children(inner);
-            id = inner.select_child(key);
-        }
-        id
-    }
-
-    /// Returns the nearest leaf of each of `items`, padded to [`LOCKSTEP_KEY_COUNT`] elements. The keys
-    /// descend in lockstep, so that their cache misses overlap.
-    pub fn find_nearest_leaves<T>(
-        &self,
-        id: NodeId,
-        items: &[T],
-        get_key: impl Fn(&T) -> &[u8],
-    ) -> [NodeId; LOCKSTEP_KEY_COUNT] {
-        let mut cursors = [id; LOCKSTEP_KEY_COUNT];
-        let mut active_indices: [u8; LOCKSTEP_KEY_COUNT] = std::array::from_fn(|index| index as u8);
-        let mut children = [[id; 2]; LOCKSTEP_KEY_COUNT];
-        let mut active_count = items.len();
-        while active_count > 0 {
-            for position in 0..std::mem::take(&mut active_count) {
-                let index = usize::from(active_indices[position]);
-                let Some(inner) = self.get_inner(cursors[index]) else { continue };
-                children[active_count] = inner.children;
-                cursors[index] = inner.select_child(get_key(&items[index]));
-                active_indices[active_count] = index as u8;
-                active_count += 1;
-            }
-            children[..active_count].as_flattened().iter().for_each(|&child| self.prefetch_node(child));
-        }
-        cursors
-    }
-
-    #[inline(always)]
-    pub fn prefetch_children(&self, inner: &Inner) {
-        self.prefetch_node(inner.children[0]);
-        self.prefetch_node(inner.children[1]);
-    }
-
     pub fn used_bytes(&self) -> usize {
         self.used_bytes
     }
@@ -187,8 +141,7 @@ impl Nodes {
     pub fn create_leaf(&mut self, key: &[u8], leaf: &Leaf) -> NodeId {
         let word_count = count_leaf_words(key.len());
         self.prefetch_free_slots(self.free_leaves.get(word_count).map_or(&[], Vec::as_slice));
-        let reused = self.free_leaves.get_mut(word_count).and_then(Vec::pop);
-        let id = reused.unwrap_or_else(|| NodeId(self.leaf_words.allocate(word_count) as u32 | LEAF_FLAG));
+        let id = self.allocate_leaf(word_count);
         self.used_bytes += word_count * WORD_BYTES;
         let bytes = &mut self.get_leaf_bytes_mut(id)[..KEY_OFFSET + key.len()];
         bytes[KEY_OFFSET..].copy_from_slice(key);
@@ -209,11 +162,36 @@ impl Nodes {
         let height = (1 + self.get_height(left).max(self.get_height(right))).min(MAX_STORED_HEIGHT);
         let [shape @ .., _] = (split_bit | (height as u32) << HEIGHT_SHIFT).to_le_bytes();
         self.prefetch_free_slots(&self.free_inners);
-        let id = self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32));
+        let id = self.allocate_inner();
         self.used_bytes += size_of::<Inner>();
         let commitment = Commitment::new(Hash::default(), summary);
         self.inners[id.index()] = Inner { commitment, children, shape, reference_count: 1 };
         id
+    }
+
+    /// Moves `child` to a free slot if only `parent` refers to it. The next node of its size takes its slot.
+    ///
+    /// A replacement then lies where its predecessor did, so updates keep the tree's memory locality, and the
+    /// nodes that the next release frees occupy the same few slots every time.
+    #[inline(always)]
+    pub fn vacate_slot(&mut self, parent: Option<NodeId>, child: NodeId) {
+        let Some(parent) = parent.filter(|_| *self.get_reference_count_mut(child) == 1) else { return };
+        let moved = if child.is_leaf() {
+            let word_count = count_leaf_words(self.get_key(child).len());
+            let moved = self.allocate_leaf(word_count);
+            (0..word_count).for_each(|word| {
+                self.leaf_words[moved.index() + word] = self.leaf_words[child.index() + word]
+            });
+            self.get_free_leaves(word_count).push(child);
+            moved
+        } else {
+            let moved = self.allocate_inner();
+            self.inners[moved.index()] = self.inners[child.index()];
+            self.free_inners.push(child);
+            moved
+        };
+        let children = &mut self.inners[parent.index()].children;
+        children[usize::from(children[1] == child)] = moved;
     }
 
     pub fn set_hash(&mut self, id: NodeId, hash: &Hash) {
@@ -254,6 +232,25 @@ impl Nodes {
     }
 
     #[inline(always)]
+    fn allocate_inner(&mut self) -> NodeId {
+        self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32))
+    }
+
+    #[inline(always)]
+    fn allocate_leaf(&mut self, word_count: usize) -> NodeId {
+        let reused = self.get_free_leaves(word_count).pop();
+        reused.unwrap_or_else(|| NodeId(self.leaf_words.allocate(word_count) as u32 | LEAF_FLAG))
+    }
+
+    #[inline(always)]
+    fn get_free_leaves(&mut self, word_count: usize) -> &mut Vec<NodeId> {
+        if self.free_leaves.len() <= word_count {
+            self.free_leaves.resize(word_count + 1, Vec::new());
+        }
+        &mut self.free_leaves[word_count]
+    }
+
+    #[inline(always)]
     fn prefetch_free_slots(&self, free_list: &[NodeId]) {
         if free_list.len().is_multiple_of(PREFETCH_BURST) {
             free_list.iter().rev().take(PREFETCH_BURST).for_each(|&id| self.prefetch_node(id));
@@ -287,15 +284,12 @@ impl Nodes {
             return;
         }
         let word_count = count_leaf_words(self.get_key(id).len());
-        if self.free_leaves.len() <= word_count {
-            self.free_leaves.resize(word_count + 1, Vec::new());
-        }
-        self.free_leaves[word_count].push(id);
+        self.get_free_leaves(word_count).push(id);
         self.used_bytes -= word_count * WORD_BYTES;
     }
 
     #[inline(always)]
-    fn prefetch_node(&self, id: NodeId) {
+    pub fn prefetch_node(&self, id: NodeId) {
         if id.is_leaf() {
             self.leaf_words.prefetch(id.index(), 0);
             self.leaf_words.prefetch(id.index(), 64);
@@ -327,4 +321,20 @@ impl Nodes {
 
 fn count_leaf_words(key_length: usize) -> usize {
     (KEY_OFFSET + key_length).div_ceil(WORD_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Forest, Leaf};
+
+    #[test]
+    fn overwrite_keeps_the_slot_of_a_leaf_and_the_contents_of_the_old_version() {
+        let mut forest = Forest::new();
+        let old = forest.build((0..=u8::MAX).map(|key| ([key], Leaf::default()))).unwrap();
+        let slot = forest.find_leaf(old, &[7]);
+        let leaf = Leaf { sequence: 1, ..Leaf::default() };
+        let new = forest.update(old, &[([7], Leaf::default()), ([7], leaf)]).unwrap();
+        assert_eq!(forest.find_leaf(new, &[7]), slot);
+        assert_eq!([old, new].map(|root| forest.get(root, &[7])), [Leaf::default(), leaf].map(Some));
+    }
 }

@@ -3,10 +3,14 @@
 //! The sorted batch is merged into the old version from the top. Groups of keys first descend in
 //! lockstep, so that their cache misses overlap and the merge finds its nodes in the cache.
 
+use std::cmp::Reverse;
+
+use super::descent::LOCKSTEP_KEY_COUNT;
 use super::dirty::{DirtyNodes, Subtree};
-use super::nodes::{LOCKSTEP_KEY_COUNT, NodeId, Nodes};
+use super::nodes::{NodeId, Nodes};
 use super::{Forest, Root};
-use crate::key_bits::{BitIndex, NO_DIVERGENCE, find_divergence, get_bit};
+use crate::key_bits::{BitIndex, NO_DIVERGENCE, count_whole_bytes, find_divergence, get_bit};
+use crate::leaf::decode_integer;
 use crate::{Leaf, MAX_BYTE_COUNT, MAX_DEPTH, MAX_KEY_BYTES, MAX_SEQUENCE, UpdateError};
 
 /// New nodes are hashed once this many are pending, while they are still in the L2 cache.
@@ -21,13 +25,31 @@ impl Forest {
     ///
     /// `updates` may be in any order. Of several with one key, the last applies.
     pub fn update<K: AsRef<[u8]>>(&mut self, root: Root, updates: &[(K, Leaf)]) -> Result<Root, UpdateError> {
-        let changes = updates.iter().zip(0..).map(|((key, leaf), index)| Change {
-            key: key.as_ref(),
-            leaf,
-            index,
-            divergence: None,
-        });
-        self.apply_changes(root, changes.collect())
+        let mut changes = sort_updates(updates);
+        if changes.is_empty() {
+            return Ok(self.retain(root));
+        }
+        changes.iter().try_for_each(Change::check_limits)?;
+        if !self.nodes.has_capacity(changes.iter().map(|change| change.key.len())) {
+            return Err(UpdateError::ForestFull);
+        }
+        self.nodes.process_releases(changes.len() * RELEASE_BUDGET_PER_KEY);
+        let keys: Vec<_> = changes.iter().map(|change| change.key).collect();
+
+        let mut merge =
+            Merge { nodes: &mut self.nodes, dirty: &mut self.dirty, keys: &keys, too_deep_key: None };
+        let top = match root.0 {
+            Some(id) => merge.merge_subtree(None, id, &mut changes, 0),
+            None => merge.build_subtree(&changes, 0),
+        };
+        let too_deep_key = merge.too_deep_key;
+        self.dirty.hash_nodes(&mut self.nodes, &keys);
+        let new_root = Root(Some(top.id));
+        if let Some(key) = too_deep_key {
+            self.release(new_root);
+            return Err(UpdateError::TooDeep { key: key.to_vec() });
+        }
+        Ok(new_root)
     }
 
     /// Builds a tree from a stream of leaves. Any order is correct; key order is fastest.
@@ -45,42 +67,12 @@ impl Forest {
         }
         Ok(root)
     }
-
-    fn apply_changes(&mut self, root: Root, mut changes: Vec<Change<'_>>) -> Result<Root, UpdateError> {
-        if changes.is_empty() {
-            return Ok(self.retain(root));
-        }
-        changes.iter().try_for_each(Change::check_limits)?;
-        if !self.nodes.has_capacity(changes.iter().map(|change| change.key.len())) {
-            return Err(UpdateError::ForestFull);
-        }
-        self.nodes.process_releases(changes.len() * RELEASE_BUDGET_PER_KEY);
-        let keys: Vec<_> = changes.iter().map(|change| change.key).collect();
-        changes
-            .sort_unstable_by(|first, second| first.key.cmp(second.key).then(second.index.cmp(&first.index)));
-        changes.dedup_by_key(|change| change.key);
-
-        let mut merge =
-            Merge { nodes: &mut self.nodes, dirty: &mut self.dirty, keys: &keys, too_deep_key: None };
-        let top = match root.0 {
-            Some(id) => merge.merge_subtree(id, &mut changes, 0),
-            None => merge.build_subtree(&changes, 0),
-        };
-        let too_deep_key = merge.too_deep_key;
-        self.dirty.hash_nodes(&mut self.nodes, &keys);
-        let new_root = Root(Some(top.id));
-        if let Some(key) = too_deep_key {
-            self.release(new_root);
-            return Err(UpdateError::TooDeep { key: key.to_vec() });
-        }
-        Ok(new_root)
-    }
 }
 
 struct Change<'a> {
     key: &'a [u8],
-    leaf: &'a Leaf,
-    /// The index in the caller's batch.
+    leaf: Leaf,
+    /// The index among the sorted changes.
     index: u32,
     /// The first bit in which `key` differs from its nearest leaf in the old version, once known.
     divergence: Option<BitIndex>,
@@ -88,7 +80,7 @@ struct Change<'a> {
 
 impl Change<'_> {
     fn check_limits(&self) -> Result<(), UpdateError> {
-        let Leaf { sequence, byte_count, .. } = *self.leaf;
+        let Leaf { sequence, byte_count, .. } = self.leaf;
         if self.key.len() > MAX_KEY_BYTES {
             return Err(UpdateError::KeyTooLong { key: self.key.to_vec() });
         }
@@ -108,39 +100,60 @@ struct Merge<'a, 'k> {
 }
 
 impl<'k> Merge<'_, 'k> {
-    /// Merges the sorted `changes`, whose keys all descend to `id`, into that subtree.
+    /// Merges the sorted `changes`, whose keys all descend to `id`, into that subtree. `parent` is
+    /// the parent of `id` in the old version.
     #[inline(always)]
-    fn merge_subtree(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+    fn merge_subtree(
+        &mut self,
+        parent: Option<NodeId>,
+        id: NodeId,
+        changes: &mut [Change<'k>],
+        depth: usize,
+    ) -> Subtree {
         if changes.is_empty() || self.too_deep_key.is_some() {
             return Subtree::from_hashed(self.nodes.retain(id));
         }
-        self.merge_changes(id, changes, depth)
+        self.merge_changes(parent, id, changes, depth)
     }
 
-    fn merge_changes(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+    fn merge_changes(
+        &mut self,
+        parent: Option<NodeId>,
+        id: NodeId,
+        changes: &mut [Change<'k>],
+        depth: usize,
+    ) -> Subtree {
         let divergence = self.get_divergence(id, changes);
         let Some(inner) = self.nodes.get_inner(id) else {
             let is_overwrite = divergence == NO_DIVERGENCE && changes.len() == 1;
             return if is_overwrite {
+                self.nodes.vacate_slot(parent, id);
                 self.build_subtree(changes, depth)
             } else {
-                self.insert_above(id, changes, depth)
+                self.insert_above(parent, id, changes, depth)
             };
         };
         let (split_bit, [left, right]) = (inner.split_bit(), inner.children);
         if divergence < split_bit
             || matches!(changes, [first, .., last] if find_divergence(first.key, last.key) < split_bit)
         {
-            return self.insert_above(id, changes, depth);
+            return self.insert_above(parent, id, changes, depth);
         }
         let (left_changes, right_changes) = changes.split_at_mut(count_left_changes(changes, split_bit));
-        let left = self.merge_subtree(left, left_changes, depth + 1);
-        let right = self.merge_subtree(right, right_changes, depth + 1);
+        let left = self.merge_subtree(Some(id), left, left_changes, depth + 1);
+        let right = self.merge_subtree(Some(id), right, right_changes, depth + 1);
+        self.nodes.vacate_slot(parent, id);
         self.join_children(split_bit, [left, right], changes[0].index)
     }
 
     /// Merges `changes` of which at least one lacks the prefix of `id`, and so needs a new parent for it.
-    fn insert_above(&mut self, id: NodeId, changes: &mut [Change<'k>], depth: usize) -> Subtree {
+    fn insert_above(
+        &mut self,
+        parent: Option<NodeId>,
+        id: NodeId,
+        changes: &mut [Change<'k>],
+        depth: usize,
+    ) -> Subtree {
         // The subtree covers an interval of keys, so the first or the last key leaves it earliest.
         let [first, last] =
             [0, changes.len() - 1].map(|index| (self.get_divergence(id, &mut changes[index..]), index));
@@ -151,8 +164,8 @@ impl<'k> Merge<'_, 'k> {
         }
         let (left, right) = changes.split_at_mut(count_left_changes(changes, split_bit));
         let children = match get_bit(new_key, split_bit) {
-            0 => [self.build_subtree(left, depth + 1), self.merge_subtree(id, right, depth + 1)],
-            _ => [self.merge_subtree(id, left, depth + 1), self.build_subtree(right, depth + 1)],
+            0 => [self.build_subtree(left, depth + 1), self.merge_subtree(parent, id, right, depth + 1)],
+            _ => [self.merge_subtree(parent, id, left, depth + 1), self.build_subtree(right, depth + 1)],
         };
         self.join_children(split_bit, children, changes[0].index)
     }
@@ -169,7 +182,7 @@ impl<'k> Merge<'_, 'k> {
             }
             self.too_deep_key.get_or_insert(last.key);
         }
-        Subtree::from_hashed(self.nodes.create_leaf(first.key, first.leaf))
+        Subtree::from_hashed(self.nodes.create_leaf(first.key, &first.leaf))
     }
 
     #[inline(always)]
@@ -197,6 +210,27 @@ impl<'k> Merge<'_, 'k> {
             change.divergence = Some(find_divergence(change.key, self.nodes.get_key(leaf)));
         }
     }
+}
+
+/// Returns the last update of each key, in key order.
+fn sort_updates<K: AsRef<[u8]>>(updates: &[(K, Leaf)]) -> Vec<Change<'_>> {
+    let get_key = |index: usize| updates[index].0.as_ref();
+    let shared_bit_count = (1..updates.len()).map(|index| find_divergence(get_key(0), get_key(index))).min();
+    let shared_byte_count = count_whole_bytes(shared_bit_count.unwrap_or(0));
+    // The eight bytes after the shared prefix decide most comparisons without a memory access.
+    let abbreviate_key = |index| {
+        let suffix = get_key(index).get(shared_byte_count..).unwrap_or_default();
+        decode_integer(&suffix[..suffix.len().min(8)]).swap_bytes()
+    };
+    let mut order: Vec<_> =
+        (0..updates.len()).map(|index| (abbreviate_key(index), get_key(index), Reverse(index))).collect();
+    order.sort_unstable();
+    order.dedup_by_key(|&mut (abbreviation, key, _)| (abbreviation, key));
+    let create_change = |((_, key, Reverse(source)), index)| {
+        let (_, leaf) = updates[source];
+        Change { key, leaf, index, divergence: None }
+    };
+    order.into_iter().zip(0..).map(create_change).collect()
 }
 
 /// The keys of `changes` must be sorted and share all bits before `split_bit`.

@@ -3,6 +3,7 @@
 use super::Proof;
 use super::encoding::Encoder;
 use super::page::{Edge, is_page_full};
+use crate::forest::descent::MAX_PREFETCHED_LEAVES;
 use crate::forest::nodes::{NodeId, Nodes};
 use crate::hashing::BatchHasher;
 use crate::key_bits::get_bit;
@@ -24,6 +25,7 @@ impl Forest {
             query,
             encoder: Encoder { bytes: Vec::with_capacity(INITIAL_CAPACITY) },
             locations: Vec::new(),
+            needs_prefetch: query.limit > 1,
             leaf_hasher: BatchHasher::default(),
             leaf_hash_offsets: Vec::new(),
         };
@@ -45,6 +47,8 @@ struct Prover<'a> {
     encoder: Encoder,
     /// One per entry of the page.
     locations: Vec<u64>,
+    /// False for a single entry, and within a subtree that is already prefetched.
+    needs_prefetch: bool,
     /// Pruned leaves are hashed together at the end and written at `leaf_hash_offsets`.
     leaf_hasher: BatchHasher,
     leaf_hash_offsets: Vec<usize>,
@@ -67,6 +71,11 @@ impl<'a> Prover<'a> {
             }
             return self.encoder.write_leaf(edge, key, &leaf);
         };
+        let needs_prefetch = self.needs_prefetch;
+        if needs_prefetch && summary.leaf_count <= MAX_PREFETCHED_LEAVES {
+            self.nodes.prefetch_subtree(id, |summary| self.query.excludes_summary(summary));
+            self.needs_prefetch = false;
+        }
         let key = known_key.unwrap_or_else(|| {
             // This descent also prefetches the nodes that the proof opens next.
             let [start, _] = edge.get_bounds(&self.query.range);
@@ -78,6 +87,7 @@ impl<'a> Prover<'a> {
         for (side, child_edge) in edge.split(&self.query.range, key, split_bit).into_iter().enumerate() {
             self.write_subtree(inner.children[side], child_edge, (side == key_side).then_some(key));
         }
+        self.needs_prefetch = needs_prefetch;
     }
 
     fn write_pruned(&mut self, id: NodeId, summary: &Summary) {
