@@ -12,8 +12,8 @@ use jesper_types::{Key, KeyRange, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, 
 use super::{RetentionReport, compute_cutoff};
 use crate::{Client, Consistency, Error, Namespace, ObjectResult, Snapshot};
 
-const BATCH_KEY_COUNT: usize = 256;
-const MAX_KEYS_IN_FLIGHT: usize = 16;
+const BATCH_KEY_COUNT: usize = 1024;
+const MAX_READS_IN_FLIGHT: usize = 256;
 
 impl Client {
     /// Removes the versions in one of this lab's namespaces that are past its retention period.
@@ -28,7 +28,7 @@ impl Client {
         while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
             let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, cutoff));
             let mut candidates: Vec<Vec<RecordHeader>> =
-                reads.buffered(MAX_KEYS_IN_FLIGHT).try_collect().await?;
+                reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
             candidates.retain(|versions| !versions.is_empty());
             if candidates.is_empty() {
                 continue;
@@ -41,7 +41,7 @@ impl Client {
             }
             let mut writes = stream::iter(candidates)
                 .map(|versions| self.expire_versions(versions))
-                .buffer_unordered(MAX_KEYS_IN_FLIGHT);
+                .buffer_unordered(BATCH_KEY_COUNT);
             while let Some((version_count, byte_count)) = writes.try_next().await? {
                 report.version_count += version_count;
                 report.byte_count += byte_count;

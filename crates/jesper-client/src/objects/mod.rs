@@ -32,6 +32,7 @@ pub(crate) use manifest::{ManifestCursor, ManifestStep};
 pub use namespace::{Namespace, Visibility};
 pub use part::Part;
 pub use read::{GetOptions, Version, VersionState};
+use tokio::sync::Semaphore;
 pub use upload::{PendingUpload, Upload};
 pub use value::Object;
 pub use write::{PutOptions, Saved, StagedValue};
@@ -47,9 +48,14 @@ pub const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 #[derive(Clone)]
 pub struct Client {
     records: RecordClient,
+    /// The session for chunks, parts and upload markers. Callers see them only through a manifest, which
+    /// `records` reads and which fixes their hashes, so their watermarks stay in memory and cost no fsync.
+    upload_records: RecordClient,
     data_keys: Arc<DataKeys>,
     /// The own lab's namespaces that this client has seen. A visibility never changes.
     visibilities: Arc<parking_lot::RwLock<HashMap<String, Visibility>>>,
+    /// Bounds the chunk purges of any number of concurrent removals.
+    upload_purge_permits: Arc<Semaphore>,
     inline_limit: usize,
 }
 
@@ -64,8 +70,14 @@ impl Client {
     }
 
     pub fn new(records: RecordClient, data_keys: DataKeys) -> Self {
-        let data_keys = Arc::new(data_keys);
-        Self { records, data_keys, visibilities: Arc::default(), inline_limit: DEFAULT_INLINE_LIMIT }
+        Self {
+            upload_records: records.new_session(),
+            records,
+            data_keys: Arc::new(data_keys),
+            visibilities: Arc::default(),
+            upload_purge_permits: Arc::new(Semaphore::new(remove::MAX_UPLOAD_PURGES_IN_FLIGHT)),
+            inline_limit: DEFAULT_INLINE_LIMIT,
+        }
     }
 
     /// Returns a client with its own empty watermarks: see [`RecordClient::new_session`].
@@ -76,7 +88,7 @@ impl Client {
     /// Replaces the record layer by another one of the same lab, such as one with its own connections.
     pub fn with_records(self, records: RecordClient) -> Self {
         assert_eq!(records.lab(), self.lab(), "records belongs to another lab");
-        Self { records, ..self }
+        Self { upload_records: records.new_session(), records, ..self }
     }
 
     /// Lowers the inline limit from [`DEFAULT_INLINE_LIMIT`]. That spreads smaller values over shards, at

@@ -48,7 +48,7 @@ impl Upload {
     pub async fn save_part(&self, number: u32, part: &Part) -> ObjectResult<()> {
         let key = self.chunk_keys.build_key(0, format_args!("{PART_RECORD_PREFIX}{number:010}"));
         let value = encode(&(number, part.upload_id, &part.references, part.metadata.encrypt(&self.cipher)?));
-        self.client.records.put(key, value).await?;
+        self.client.upload_records.put(key, value).await?;
         Ok(())
     }
 
@@ -63,7 +63,7 @@ impl Upload {
         };
         let range = KeyRange::prefix(self.chunk_keys.build_key(0, PART_RECORD_PREFIX).as_bytes());
         let mut pages =
-            self.client.records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
+            self.client.upload_records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
         let mut parts = BTreeMap::new();
         while let Some(page) = pages.try_next().await? {
             for record in &page.records {
@@ -140,7 +140,7 @@ impl Upload {
         size: u64,
         is_index: bool,
     ) -> ObjectResult<ChunkReference> {
-        let records = &self.client.records;
+        let records = &self.client.upload_records;
         let mut names = (0..STRIPE_COUNT).map(|offset| ChunkName {
             stripe: (part_id as u8).wrapping_add(index as u8).wrapping_add(offset) % STRIPE_COUNT,
             part_id,

@@ -15,6 +15,8 @@ use super::write::{MAX_CONFLICT_ATTEMPTS, require_writable};
 use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
 use crate::{Consistency, Error};
 
+pub(super) const MAX_UPLOAD_PURGES_IN_FLIGHT: usize = 32;
+/// The limit for each upload.
 const MAX_CHUNK_PURGES_IN_FLIGHT: usize = 128;
 
 impl Client {
@@ -89,6 +91,7 @@ impl Client {
         chunk_keys: &ChunkKeys,
         kept_part_ids: &HashSet<u64>,
     ) -> ObjectResult<u64> {
+        let _permit = self.upload_purge_permits.acquire().await.expect("the semaphore is never closed");
         let purge_chunk = |header: RecordHeader| async move {
             if ChunkKeys::parse_part_id(&header.key).is_some_and(|part_id| kept_part_ids.contains(&part_id)) {
                 return Ok(0);

@@ -70,8 +70,10 @@ impl Client {
     /// Returns the upload `id` of `key`, unless it is completed or aborted.
     pub async fn resume_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Upload> {
         let marker_key = build_marker_key(key.namespace(), id);
-        let page =
-            self.records.get_version(self.lab(), &marker_key, OPEN_VERSION, ReadOptions::default()).await?;
+        let page = self
+            .upload_records
+            .get_version(self.lab(), &marker_key, OPEN_VERSION, ReadOptions::default())
+            .await?;
         let marker = page.get_live().and_then(|record| Marker::from_header(&record.header));
         let marker = marker.filter(|marker| marker.key == *key && marker.state != State::Aborted);
         let mut upload = self.attach_upload(marker.ok_or(ObjectError::UploadNotOpen(id))?)?;

@@ -111,7 +111,8 @@ impl Object {
         let upload_id = self.info.upload_id.expect("only a chunked value has a manifest");
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
         let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
-        match self.client.records.get(self.info.owner, &key, options).await?.into_inner().records.pop() {
+        match self.client.upload_records.get(self.info.owner, &key, options).await?.into_inner().records.pop()
+        {
             Some(record) if !record.header.is_live => {
                 let (key, version) = (self.info.key().clone(), self.info.header.version);
                 Err(ObjectError::Missing { key, state: MissingState::Purged, version })

@@ -96,9 +96,9 @@ impl Client {
         operation: Operation,
         condition: Condition,
     ) -> Result<Saved, Error> {
-        self.records
-            .write(key.clone(), operation, WriteOptions { condition, ..WriteOptions::default() })
-            .await
+        let is_upload_record = matches!(key.namespace(), CHUNKS_NAMESPACE | UPLOADS_NAMESPACE);
+        let records = if is_upload_record { &self.upload_records } else { &self.records };
+        records.write(key.clone(), operation, WriteOptions { condition, ..WriteOptions::default() }).await
     }
 
     pub(super) async fn resolve_visibility(

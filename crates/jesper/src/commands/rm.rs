@@ -14,8 +14,8 @@ use crate::output::escape_control_characters;
 use crate::rows::print_saved;
 
 const MAX_DELETES_IN_FLIGHT: usize = 4096;
-/// Each purge can have many chunk purges in flight.
-const MAX_PURGES_IN_FLIGHT: usize = 256;
+/// Each purge holds its key's history in memory.
+const MAX_PURGES_IN_FLIGHT: usize = 2048;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -89,8 +89,8 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
     let removals = headers.map_ok(|header| async move {
         let saved = match (arguments.dry_run, arguments.purge) {
             (true, _) => None,
-            (false, true) => Some(client.purge(&header.key).await?),
-            (false, false) => Some(client.delete(&header.key).await?),
+            (false, true) => Some(Box::pin(client.purge(&header.key)).await?),
+            (false, false) => Some(Box::pin(client.delete(&header.key)).await?),
         };
         Ok((header.key, saved))
     });

@@ -55,6 +55,10 @@ impl FileAttributes {
         Metadata { system, ..Metadata::default() }
     }
 
+    pub fn has_size_and_time(&self, size: u64, modified: Option<SystemTime>) -> bool {
+        (self.size, self.modified) == (size, modified)
+    }
+
     /// Returns whether the file at `path`, which has the attributes `file`, holds this object's bytes.
     pub fn matches_file(&self, path: &Path, file: &Self, compares_checksum: bool) -> io::Result<bool> {
         if self.size != file.size {

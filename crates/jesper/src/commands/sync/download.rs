@@ -96,7 +96,7 @@ impl Downloader {
     async fn download_file(self: Arc<Self>, info: ObjectInfo, key_suffix: Arc<[u8]>) -> Result<Outcome> {
         let attributes = FileAttributes::from_object(&info);
         let (downloader, suffix) = (self.clone(), key_suffix.clone());
-        if run_blocking(move || downloader.is_up_to_date(&suffix, &attributes)).await? {
+        if run_blocking(info.size, move || downloader.is_up_to_date(&suffix, &attributes)).await? {
             return Ok(Outcome::Unchanged);
         }
         if self.options.dry_run {
@@ -105,7 +105,7 @@ impl Downloader {
         let version_id = hex::encode(&info.header.compute_hash()[..16]);
         let object = self.client.open_object(info).await?;
         let runtime = tokio::runtime::Handle::current();
-        run_blocking(move || {
+        run_blocking(attributes.size, move || {
             let mut partial = PartialFile::open(
                 prepare_destination(&self.directory, &key_suffix)?,
                 &version_id,
@@ -201,7 +201,7 @@ async fn delete_extra_files(
         let name = entry.path().strip_prefix(directory)?.as_os_str().as_bytes();
         if entry.file_type().is_file() && !key_suffixes.contains(name) {
             let path = entry.path().to_owned();
-            let deletion = run_blocking(move || {
+            let deletion = run_blocking(0, move || {
                 if !is_dry_run {
                     fs::remove_file(path)?;
                 }

@@ -9,13 +9,14 @@ mod paths;
 mod upload;
 
 use std::ffi::{OsStr, OsString};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use indicatif::ProgressBar;
 use jesper_client::{Address, CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, ObjectError};
 pub use paths::prepare_destination;
 use serde::Serialize;
+use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -26,8 +27,9 @@ use crate::progress::create_byte_progress;
 
 /// The most file bytes that all concurrent transfers together hold.
 const MAX_BYTES_IN_FLIGHT: usize = 4 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
-/// Each download holds one of tokio's 512 blocking threads, and the client's watermarks need others.
-const MAX_TRANSFERS: i64 = 384;
+const MAX_TRANSFERS: i64 = 4096;
+/// With a thread per small file, wake-ups and directory locks take most of the CPU time.
+const SMALL_FILE_THREAD_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -57,7 +59,7 @@ struct Options {
     #[arg(short = 'L', long)]
     follow_symlinks: bool,
     /// Number of files to transfer concurrently
-    #[arg(long, value_name = "N", default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..=MAX_TRANSFERS))]
+    #[arg(long, value_name = "N", default_value_t = 2048, value_parser = clap::value_parser!(u16).range(1..=MAX_TRANSFERS))]
     transfers: u16,
 }
 
@@ -228,7 +230,24 @@ fn parse_address(argument: &OsStr) -> Result<Option<Address>> {
     .transpose()
 }
 
-/// Runs file system calls outside the async worker threads.
-async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(function).await?
+/// Runs the file system calls for a file of `file_size` bytes outside the async worker threads. A large
+/// file gets its own thread, and [`MAX_BYTES_IN_FLIGHT`] limits the number of those.
+async fn run_blocking<T: Send + 'static>(
+    file_size: u64,
+    function: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    static SMALL_FILE_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+        let runtime =
+            runtime::Builder::new_current_thread().max_blocking_threads(SMALL_FILE_THREAD_COUNT).build();
+        runtime.expect("a runtime without drivers needs no system resource")
+    });
+    match is_small_file(file_size) {
+        true => SMALL_FILE_THREADS.spawn_blocking(function).await?,
+        false => tokio::task::spawn_blocking(function).await?,
+    }
+}
+
+/// Returns whether a file of `size` bytes fits one record.
+fn is_small_file(size: u64) -> bool {
+    size < CHUNK_BYTES as u64
 }

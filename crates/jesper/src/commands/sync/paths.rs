@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, bail, ensure};
 
@@ -16,6 +17,7 @@ pub struct SourceFile {
     /// The path relative to the source directory.
     pub key_suffix: Vec<u8>,
     pub size: u64,
+    pub modified: Option<SystemTime>,
 }
 
 /// The result of [`scan_directory`].
@@ -65,8 +67,9 @@ pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan>
             scan.ignored.push((entry.into_path(), "it is an unfinished download"));
         } else {
             let key_suffix = entry.path().strip_prefix(&root)?.as_os_str().as_bytes().to_vec();
-            let size = entry.metadata().map_or(0, |metadata| metadata.len());
-            scan.files.push(SourceFile { path: entry.into_path(), key_suffix, size });
+            let (size, modified) =
+                entry.metadata().map_or((0, None), |metadata| (metadata.len(), metadata.modified().ok()));
+            scan.files.push(SourceFile { path: entry.into_path(), key_suffix, size, modified });
         }
     }
     scan.files.sort_unstable_by(|left, right| left.key_suffix.cmp(&right.key_suffix));
