@@ -9,17 +9,21 @@ use std::time::{Duration, Instant};
 use jesper_types::PublicKey;
 
 const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
-/// The interval grows while the thread spends more than this share of the time runnable without a CPU.
-const TOLERATED_WAIT_SHARE: f64 = 0.02;
+/// The interval grows while the thread spends more than this share of the time runnable without a CPU: the first on
+/// a machine with idle time, where waits are short and harmless, and the second on a busy one.
+const TOLERATED_WAIT_SHARES: [f64; 2] = [0.25, 0.02];
+/// The machine's CPU utilizations at which the two shares apply.
+const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
 const INTERVAL_OFFSET: Duration = Duration::from_millis(1);
-/// A write waits for up to four rounds.
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(30);
+/// A write waits for up to [`ROUNDS_PER_COMMIT`] rounds at the writer, and for up to three more until it is saved.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+/// A commit costs ten messages whatever its size, and only writes wait for it. The half absorbs jitter.
+pub const ROUNDS_PER_COMMIT: f64 = 3.5;
 /// The allowed interval rises from zero to its maximum between these event rates per second.
-const MIN_EVENT_RATE: f64 = 500.0;
-const FULL_EVENT_RATE: f64 = 2500.0;
+const EVENT_RATES: [f64; 2] = [300.0, 1200.0];
 /// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
 const MIN_SENDER_COUNT: u32 = 8;
 /// Above this mean size, the cost per byte outweighs the cost per round.
@@ -59,21 +63,28 @@ impl BatchPacer {
     }
 
     /// Returns the least time from the start of this round, `now`, to the start of the next one.
-    pub fn compute_round_interval(&mut self, now: Instant, read_totals: impl FnOnce() -> Totals) -> Duration {
+    pub fn compute_round_interval(
+        &mut self,
+        now: Instant,
+        cpu_percent: u8,
+        read_totals: impl FnOnce() -> Totals,
+    ) -> Duration {
         let elapsed = now - self.window_started_at;
         if elapsed < MEASUREMENT_WINDOW {
             return self.round_interval;
         }
         let event_rate = self.event_count as f64 / elapsed.as_secs_f64();
-        let load = ((event_rate - MIN_EVENT_RATE) / (FULL_EVENT_RATE - MIN_EVENT_RATE)).clamp(0.0, 1.0);
+        let load = interpolate_linearly(event_rate, EVENT_RATES, [0.0, 1.0]);
         let totals = (load > 0.0 && self.sender_bits.count_ones() >= MIN_SENDER_COUNT).then(read_totals);
         let mut round_interval = Duration::ZERO;
         if let Some((first, last)) = self.totals.zip(totals)
             && last.network_bytes - first.network_bytes <= self.event_count * MAX_BYTES_PER_EVENT
         {
             let wait_share = last.cpu_wait.saturating_sub(first.cpu_wait).div_duration_f64(elapsed);
+            let tolerated_share =
+                interpolate_linearly(cpu_percent.into(), CPU_PERCENTS, TOLERATED_WAIT_SHARES);
             let factor =
-                (wait_share / TOLERATED_WAIT_SHARE).sqrt().clamp(MAX_DECAY_PER_WINDOW, MAX_GROWTH_PER_WINDOW);
+                (wait_share / tolerated_share).sqrt().clamp(MAX_DECAY_PER_WINDOW, MAX_GROWTH_PER_WINDOW);
             let scaled =
                 (self.round_interval + INTERVAL_OFFSET).mul_f64(factor).saturating_sub(INTERVAL_OFFSET);
             round_interval = scaled.min(MAX_ROUND_INTERVAL.mul_f64(load));
@@ -89,6 +100,11 @@ pub fn read_cpu_wait() -> Duration {
     Duration::from_nanos(text.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0))
 }
 
+/// Maps `input` linearly from the range `inputs`, to which it is clamped, to the range `outputs`.
+fn interpolate_linearly(input: f64, inputs: [f64; 2], outputs: [f64; 2]) -> f64 {
+    outputs[0] + (outputs[1] - outputs[0]) * ((input - inputs[0]) / (inputs[1] - inputs[0])).clamp(0.0, 1.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -97,22 +113,27 @@ mod tests {
     fn only_frequent_small_events_from_many_senders_on_a_contended_cpu_add_delay() {
         let (mut now, mut totals) = (Instant::now(), Totals::default());
         let mut pacer = BatchPacer::new(now);
-        let mut run_windows = |event_count: u64, sender_count: u64, event_bytes: u64, cpu_wait_ms: u64| {
-            for _ in 0..30 {
-                (0..event_count)
-                    .for_each(|index| pacer.record_event(&PublicKey([(index % sender_count) as u8; 32])));
-                now += MEASUREMENT_WINDOW;
-                totals.cpu_wait += Duration::from_millis(cpu_wait_ms);
-                totals.network_bytes += event_count * event_bytes;
-                pacer.compute_round_interval(now, || totals);
-            }
-            pacer.round_interval
-        };
-        for (events, senders, bytes, wait_ms) in
-            [(20, 20, 100, 9), (1000, 6, 100, 9), (1000, 50, 1 << 20, 9), (1000, 50, 100, 1)]
-        {
-            assert_eq!(run_windows(1000, 50, 100, 9), MAX_ROUND_INTERVAL);
-            assert_eq!(run_windows(events, senders, bytes, wait_ms), Duration::ZERO);
+        let mut run_windows =
+            |event_count: u64, sender_count: u64, event_bytes: u64, cpu_wait_ms: u64, cpu_percent: u8| {
+                for _ in 0..30 {
+                    (0..event_count)
+                        .for_each(|index| pacer.record_event(&PublicKey([(index % sender_count) as u8; 32])));
+                    now += MEASUREMENT_WINDOW;
+                    totals.cpu_wait += Duration::from_millis(cpu_wait_ms);
+                    totals.network_bytes += event_count * event_bytes;
+                    pacer.compute_round_interval(now, cpu_percent, || totals);
+                }
+                pacer.round_interval
+            };
+        for (events, senders, bytes, wait_ms, cpu_percent) in [
+            (20, 20, 100, 9, 90),
+            (1000, 6, 100, 9, 90),
+            (1000, 50, 1 << 20, 9, 90),
+            (1000, 50, 100, 1, 90),
+            (1000, 50, 100, 9, 50),
+        ] {
+            assert_eq!(run_windows(1000, 50, 100, 9, 90), MAX_ROUND_INTERVAL);
+            assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
     }
 }

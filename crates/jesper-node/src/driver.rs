@@ -12,7 +12,7 @@ use jesper_store::WriteBatch;
 use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
-use crate::batching::{BatchPacer, Totals, read_cpu_wait};
+use crate::batching::{BatchPacer, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
 use crate::cpu_monitor::CpuMonitor;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
@@ -41,8 +41,8 @@ pub struct Driver<I> {
     /// The unanswered requests by token, with their arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (Responder, Timestamp)>,
     next_token: u64,
-    /// The transport names a peer by its key alone.
-    peer_labs: foldhash::HashMap<PublicKey, LabId>,
+    /// The lab and address of each peer that was sent a message. The transport names a peer by its key alone.
+    peers: foldhash::HashMap<PublicKey, (LabId, String)>,
     /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
@@ -74,7 +74,7 @@ impl<I: Interceptor> Driver<I> {
             is_writing: false,
             responders: foldhash::HashMap::default(),
             next_token: 0,
-            peer_labs: foldhash::HashMap::default(),
+            peers: foldhash::HashMap::default(),
             failed_sends: Vec::new(),
             stopping_since: None,
         })
@@ -86,13 +86,14 @@ impl<I: Interceptor> Driver<I> {
         let mut events = Vec::new();
         loop {
             let round_started_at = Instant::now();
-            self.core.set_cpu_percent(self.cpu_monitor.measure_cpu_percent(round_started_at));
+            let cpu_percent = self.cpu_monitor.measure_cpu_percent(round_started_at);
+            self.core.set_cpu_percent(cpu_percent);
             self.inbox.take_events(&mut events);
             self.run_round(events.drain(..))?;
-            let round_interval = self.pacer.compute_round_interval(round_started_at, || Totals {
-                cpu_wait: read_cpu_wait(),
-                network_bytes: count_network_bytes(&self.endpoint),
+            let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
+                Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
+            self.core.set_commit_interval(round_interval.mul_f64(ROUNDS_PER_COMMIT));
             if self.is_handover_finished() {
                 run_ready_tasks().await;
                 return Ok(());
@@ -132,6 +133,9 @@ impl<I: Interceptor> Driver<I> {
             self.membership_generation = membership.generation();
             self.authenticator.set_membership(membership.clone());
             self.services.set_membership(membership.clone());
+            for (&key, (lab, address)) in &mut self.peers {
+                *address = membership.get_node_address(&NodeId { lab: *lab, key }).unwrap_or_default().into();
+            }
         }
         let flushed_at = get_system_time();
         while let Some(output) = self.core.poll_output() {
@@ -156,7 +160,7 @@ impl<I: Interceptor> Driver<I> {
                 self.handle_request(now, principal, request, responder)
             }
             Event::LinkDown(key) => {
-                if let Some(&lab) = self.peer_labs.get(&key) {
+                if let Some(&(lab, _)) = self.peers.get(&key) {
                     self.core.handle_link_down(now, NodeId { lab, key });
                 }
             }
@@ -204,8 +208,14 @@ impl<I: Interceptor> Driver<I> {
 
     fn send_message(&mut self, node: NodeId, message: PeerMessage) {
         let Some(message) = self.interceptor.intercept_outgoing_message(node, message) else { return };
-        self.peer_labs.insert(node.key, node.lab);
-        let address = self.core.membership().get_node_address(&node).unwrap_or_default();
+        let find_peer =
+            || (node.lab, self.core.membership().get_node_address(&node).unwrap_or_default().into());
+        let peer = self.peers.entry(node.key).or_insert_with(find_peer);
+        // A lab can list another lab's key as a node of its own.
+        if peer.0 != node.lab {
+            *peer = find_peer();
+        }
+        let address = &peer.1;
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
         match self.endpoint.send_message(Target { key: node.key.0, address }, lane, &message) {
             Ok(()) => return,

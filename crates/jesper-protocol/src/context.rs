@@ -63,6 +63,9 @@ pub(crate) struct Context {
     pub pending_write_bytes: usize,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
+    /// The least time between two flushes that commit writes, so that all shards share one signature and one sync.
+    pub commit_interval: u64,
+    pub committed_at: Timestamp,
     pub is_stopping: bool,
 }
 
@@ -96,6 +99,8 @@ impl Context {
             transfer_budget: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,
+            commit_interval: 0,
+            committed_at: 0,
             is_stopping: false,
         }
     }

@@ -129,7 +129,7 @@ impl CertifiedHead {
 
     /// Returns claims that, if all of them hold, establish the head's signature and every receipt.
     /// Returns `None` if a signer, a member index or the length of a signature's path is invalid.
-    pub(crate) fn list_claims(
+    pub fn list_claims(
         &self,
         descriptor: &Descriptor,
         membership: &Membership,

@@ -29,6 +29,8 @@ use crate::{
 };
 
 const TICK_INTERVAL: u64 = 100 * MILLISECOND;
+/// The tails that become due within this time share one batch verification.
+const SETTLE_ROUND_INTERVAL: u64 = SECOND;
 
 /// All protocol state of one node process.
 pub struct Core {
@@ -43,6 +45,7 @@ pub struct Core {
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
     ticked_at: Timestamp,
+    settled_at: Timestamp,
     commit_deadline: Option<Timestamp>,
     has_background_work: bool,
 }
@@ -71,6 +74,7 @@ impl Core {
             inbox: Vec::new(),
             dirty: BTreeSet::new(),
             ticked_at: 0,
+            settled_at: 0,
             commit_deadline: None,
             has_background_work: false,
         };
@@ -166,6 +170,11 @@ impl Core {
         self.context.cpu_percent = cpu_percent;
     }
 
+    /// Sets the least time between two flushes that commit writes. A full commit does not wait.
+    pub fn set_commit_interval(&mut self, interval: std::time::Duration) {
+        self.context.commit_interval = interval.as_micros() as u64;
+    }
+
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
     pub fn begin_shutdown(&mut self, now: Timestamp) {
         (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);
@@ -230,6 +239,9 @@ impl Core {
         self.rollback.handle_tick(context);
         self.auditor.handle_tick(context, &self.shards);
         self.balancer.handle_tick(context, &self.shards);
+        if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
+            LocalShard::settle_due_tails(context, self.shards.values_mut());
+        }
         // The shards with the fewest reachable copies use the transfer budget first.
         let mut shards: Vec<_> = self.shards.values_mut().collect();
         shards.sort_by_cached_key(|local| {
@@ -285,8 +297,12 @@ impl Core {
         }
         let mut commits = Vec::new();
         self.for_each_dirty(|local, context| commits.extend(local.stage_commit(context)));
+        let context = &mut self.context;
+        if !commits.is_empty() && context.has_elapsed(context.committed_at, context.commit_interval) {
+            context.committed_at = context.now;
+        }
         digests.extend(commits.iter().map(|commit| commit.staged.head.compute_digest(&pool)));
-        let mut signatures = self.context.key.sign_digests(&digests).into_iter();
+        let mut signatures = context.verifier.sign_digests(&context.key, &digests).into_iter();
         for ((shard, counter, member_index), signature) in receipts.into_iter().zip(&mut signatures) {
             let local = self.shards.get_mut(&shard).expect("no shard closes while statements are signed");
             local.handle_own_receipt(&mut self.context, counter, Receipt { member_index, signature });

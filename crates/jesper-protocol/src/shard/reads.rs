@@ -94,6 +94,8 @@ impl LocalShard {
         if Some(needed) > certified_counter {
             self.request_certificate(context, needed.sequence);
         }
+        self.tail.has_hot_reads |=
+            needed.sequence == self.tail.requested_sequence && Some(needed) == self.get_last_counter(context);
         if Some(read.get_awaited_counter()) <= certified_counter {
             self.serve_read(context, &read);
         } else if self.waiting_reads.len() < MAX_WAITING_READS {
@@ -143,7 +145,7 @@ impl LocalShard {
         }
     }
 
-    fn request_certificate(&mut self, context: &mut Context, sequence: u64) {
+    pub(super) fn request_certificate(&mut self, context: &mut Context, sequence: u64) {
         if sequence > self.tail.requested_sequence
             && let Some(head) = self.get_voting_head(context)
         {

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Verifying a certificate costs more than replaying a small commit, so the tail settles in batches.
-const SETTLE_INTERVAL: u64 = 2 * SECOND;
+const SETTLE_INTERVAL: u64 = 10 * SECOND;
 const SETTLE_COMMIT_COUNT: u64 = 64;
 const SETTLE_BYTES: usize = 1 << 20;
 /// Bounds the memory that an owner who never sends certificates can occupy.
@@ -38,6 +38,10 @@ pub(super) struct Tail {
     pub last_receipt: Option<(Counter, Receipt)>,
     /// The highest sequence for which a certificate was requested from the writer.
     pub requested_sequence: u64,
+    /// Whether a read needed the latest commit, so that one will probably need the next commit's certificate.
+    pub has_hot_reads: bool,
+    /// The last commit that opens a term or removes values. It settles without waiting for [`SETTLE_INTERVAL`].
+    urgent_sequence: Option<u64>,
     unsettled_bytes: usize,
     settled_at: Timestamp,
     size_reported_at: Timestamp,
@@ -115,6 +119,10 @@ impl LocalShard {
         if let Some(signer) = self.get_state(context).last_head().map(|head| head.signer.node) {
             self.send(context, signer, ShardMessage::Receipt { counter, receipt });
         }
+        // The request then shares the receipt's packet.
+        if std::mem::take(&mut self.tail.has_hot_reads) {
+            self.request_certificate(context, counter.sequence);
+        }
     }
 
     /// Appends `commit`, whose signature is verified. `anchor_term` is the term of a validated term
@@ -171,6 +179,11 @@ impl LocalShard {
         context.ledger.append_commit(commit)?;
         context.counters.replayed_commits += 1;
         self.tail.unsettled_bytes += byte_count;
+        let is_removal =
+            |mutation: &Mutation| matches!(mutation.operation, Operation::Purge | Operation::Expire { .. });
+        if opens_term(commit) || commit.body.mutations().iter().any(is_removal) {
+            self.tail.urgent_sequence = Some(counter.sequence);
+        }
         self.receipt_last_head(context);
         Ok(())
     }
@@ -336,6 +349,25 @@ impl LocalShard {
         }
     }
 
+    /// Settles the tails that are due, with one batch verification for all their certificates.
+    pub fn settle_due_tails<'a>(context: &mut Context, shards: impl Iterator<Item = &'a mut Self>) {
+        let (mut due_shards, mut claims) = (Vec::new(), Vec::new());
+        for local in shards {
+            if let Some(certified) = &local.tail.certified
+                && (local.tail.urgent_sequence >= Some(local.get_settled_length(context))
+                    || context.has_elapsed(local.tail.settled_at, SETTLE_INTERVAL))
+                && !local.catch_up.is_importing()
+            {
+                let new_claims =
+                    certified.list_claims(local.descriptor(), &context.membership, &context.verifier);
+                claims.extend(new_claims.unwrap_or_default());
+                due_shards.push(local);
+            }
+        }
+        context.verifier.verify_batch(claims);
+        due_shards.into_iter().for_each(|local| local.settle_tail(context));
+    }
+
     pub(super) fn settle_tail(&mut self, context: &mut Context) {
         if let Some(certified) = self.tail.certified.take() {
             self.accept_certificate(context, &certified);
@@ -343,9 +375,6 @@ impl LocalShard {
     }
 
     pub(super) fn tick_tail(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        if context.has_elapsed(self.tail.settled_at, SETTLE_INTERVAL) && !self.catch_up.is_importing() {
-            self.settle_tail(context);
-        }
         let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
         if is_member
             && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL)

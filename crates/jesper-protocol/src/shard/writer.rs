@@ -133,10 +133,12 @@ impl LocalShard {
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
         let interval = compute_commit_interval(writer.latency, context.cpu_percent, self.queue.len());
-        let previous = writer.pipeline.back().filter(|pending| {
-            !self.queue.has_full_commit() && !context.has_elapsed(pending.signed_at, interval)
+        let previous = writer.pipeline.back().map(|pending| (pending.signed_at, interval));
+        let pauses = previous.into_iter().chain([(context.committed_at, context.commit_interval)]);
+        let pauses = pauses.filter(|&(start, duration)| {
+            !self.queue.has_full_commit() && !context.has_elapsed(start, duration)
         });
-        Some(previous.map_or(context.now, |pending| pending.signed_at + interval))
+        Some(pauses.map(|(start, duration)| start + duration).fold(context.now, u64::max))
     }
 
     /// Returns the next commit of this node as candidate or writer, if one is due.
