@@ -1,19 +1,19 @@
 //! The event loop. Each round feeds all input to the core, flushes it once, and hands its output to the
-//! connections and the disk thread.
+//! connections and the disk threads.
 
 use std::pin::pin;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use jesper_net::{Endpoint, Lane, NetError, Responder, Target};
 use jesper_protocol::{Core, Output, PeerMessage};
-use jesper_store::WriteBatch;
 use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
 use crate::batching::{BatchPacer, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
 use crate::cpu_monitor::CpuMonitor;
+use crate::disk_threads::DiskThreads;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::services::Services;
@@ -36,8 +36,7 @@ pub struct Driver<I> {
     metrics: Metrics,
     pacer: BatchPacer,
     cpu_monitor: CpuMonitor,
-    write_batches: mpsc::Sender<WriteBatch>,
-    is_writing: bool,
+    disk_threads: DiskThreads,
     /// The unanswered requests by token, with their arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (Responder, Timestamp)>,
     next_token: u64,
@@ -60,7 +59,7 @@ impl<I: Interceptor> Driver<I> {
     ) -> io::Result<Self> {
         let metrics = Metrics::new();
         Ok(Self {
-            write_batches: spawn_disk_thread(inbox.clone(), metrics.clone())?,
+            disk_threads: DiskThreads::spawn(&inbox, metrics.clone())?,
             membership_generation: core.membership().generation(),
             core,
             endpoint,
@@ -71,7 +70,6 @@ impl<I: Interceptor> Driver<I> {
             metrics,
             pacer: BatchPacer::new(Instant::now()),
             cpu_monitor: CpuMonitor::new(Instant::now()),
-            is_writing: false,
             responders: foldhash::HashMap::default(),
             next_token: 0,
             peers: foldhash::HashMap::default(),
@@ -124,10 +122,7 @@ impl<I: Interceptor> Driver<I> {
             self.handle_event(now, event)?;
         }
         self.core.flush(now);
-        if let Some(batch) = self.core.ledger_mut().take_write_batch() {
-            self.is_writing = true;
-            self.write_batches.send(batch).expect("the disk thread runs until the driver is dropped");
-        }
+        self.disk_threads.submit_batches(self.core.ledger_mut());
         let membership = self.core.membership();
         if membership.generation() != self.membership_generation {
             self.membership_generation = membership.generation();
@@ -164,10 +159,7 @@ impl<I: Interceptor> Driver<I> {
                     self.core.handle_link_down(now, NodeId { lab, key });
                 }
             }
-            Event::WriteFinished(result) => {
-                self.is_writing = false;
-                self.core.ledger_mut().finish_write_batch(result)?;
-            }
+            Event::WriteFinished(result) => self.core.ledger_mut().finish_write_batch(result)?,
             Event::Tiers(tiers) => self.core.set_tiers(tiers),
             Event::EncodeMetrics(reply) => {
                 let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];
@@ -239,7 +231,7 @@ impl<I: Interceptor> Driver<I> {
 
     fn is_handover_finished(&self) -> bool {
         self.stopping_since.is_some_and(|since| {
-            let is_drained = self.core.is_shutdown_complete() && !self.is_writing;
+            let is_drained = self.core.is_shutdown_complete() && !self.core.ledger().is_writing();
             since.elapsed() >= if is_drained { MIN_HANDOVER_DURATION } else { MAX_HANDOVER_DURATION }
         })
     }
@@ -265,18 +257,4 @@ fn count_network_bytes(endpoint: &Endpoint) -> u64 {
 /// Lets the connections write their queues. Unlike `yield_now`, it does not poll for new input first.
 async fn run_ready_tasks() {
     let _ = tokio::spawn(async {}).await;
-}
-
-/// The ledger hands out one batch at a time, which bounds the channel.
-fn spawn_disk_thread(inbox: Arc<Inbox>, metrics: Metrics) -> io::Result<mpsc::Sender<WriteBatch>> {
-    let (sender, receiver) = mpsc::channel::<WriteBatch>();
-    thread::Builder::new().name("disk".into()).spawn(move || {
-        for batch in receiver {
-            let started_at = Instant::now();
-            let result = batch.execute();
-            metrics.disk_write_seconds.observe(started_at.elapsed().as_secs_f64());
-            inbox.push_event(Event::WriteFinished(result));
-        }
-    })?;
-    Ok(sender)
 }

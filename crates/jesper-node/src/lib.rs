@@ -5,6 +5,7 @@
 
 mod batching;
 mod cpu_monitor;
+mod disk_threads;
 mod driver;
 mod inbox;
 mod interceptor;

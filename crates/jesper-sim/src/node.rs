@@ -52,8 +52,8 @@ pub struct Node {
 pub struct Process {
     pub core: Core,
     inbox: Vec<Packet>,
-    /// The batch that the disk is writing, with the time at which its fsync ends.
-    pending_batch: Option<(Timestamp, WriteBatch)>,
+    /// The batches that the disk is writing, each with the time at which it ends.
+    pending_batches: Vec<(Timestamp, WriteBatch)>,
     /// Per unanswered request, the client and the client's token.
     requests: BTreeMap<u64, (usize, u64)>,
     last_token: u64,
@@ -127,7 +127,7 @@ impl Simulation {
         let process = Process {
             core,
             inbox: Vec::new(),
-            pending_batch: None,
+            pending_batches: Vec::new(),
             requests: BTreeMap::new(),
             last_token: 0,
             immediate_step_count: 0,
@@ -143,7 +143,7 @@ impl Simulation {
         let node = &mut self.nodes[index];
         let mut process = node.process.take();
         if is_power_loss {
-            if let Some((_, batch)) = process.as_mut().and_then(|process| process.pending_batch.take()) {
+            for (_, batch) in process.iter_mut().flat_map(|process| process.pending_batches.drain(..)) {
                 node.disk.fail_after(self.rng.random_range(0..6));
                 drop(batch.execute());
             }
@@ -241,15 +241,16 @@ impl Simulation {
             Robustness,
             "Node({index}) took a new incarnation on an intact disk"
         );
-        if let Some(batch) = process.core.ledger_mut().take_write_batch() {
+        let ledger = process.core.ledger_mut();
+        for batch in [ledger.take_write_batch(), ledger.take_background_batch()].into_iter().flatten() {
             let latency =
                 self.rng.random_range(self.config.fsync_latency / 2..=2 * self.config.fsync_latency);
-            process.pending_batch = Some(((now + latency).max(node.disk_stalled_until), batch));
+            process.pending_batches.push(((now + latency).max(node.disk_stalled_until), batch));
         }
         let delay = process.core.next_timeout().saturating_sub(node_time);
         process.immediate_step_count = if delay == 0 { process.immediate_step_count + 1 } else { 0 };
         ensure!(process.immediate_step_count < MAX_IMMEDIATE_STEPS, Robustness, "Node({index}) is spinning");
-        let synced_at = process.pending_batch.as_ref().map_or(Timestamp::MAX, |(time, _)| *time);
+        let synced_at = process.pending_batches.iter().map(|(time, _)| *time).min().unwrap_or(Timestamp::MAX);
         self.wake_node(index, synced_at.min(now + delay));
         self.send_outputs(index)
     }
@@ -259,7 +260,7 @@ impl Simulation {
     }
 
     fn feed_input(&self, process: &mut Process, node_time: Timestamp) -> Result<(), StoreError> {
-        if let Some((_, batch)) = process.pending_batch.take_if(|(time, _)| *time <= self.scheduler.now) {
+        for (_, batch) in process.pending_batches.extract_if(.., |(time, _)| *time <= self.scheduler.now) {
             process.core.ledger_mut().finish_write_batch(batch.execute())?;
         }
         for packet in process.inbox.drain(..) {

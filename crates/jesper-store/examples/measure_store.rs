@@ -148,7 +148,9 @@ fn flush_ledger(ledger: &mut Ledger) -> Result<Duration> {
     let mut longest_step = Duration::ZERO;
     loop {
         let initial_cpu_time = get_cpu_time();
-        let Some(batch) = ledger.take_write_batch() else { return Ok(longest_step) };
+        let Some(batch) = ledger.take_write_batch().or_else(|| ledger.take_background_batch()) else {
+            return Ok(longest_step);
+        };
         longest_step = longest_step.max(get_cpu_time() - initial_cpu_time);
         ledger.finish_write_batch(batch.execute())?;
     }

@@ -7,10 +7,12 @@ pub struct StoreConfig {
     /// `has_space` is false once the data directory would exceed this size.
     pub disk_limit_bytes: u64,
     /// File system space that `has_space` keeps free for compaction and purges.
-    pub reserved_bytes: u64,
+    pub min_free_bytes: u64,
+    /// Space that stays allocated for the commits in flight when another process fills the file system.
+    pub reserve_bytes: u64,
     /// A segment is sealed at the first batch boundary past this size.
     pub segment_bytes: u64,
-    /// Zeros written after a small batch that extends the file, so that later syncs change no metadata.
+    /// Zeros written ahead of small batches, so that later syncs change no metadata.
     pub prewrite_bytes: usize,
     /// The least log growth between two checkpoints that growth alone triggers.
     pub checkpoint_interval_bytes: u64,
@@ -32,9 +34,10 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             disk_limit_bytes: u64::MAX,
-            reserved_bytes: 64 << 20,
+            min_free_bytes: 64 << 20,
+            reserve_bytes: 8 << 20,
             segment_bytes: 32 << 20,
-            prewrite_bytes: 512 << 10,
+            prewrite_bytes: 128 << 10,
             checkpoint_interval_bytes: 64 << 20,
             tolerated_garbage_bytes: 32 << 20,
             reclaim_delay: Duration::from_secs(2),
@@ -51,9 +54,10 @@ impl StoreConfig {
     pub fn for_simulation() -> Self {
         Self {
             disk_limit_bytes: u64::MAX,
-            reserved_bytes: 16 << 10,
+            min_free_bytes: 16 << 10,
+            reserve_bytes: 16 << 10,
             segment_bytes: 8 << 10,
-            prewrite_bytes: 2 << 10,
+            prewrite_bytes: 4 << 10,
             checkpoint_interval_bytes: 16 << 10,
             tolerated_garbage_bytes: 1 << 10,
             reclaim_delay: Duration::from_millis(500),

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,7 +36,11 @@ impl FileDisk {
     fn open_with_mode(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(is_new).truncate(is_new).mode(0o600);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        let file = options.open(self.path.join(name))?;
+        // Otherwise the first read after each write updates the inode. Only the file's owner may set it.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
+        Ok(Arc::new(file))
     }
 }
 
@@ -100,10 +105,21 @@ impl DiskFile for File {
         self.sync_data()
     }
 
+    fn preallocate(&self, offsets: Range<u64>) {
+        let length = offsets.end - offsets.start;
+        let _ = rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), offsets.start, length);
+    }
+
     #[cfg(target_os = "linux")]
-    fn start_writeback(&self) {
+    fn write_back(&self) -> io::Result<()> {
         use std::os::fd::AsRawFd;
-        // SAFETY: the descriptor is open and the call takes no pointers. `sync` reports any write error.
-        unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the descriptor is open and the call takes no pointers.
+        if unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        // The call consumes a write error, so a later `sync` would not report it.
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
     }
 }

@@ -297,6 +297,14 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
+    fn preallocate(&self, offsets: Range<u64>) {
+        let available_bytes = self.disk.get_available_bytes().unwrap_or(0);
+        let bytes = &mut self.inode.lock().bytes;
+        if offsets.end.checked_sub(bytes.len() as u64).is_some_and(|added| added <= available_bytes) {
+            bytes.resize(offsets.end as usize, 0);
+        }
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.disk.0.lock().count_operation()?;
         let mut inode = self.inode.lock();

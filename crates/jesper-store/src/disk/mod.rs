@@ -6,7 +6,8 @@
 mod file;
 mod memory;
 
-use std::io;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use file::FileDisk;
@@ -35,12 +36,25 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn truncate(&self, length: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Starts writing dirty pages without waiting, which shortens a later `sync`.
-    fn start_writeback(&self) {}
+    /// Allocates the blocks of `offsets`, which read as zeros. It is only a hint, and may do nothing.
+    fn preallocate(&self, offsets: Range<u64>);
+    /// Writes the dirty pages to the device, which shortens a later `sync`. Nothing becomes durable.
+    fn write_back(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileInfo {
     pub name: String,
     pub length: u64,
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// A failed sync may have discarded dirty pages, so it is never retried, whatever its cause.
+pub(crate) fn make_fatal(error: io::Error) -> io::Error {
+    io::Error::other(format!("fsync failed: {error}"))
 }

@@ -1,7 +1,7 @@
 //! Write batches and the scheduling of background work.
 //!
-//! At most one checkpoint or compaction runs at a time. It adds one bounded file operation to each
-//! write batch, so it proceeds at the disk's pace and delays a commit by at most one step.
+//! At most one checkpoint or compaction runs at a time, as a sequence of bounded file operations. Those
+//! are separate from the log's batches, so no commit waits for them.
 
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ pub(super) struct Background {
     next_tick_at: Duration,
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
-    is_damage_marked: bool,
+    is_marking_damage: bool,
 }
 
 enum Task {
@@ -71,19 +71,36 @@ impl Background {
 }
 
 impl Ledger {
-    /// Returns the next disk work, unless there is none or a batch is still in flight.
+    /// Returns the unwritten changes, unless there are none or the previous ones are still in flight.
     pub fn take_write_batch(&mut self) -> Option<WriteBatch> {
-        if !self.log.is_batch_in_flight() {
-            self.advance_task();
-        }
         self.log.take_write_batch()
     }
 
-    /// Advances the durable position. After an error the node must stop; a full disk is not an error.
+    /// Returns whether a batch from `take_write_batch` is in flight.
+    pub fn is_writing(&self) -> bool {
+        self.log.is_append_in_flight()
+    }
+
+    /// Returns the next step of a checkpoint or a compaction, unless the previous one is still in flight.
+    /// It may run concurrently with a batch from `take_write_batch`.
+    pub fn take_background_batch(&mut self) -> Option<WriteBatch> {
+        if self.log.operation_status() != OperationStatus::Pending {
+            self.advance_task();
+        }
+        self.log.take_operation_batch()
+    }
+
+    /// Completes a batch of either kind. After an error the node must stop; a full disk is not an error.
     pub fn finish_write_batch(&mut self, result: WriteResult) -> Result<(), StoreError> {
+        match self.log.finish_write_batch(result) {
+            Err(error @ StoreError::Damaged(_)) => self.note_damage(&error),
+            result => result?,
+        }
+        let is_damage_marked =
+            self.background.is_marking_damage && self.log.operation_status() != OperationStatus::Pending;
         match self.damage.get() {
-            Some(reason) if self.background.is_damage_marked => Err(StoreError::Damaged(reason.clone())),
-            _ => self.log.finish_write_batch(result),
+            Some(reason) if is_damage_marked => Err(StoreError::Damaged(reason.clone())),
+            _ => Ok(()),
         }
     }
 
@@ -122,7 +139,7 @@ impl Ledger {
 
     fn advance_task(&mut self) {
         if self.damage.get().is_some() {
-            self.background.is_damage_marked = true;
+            self.background.is_marking_damage = true;
             return self.log.submit_operation(FileOperation::MarkDamaged);
         }
         self.background.task = self.background.task.take().and_then(|task| self.continue_task(task));
@@ -153,13 +170,9 @@ impl Ledger {
                 return writer.map(Task::Checkpoint);
             }
             (Task::Compaction(compaction), OperationStatus::Succeeded) => {
-                match self.log.continue_compaction(compaction) {
-                    Ok(compaction) => {
-                        self.background.statistics.compaction_count += u64::from(compaction.is_none());
-                        return compaction.map(Task::Compaction);
-                    }
-                    Err(error) => self.note_damage(&error),
-                }
+                let compaction = self.log.continue_compaction(compaction);
+                self.background.statistics.compaction_count += u64::from(compaction.is_none());
+                return compaction.map(Task::Compaction);
             }
             (Task::Checkpoint(writer), _) => {
                 self.background.has_removed_values = true;

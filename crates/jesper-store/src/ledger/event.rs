@@ -63,7 +63,10 @@ pub(super) enum Event {
 impl Ledger {
     /// Logs and applies `event`.
     pub(super) fn record_event(&mut self, event: Event) {
-        self.log_settles();
+        // An appended commit is independent of the settled head, and smaller than a certificate.
+        if !matches!(event, Event::AppendCommit(_)) {
+            self.log_settles();
+        }
         self.log_event(&event);
         self.apply_event(event);
     }

@@ -96,7 +96,16 @@ impl Ledger {
             && self.log.has_space(byte_count.saturating_add(checkpoint_bytes))
     }
 
-    /// The size of the data directory.
+    /// Returns whether `byte_count` more bytes can become durable, if necessary from the reserve and by
+    /// exceeding the disk limit by its size. It is for commits that were accepted while there was space.
+    pub fn has_reserve_space(&self, byte_count: u64) -> bool {
+        let config = self.log.config();
+        self.disk_bytes().saturating_add(byte_count)
+            <= config.disk_limit_bytes.saturating_add(config.reserve_bytes)
+            && self.log.has_reserve_space(byte_count)
+    }
+
+    /// The size of the data directory, without the space that is allocated ahead.
     pub fn disk_bytes(&self) -> u64 {
         self.log.get_used_bytes() + self.background.last_checkpoint.byte_count
     }
@@ -122,7 +131,7 @@ impl Ledger {
         entries.map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 
-    /// Remembers `error` if it is damage, so that the next write batch stops the node.
+    /// Remembers `error` if it is damage, so that the next background batch stops the node.
     fn note_damage(&self, error: &StoreError) {
         if let StoreError::Damaged(reason) = error {
             self.damage.get_or_init(|| reason.clone());

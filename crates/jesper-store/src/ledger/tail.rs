@@ -30,7 +30,6 @@ impl Ledger {
             self.state.shards[&head.shard].next_sequence(),
             "the shard is unchanged"
         );
-        self.log_settles();
 
         // All values come first, so that a writer frees them as one extent.
         let mutations = commit.body.mutations();
@@ -98,7 +97,7 @@ impl Ledger {
 
     /// Makes the tail up to `certified` permanent. Does nothing if that head is already settled.
     ///
-    /// It causes no sync of its own: it is logged with the next change, or within a second.
+    /// It causes no sync of its own: it is logged with the next change other than a commit, or within a second.
     pub fn settle(&mut self, shard_id: &ShardId, certified: Arc<CertifiedHead>) {
         let shard = &self.state.shards[shard_id];
         let sequence = certified.head.counter.sequence;

@@ -8,7 +8,6 @@ use std::ops::Range;
 use super::frame::encode_file_part;
 use super::segment::{Extent, Segment, normalize_extents};
 use super::{FileOperation, SegmentLog};
-use crate::StoreError;
 
 /// A segment is compacted when it holds at most this many live bytes per byte of garbage.
 const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 7;
@@ -16,6 +15,8 @@ const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 7;
 const CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 1;
 /// Less than `segment_bytes` divided by this is too little to compact, and always cheap enough to merge.
 const NEGLIGIBLE_SIZE_DIVISOR: u64 = 64;
+/// One step reads at most this multiple of `step_bytes`, garbage included.
+const MAX_READ_STEP_MULTIPLE: u64 = 4;
 
 /// A compaction in progress. No garbage may be released until it ends.
 pub struct Compaction {
@@ -45,25 +46,17 @@ impl SegmentLog {
     }
 
     /// Does the next step, after the previous file operation has succeeded. Returns `None` at the end.
-    pub fn continue_compaction(
-        &mut self,
-        mut compaction: Compaction,
-    ) -> Result<Option<Compaction>, StoreError> {
+    pub fn continue_compaction(&mut self, mut compaction: Compaction) -> Option<Compaction> {
         if compaction.is_published {
             self.replace_sources(compaction);
-            return Ok(None);
+            return None;
         }
-        let operation = if compaction.remaining.is_empty() {
+        let operation = self.plan_copy(&mut compaction).unwrap_or_else(|| {
             compaction.is_published = true;
             FileOperation::PublishTemporary(compaction.output.name.to_string())
-        } else {
-            let bytes = self.read_live_bytes(&mut compaction.remaining)?;
-            let offset = compaction.written_bytes;
-            compaction.written_bytes += bytes.len() as u64;
-            FileOperation::WriteTemporary { offset, bytes }
-        };
+        });
         self.submit_operation(operation);
-        Ok(Some(compaction))
+        Some(compaction)
     }
 
     fn select_sources(&mut self) -> Option<Range<usize>> {
@@ -76,9 +69,8 @@ impl SegmentLog {
             let threshold = negligible_bytes.max(segment.get_live_bytes() / max_ratio);
             segment.purged_location.is_some() || segment.garbage_bytes > threshold
         };
-        // A write that is in flight, or that is retried, must go to the same file.
-        if self.writing.is_empty() && self.segments.last().is_some_and(needs_compaction) {
-            self.active_file = None;
+        if self.segments.last().is_some_and(needs_compaction) {
+            self.seal_active_segment();
         }
         let sealed = &self.segments[..self.segments.len() - usize::from(self.active_file.is_some())];
         self.may_need_compaction = self.segments.iter().any(needs_compaction);
@@ -100,32 +92,28 @@ impl SegmentLog {
         Some(index - earlier_count..index + 1 + later_count)
     }
 
-    /// Reads one block of a source file, and moves the live bytes in it from `remaining` to the result.
-    fn read_live_bytes(&self, remaining: &mut Vec<Extent>) -> Result<Vec<u8>, StoreError> {
-        let first_position = remaining[remaining.len() - 1].start;
+    /// Returns the copy of the next live bytes of one source file, if any remain.
+    fn plan_copy(&self, compaction: &mut Compaction) -> Option<FileOperation> {
+        let Compaction { remaining, written_bytes, .. } = compaction;
+        let first_position = remaining.last()?.start;
         let segment = &self.segments[self.find_segment_index(first_position)];
         let find_offset = |position| segment.find_offsets(position).expect("a live extent is stored").start;
-        let block_offset = find_offset(first_position);
-        let mut live_ranges = Vec::new();
+        let (offset, step_bytes) = (*written_bytes, self.config.step_bytes as u64);
+        let block_end = find_offset(first_position) + MAX_READ_STEP_MULTIPLE * step_bytes;
+        let mut ranges = Vec::new();
         while let Some(extent) = remaining.last_mut().filter(|extent| extent.start < segment.end) {
-            let start = (find_offset(extent.start) - block_offset) as usize;
-            let end = self.config.step_bytes.min(start + (extent.end - extent.start) as usize);
+            let start = find_offset(extent.start);
+            let end =
+                block_end.min(start + (extent.end - extent.start).min(offset + step_bytes - *written_bytes));
             if start >= end {
                 break;
             }
-            live_ranges.push(start..end);
-            extent.start += (end - start) as u64;
+            ranges.push(start..end);
+            extent.start += end - start;
+            *written_bytes += end - start;
             remaining.pop_if(|extent| extent.is_empty());
         }
-        let mut block = vec![0; live_ranges.last().map_or(0, |range| range.end)];
-        self.read_file(segment.name, block_offset, &mut block)?;
-        let mut length = 0;
-        for range in live_ranges {
-            block.copy_within(range.clone(), length);
-            length += range.len();
-        }
-        block.truncate(length);
-        Ok(block)
+        Some(FileOperation::CopyToTemporary { offset, source: segment.name.to_string(), ranges })
     }
 
     fn replace_sources(&mut self, compaction: Compaction) {
@@ -133,7 +121,7 @@ impl SegmentLog {
         let mut names = Vec::new();
         for source in self.segments.splice(compaction.source_indexes, [compaction.output]) {
             self.segment_file_bytes -= source.file_length;
-            // Closing before the unlink leaves the slow release of the blocks to the disk thread.
+            // Closing before the unlink leaves the slow release of the blocks to the background thread.
             self.open_files.get_mut().close_file(source.name);
             names.push(source.name.to_string());
         }

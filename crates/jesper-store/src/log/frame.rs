@@ -1,15 +1,18 @@
 //! The checksummed frame around every stored entry.
 //!
-//! Layout: payload length (u32), kind (u8), payload CRC-32, header CRC-32, payload. The header
+//! Layout: payload length (u32), kind (u8), payload CRC-64, header CRC-32C, payload. The header
 //! checksum also covers the entry's position, so a misplaced or stale entry is never accepted.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::{crc32_iscsi, crc64_nvme};
 
 use crate::{DiskFile, StoreError};
 
-pub const FRAME_HEADER_BYTES: usize = 13;
+pub const FRAME_HEADER_BYTES: usize = 17;
 pub(crate) const SYNC_MARKER_BYTES: usize = FRAME_HEADER_BYTES + size_of::<u64>();
 const CHECKED_HEADER_BYTES: usize = FRAME_HEADER_BYTES - size_of::<u32>();
+/// The bit-reflected polynomial of CRC-64/NVME.
+const PAYLOAD_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -32,7 +35,7 @@ pub enum EntryKind {
 pub(crate) struct FrameHeader {
     pub payload_length: u32,
     pub kind: EntryKind,
-    payload_checksum: u32,
+    payload_checksum: u64,
 }
 
 impl FrameHeader {
@@ -42,6 +45,11 @@ impl FrameHeader {
         (checksum == compute_header_checksum(fields, position)).then(|| borsh::from_slice(fields).ok())?
     }
 
+    /// Like `decode`, but the payload must be complete and intact too.
+    pub fn decode_intact(bytes: &[u8], position: u64) -> Option<Self> {
+        Self::decode(bytes, position).filter(|header| header.check_payload(bytes).is_some())
+    }
+
     pub fn get_frame_length(&self) -> usize {
         FRAME_HEADER_BYTES + self.payload_length as usize
     }
@@ -49,7 +57,7 @@ impl FrameHeader {
     /// Returns the payload of the frame at the start of `bytes`, if it is complete and intact.
     pub fn check_payload<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let payload = bytes.get(FRAME_HEADER_BYTES..self.get_frame_length())?;
-        (crc32fast::hash(payload) == self.payload_checksum).then_some(payload)
+        (crc64_nvme(payload) == self.payload_checksum).then_some(payload)
     }
 }
 
@@ -65,10 +73,32 @@ pub(crate) fn append_frame(
     write_payload(buffer);
     let (header_bytes, payload) = buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
     let payload_length = u32::try_from(payload.len()).expect("an entry is shorter than 4 GiB");
-    let header = FrameHeader { payload_length, kind, payload_checksum: crc32fast::hash(payload) };
+    let header = FrameHeader { payload_length, kind, payload_checksum: crc64_nvme(payload) };
     let (fields, checksum) = header_bytes.split_at_mut(CHECKED_HEADER_BYTES);
     header.serialize(&mut &mut *fields).expect("the fields fit in the frame header");
     checksum.copy_from_slice(&compute_header_checksum(fields, position));
+}
+
+/// Makes the invalid frame at the start of `bytes` intact, if flipping one bit does that. Returns the
+/// index of the changed byte. A torn payload of n bits passes for repairable with probability n / 2^64.
+pub(crate) fn repair_flipped_bit(bytes: &mut [u8], position: u64) -> Option<usize> {
+    let flip_bit = |bytes: &mut [u8], bit_index: usize| bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+    let candidates = match FrameHeader::decode(bytes.get(..FRAME_HEADER_BYTES)?, position) {
+        None => 0..8 * FRAME_HEADER_BYTES,
+        Some(header) => {
+            let payload = bytes.get(FRAME_HEADER_BYTES..header.get_frame_length())?;
+            let bit_index = 8 * FRAME_HEADER_BYTES + locate_flipped_bit(payload, header.payload_checksum)?;
+            bit_index..bit_index + 1
+        }
+    };
+    for bit_index in candidates {
+        flip_bit(bytes, bit_index);
+        if FrameHeader::decode_intact(bytes, position).is_some() {
+            return Some(bit_index / 8);
+        }
+        flip_bit(bytes, bit_index);
+    }
+    None
 }
 
 pub(crate) fn append_sync_marker(buffer: &mut Vec<u8>, position: u64, salt: u64) {
@@ -110,9 +140,19 @@ pub(crate) fn read_file_part<T: BorshDeserialize>(
         .ok_or_else(describe_damage)
 }
 
+/// A CRC is linear, so the change that one bit causes depends only on that bit's distance from the end.
+fn locate_flipped_bit(payload: &[u8], expected_checksum: u64) -> Option<usize> {
+    let syndrome = crc64_nvme(payload) ^ expected_checksum;
+    let mut change = 1_u64;
+    (0..8 * payload.len()).rfind(|_| {
+        change = (change >> 1) ^ ((change & 1) * PAYLOAD_POLYNOMIAL);
+        change == syndrome
+    })
+}
+
 fn compute_header_checksum(fields: &[u8], position: u64) -> [u8; 4] {
     let mut input = [0; CHECKED_HEADER_BYTES + size_of::<u64>()];
     input[..CHECKED_HEADER_BYTES].copy_from_slice(fields);
     input[CHECKED_HEADER_BYTES..].copy_from_slice(&position.to_le_bytes());
-    crc32fast::hash(&input).to_le_bytes()
+    crc32_iscsi(&input).to_le_bytes()
 }

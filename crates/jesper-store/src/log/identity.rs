@@ -4,8 +4,8 @@ use std::io::ErrorKind;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::batch::{FileOperation, TEMPORARY_FILE};
 use super::frame::{encode_file_part, read_file_part};
+use super::operation::{FileOperation, TEMPORARY_FILE};
 use super::segment::SegmentName;
 use crate::{Disk, StoreError};
 

@@ -4,30 +4,33 @@
 //! readable once appended, and durable once `durable_position` has passed it. A crash keeps a prefix
 //! of the entries that includes all durable ones.
 
+mod append;
 mod batch;
 mod compaction;
 pub(crate) mod frame;
 mod garbage;
 pub(crate) mod identity;
+mod operation;
 mod read;
 mod recovery;
 mod segment;
+mod space;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
-pub(crate) use batch::FileOperation;
 pub use batch::{WriteBatch, WriteResult};
 pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::Garbage;
 pub use identity::{FORMAT_VERSION, format_disk};
+pub(crate) use operation::FileOperation;
 pub(crate) use read::describe_corrupt_entry;
 pub use recovery::ReplayCursor;
 pub use segment::Extent;
 pub(crate) use segment::subtract_extents;
 
-use crate::{Disk, DiskFile, StoreConfig};
+use crate::{Disk, StoreConfig};
 
 pub struct SegmentLog {
     disk: Arc<dyn Disk>,
@@ -37,7 +40,9 @@ pub struct SegmentLog {
     segments: Vec<segment::Segment>,
     segment_file_bytes: u64,
     /// The last segment's file, unless that segment is sealed.
-    active_file: Option<Arc<dyn DiskFile>>,
+    active_file: Option<append::ActiveFile>,
+    /// Seals the last segment when `writing` is durable.
+    is_seal_requested: bool,
     /// False if no segment has qualified for compaction since the last search.
     may_need_compaction: bool,
     open_files: RefCell<read::FileCache>,
@@ -46,9 +51,11 @@ pub struct SegmentLog {
     writing: Arc<Vec<u8>>,
     /// The bytes after `writing`.
     buffer: Vec<u8>,
-    is_batch_in_flight: bool,
+    mean_batch_bytes: usize,
+    is_append_in_flight: bool,
     is_waiting_for_space: bool,
     available_bytes: u64,
+    has_reserve_file: bool,
     queued_operation: Option<FileOperation>,
     operation_status: OperationStatus,
     /// Freed extents that recovery from the durable checkpoint may still read.
@@ -60,7 +67,8 @@ pub struct SegmentLog {
 pub enum OperationStatus {
     Pending,
     Succeeded,
-    OutOfSpace,
+    /// The disk is full, or a source file is unreadable.
+    Failed,
 }
 
 impl SegmentLog {
@@ -90,45 +98,27 @@ impl SegmentLog {
         self.durable_position
     }
 
-    pub fn is_batch_in_flight(&self) -> bool {
-        self.is_batch_in_flight
+    pub fn is_append_in_flight(&self) -> bool {
+        self.is_append_in_flight
     }
 
     pub fn config(&self) -> &StoreConfig {
         &self.config
     }
 
-    /// Returns the size of all segments, including entries that are not yet written.
-    pub fn get_used_bytes(&self) -> u64 {
-        self.segment_file_bytes + self.get_unwritten_bytes()
-    }
-
-    /// Returns whether the file system can take `byte_count` more bytes and keep the reserve.
-    pub fn has_space(&self, byte_count: u64) -> bool {
-        let spare_bytes =
-            self.available_bytes.checked_sub(self.config.reserved_bytes + self.get_unwritten_bytes());
-        !self.is_waiting_for_space && spare_bytes.is_some_and(|spare_bytes| byte_count <= spare_bytes)
-    }
-
-    /// Measures the free space again, and allows one retry of a write that found the disk full.
-    pub fn refresh_available_space(&mut self) {
-        self.available_bytes = self.disk.get_available_bytes().unwrap_or(self.available_bytes);
-        self.is_waiting_for_space = false;
-    }
-
     pub fn operation_status(&self) -> OperationStatus {
         self.operation_status
     }
 
-    /// Adds `operation` to the next write batch.
+    /// Queues `operation` for `take_operation_batch`.
     pub(crate) fn submit_operation(&mut self, operation: FileOperation) {
         assert_ne!(self.operation_status, OperationStatus::Pending, "one file operation runs at a time");
         self.queued_operation = Some(operation);
         self.operation_status = OperationStatus::Pending;
     }
 
-    fn get_unwritten_bytes(&self) -> u64 {
-        self.appended_position() - self.durable_position
+    fn get_active_segment(&self) -> Option<&segment::Segment> {
+        self.segments.last().filter(|_| self.active_file.is_some())
     }
 
     /// Returns the index of the segment that covers `position`, or the segment count if none does.

@@ -84,23 +84,19 @@ impl SegmentLog {
         let segment = &self.segments[self.find_segment_index(position)];
         let offsets = segment.find_offsets(position).ok_or_else(|| describe_corrupt_entry(position))?;
         output.resize(max_length.min((offsets.end - offsets.start) as usize), 0);
-        self.read_file(segment.name, offsets.start, output)
-    }
-
-    pub(super) fn read_file(
-        &self,
-        name: SegmentName,
-        offset: u64,
-        output: &mut [u8],
-    ) -> Result<(), StoreError> {
         let mut open_files = self.open_files.borrow_mut();
-        let result = open_files.open_file(&*self.disk, name).and_then(|file| file.read_at(output, offset));
-        result.map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
-                StoreError::Damaged(format!("segment {name} is truncated or missing"))
-            }
-            _ => error.into(),
-        })
+        let file = open_files.open_file(&*self.disk, segment.name);
+        file.and_then(|file| file.read_at(output, offsets.start))
+            .map_err(|error| describe_read_error(&segment.name.to_string(), error))
+    }
+}
+
+pub(super) fn describe_read_error(segment_name: &str, error: std::io::Error) -> StoreError {
+    match error.kind() {
+        ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
+            StoreError::Damaged(format!("segment {segment_name} is truncated or missing"))
+        }
+        _ => error.into(),
     }
 }
 

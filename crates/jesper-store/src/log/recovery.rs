@@ -1,18 +1,21 @@
 //! Opening the log after a shutdown or a crash, and replaying its entries.
 //!
 //! Only entries after the last sync marker can be torn, and they are cut off at the first invalid one.
-//! An invalid entry before that marker had been synced, so it is damage.
+//! An invalid entry before that marker had been synced, so it is damage. A power loss can also drop the
+//! marker of a synced batch, so an entry after the marker that has one flipped bit is repaired and kept.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::batch::{TEMPORARY_FILE, write_sync_marker};
-use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
+use super::append::{ActiveFile, write_sync_marker};
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, repair_flipped_bit};
 use super::identity::{DAMAGE_FILE, read_identity};
+use super::operation::TEMPORARY_FILE;
 use super::read::describe_corrupt_entry;
 use super::segment::{Extent, Segment, SegmentName};
+use super::space::RESERVE_FILE;
 use super::{FileOperation, OperationStatus, SegmentLog};
-use crate::{Disk, StoreConfig, StoreError};
+use crate::{Disk, FileInfo, StoreConfig, StoreError};
 
 const REPLAY_BLOCK_BYTES: usize = 128 << 10;
 
@@ -28,14 +31,17 @@ impl SegmentLog {
             segments,
             segment_file_bytes: 0,
             active_file: None,
+            is_seal_requested: false,
             may_need_compaction: false,
             open_files: Default::default(),
             durable_position: 0,
             writing: Arc::default(),
             buffer: Vec::new(),
-            is_batch_in_flight: false,
+            mean_batch_bytes: 0,
+            is_append_in_flight: false,
             is_waiting_for_space: false,
             available_bytes: 0,
+            has_reserve_file: false,
             queued_operation: None,
             operation_status: OperationStatus::Succeeded,
             pending_garbage: Default::default(),
@@ -54,6 +60,8 @@ impl SegmentLog {
         log.durable_position = log.segments.last().map_or(0, |segment| segment.end);
         log.segment_file_bytes = log.segments.iter().map(|segment| segment.file_length).sum();
         log.available_bytes = log.disk.get_available_bytes()?;
+        let reserve = FileInfo { name: RESERVE_FILE.into(), length: log.config.reserve_bytes };
+        log.has_reserve_file = log.disk.list_files()?.contains(&reserve);
         Ok(log)
     }
 
@@ -64,13 +72,17 @@ impl SegmentLog {
         let scan_start = start.max(synced_position);
         let mut bytes = vec![0; (segment.end - scan_start) as usize];
         file.read_at(&mut bytes, scan_start - start)?;
-        segment.end = find_log_end(&bytes, scan_start, self.identity.salt);
+        let (end_offset, repaired_offsets) = scan_tail(&mut bytes, scan_start, self.identity.salt);
+        for offset in repaired_offsets {
+            file.write_at(&bytes[offset..=offset], scan_start - start + offset as u64)?;
+        }
+        segment.end = scan_start + end_offset as u64;
         segment.file_length = segment.end - start;
         // Intact entries after a torn one must not reappear behind entries that are appended later.
         file.truncate(segment.file_length)?;
         file.sync()?;
         write_sync_marker(&*file, start, segment.file_length, self.identity.salt)?;
-        self.active_file = Some(file);
+        self.active_file = Some(ActiveFile::new(file, segment.file_length));
         Ok(())
     }
 }
@@ -151,26 +163,31 @@ fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreEr
     Ok((segments, obsolete_files))
 }
 
-/// Returns the position after the last entry to keep in `bytes`, which begin at position `start`.
-fn find_log_end(bytes: &[u8], start: u64, salt: u64) -> u64 {
-    let decode_intact_frame = |offset: usize| {
-        let header = FrameHeader::decode(&bytes[offset..], start + offset as u64)?;
-        header.check_payload(&bytes[offset..]).map(|_| header)
-    };
+/// Returns the offset after the last entry to keep in `bytes`, which begin at position `start`, and the
+/// offsets of the bytes that it repaired.
+fn scan_tail(bytes: &mut [u8], start: u64, salt: u64) -> (usize, Vec<usize>) {
+    let decode_frame =
+        |bytes: &[u8], offset: usize| FrameHeader::decode_intact(&bytes[offset..], start + offset as u64);
     let last_marker_offset = memchr::memmem::rfind_iter(bytes, &salt.to_le_bytes())
         .filter_map(|salt_offset| salt_offset.checked_sub(FRAME_HEADER_BYTES))
         .find(|&offset| {
-            decode_intact_frame(offset).is_some_and(|header| header.kind == EntryKind::SyncMarker)
+            decode_frame(bytes, offset).is_some_and(|header| header.kind == EntryKind::SyncMarker)
         });
     let mut offset = last_marker_offset.unwrap_or(0);
     let mut end_offset = offset;
-    while let Some(header) = decode_intact_frame(offset) {
-        offset += header.get_frame_length();
-        if header.kind != EntryKind::SyncMarker {
-            end_offset = offset;
+    let mut repaired_offsets = Vec::new();
+    loop {
+        if let Some(header) = decode_frame(bytes, offset) {
+            offset += header.get_frame_length();
+            if header.kind != EntryKind::SyncMarker {
+                end_offset = offset;
+            }
+        } else if let Some(index) = repair_flipped_bit(&mut bytes[offset..], start + offset as u64) {
+            repaired_offsets.push(offset + index);
+        } else {
+            return (end_offset, repaired_offsets);
         }
     }
-    start + end_offset as u64
 }
 
 fn describe_gap(missing: Extent) -> StoreError {

@@ -146,7 +146,7 @@ fn a_head_log_on_disk_proves_like_one_in_memory() {
         }
         node.ledger.drop_shard(&shard_id);
         node.run_for_seconds(3);
-        assert!(node.disk.get_used_bytes() < 8 << 10, "the last holder frees the shared blocks");
+        assert!(sum_data_bytes(&node.disk) < 8 << 10, "the last holder frees the shared blocks");
     }
 }
 

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use jesper_store::{Disk, StoreError};
+use jesper_store::{Disk, Ledger, StoreError};
 use jesper_types::{KeyRange, Mutation, Operation, REQUEST_ID_RETENTION_US, ShardId};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -90,7 +90,16 @@ fn run_driver(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), StoreE
     node.disk.set_capacity(node.disk.get_used_bytes() + spare_bytes);
     node.now += if random.random_bool(0.05) { REQUEST_ID_RETENTION_US } else { 100_000 };
     node.ledger.run_background_step(node.now);
-    (0..random.random_range(0..4)).try_for_each(|_| node.write_batch().map(drop))
+    // One batch stays in flight while several of the other kind finish.
+    let mut take_batch = [Ledger::take_write_batch, Ledger::take_background_batch];
+    take_batch.shuffle(random);
+    let slow_batch = random.random_bool(0.8).then(|| take_batch[0](&mut node.ledger)).flatten();
+    for _ in 0..random.random_range(0..6) {
+        if let Some(batch) = take_batch[1](&mut node.ledger) {
+            node.ledger.finish_write_batch(batch.execute())?;
+        }
+    }
+    slow_batch.map_or(Ok(()), |batch| node.ledger.finish_write_batch(batch.execute()))
 }
 
 fn run_operation(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), StoreError> {
@@ -102,7 +111,8 @@ fn run_operation(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), Sto
     if random.random_bool(0.06) {
         return import_newer_state(node, &shard_id, random);
     }
-    let batch_in_flight = node.ledger.take_write_batch();
+    let mut batches_in_flight = [node.ledger.take_write_batch(), node.ledger.take_background_batch()];
+    batches_in_flight.shuffle(random);
     let shard = node.ledger.get_shard(&shard_id).unwrap();
     let sequence = shard.next_sequence().saturating_sub(random.random_range(1..4));
     match random.random_range(0..100) {
@@ -123,7 +133,10 @@ fn run_operation(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), Sto
         }
         _ => node.ledger.drop_shard(&shard_id),
     }
-    batch_in_flight.map_or(Ok(()), |batch| node.ledger.finish_write_batch(batch.execute()))
+    batches_in_flight
+        .into_iter()
+        .flatten()
+        .try_for_each(|batch| node.ledger.finish_write_batch(batch.execute()))
 }
 
 fn generate_mutations(node: &TestNode, shard_id: &ShardId, random: &mut ChaCha8Rng) -> Vec<Mutation> {

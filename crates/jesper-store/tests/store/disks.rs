@@ -29,7 +29,7 @@ fn a_real_directory_is_locked_compacted_and_reopened() {
     drop(node);
 
     let disk = Arc::new(FileDisk::open(&path).unwrap());
-    assert!(disk.list_files().unwrap().iter().map(|file| file.length).sum::<u64>() < 1 << 20);
+    assert!(sum_data_bytes(&*disk) < 1 << 20);
     let mut node =
         TestNode { ledger: Ledger::open(disk, StoreConfig::default()).unwrap(), ..TestNode::new(0) };
     assert_eq!((node.verify_contents(), node.ledger.incarnation()), (expected, 3));
@@ -72,5 +72,5 @@ fn the_stored_bytes_match_format_1() {
     if std::env::var_os("UPDATE_GOLDEN").is_some() {
         std::fs::write(GOLDEN_PATH, &dump).unwrap();
     }
-    assert_eq!(dump, std::fs::read_to_string(GOLDEN_PATH).unwrap());
+    assert!(dump == std::fs::read_to_string(GOLDEN_PATH).unwrap(), "the bytes differ from {GOLDEN_PATH}");
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use jesper_store::{CommitError, ImportError, Ledger, MemoryDisk, StoreConfig, StoreError, TransferPage};
+use jesper_store::{
+    CommitError, Disk, ImportError, Ledger, MemoryDisk, StoreConfig, StoreError, TransferPage,
+};
 use jesper_tree::verify_proof;
 use jesper_types::{
     CertifiedHead, Commit, CommitBody, Descriptor, Hash, Head, KeyRange, Mutation, Query, RecordHeader,
@@ -74,10 +76,11 @@ impl TestNode {
         commit
     }
 
-    /// Executes one write batch. Returns false if there was none.
+    /// Executes the next batch of each kind. Returns false if there was none.
     pub fn write_batch(&mut self) -> Result<bool, StoreError> {
-        let Some(batch) = self.ledger.take_write_batch() else { return Ok(false) };
-        self.ledger.finish_write_batch(batch.execute()).map(|()| true)
+        let batches = [self.ledger.take_write_batch(), self.ledger.take_background_batch()];
+        let mut batches = batches.into_iter().flatten();
+        batches.try_fold(false, |_, batch| self.ledger.finish_write_batch(batch.execute()).map(|()| true))
     }
 
     pub fn flush(&mut self) {
@@ -187,4 +190,9 @@ impl TestNode {
         assert!(next_digest.is_none() || !keeps_values, "a replica's chain is complete");
         chain
     }
+}
+
+/// Returns the size of all files except the reserve.
+pub fn sum_data_bytes(disk: &dyn Disk) -> u64 {
+    disk.list_files().unwrap().iter().filter(|file| file.name != "reserve").map(|file| file.length).sum()
 }

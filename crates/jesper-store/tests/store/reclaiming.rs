@@ -17,7 +17,7 @@ fn a_purge_erases_even_a_small_value_and_survives_a_restart() {
         node.run_for_seconds(2);
         node.commit(&shard_id, vec![create_put("secret", secrets[1].clone())]);
         node.commit(&shard_id, vec![create_mutation("secret", Operation::Purge)]);
-        node.commit(&shard_id, Vec::new());
+        node.ledger.put_metadata(b"logs the settled head", Vec::new());
         node.flush();
         node.restart_after_power_loss();
         assert!(node.disk.contains_bytes(&secrets[1]));
@@ -58,8 +58,8 @@ fn a_writer_keeps_only_its_index_in_few_files_and_then_goes_idle() {
         node.flush();
     }
     node.run_for_seconds(3);
-    assert!(node.disk.get_used_bytes() < 200 * 600, "{} bytes", node.disk.get_used_bytes());
-    assert!(node.ledger.disk_bytes().abs_diff(node.disk.get_used_bytes()) < 100);
+    assert!(sum_data_bytes(&node.disk) < 200 * 600, "{} bytes", sum_data_bytes(&node.disk));
+    assert!(node.ledger.disk_bytes().abs_diff(sum_data_bytes(&node.disk)) < 100);
     assert!(jesper_store::Disk::list_files(&node.disk).unwrap().len() < 25);
 
     node.disk.fail_after(0);
@@ -77,6 +77,6 @@ fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
         node.ledger.drop_shard(&shard_id);
         node.run_for_seconds(2);
         assert_eq!(node.ledger.get_statistics().checkpoint_count - initial_count, expected_count);
-        assert!(node.disk.get_used_bytes() < 5000);
+        assert!(node.ledger.disk_bytes() < 5000);
     }
 }

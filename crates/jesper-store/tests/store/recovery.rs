@@ -19,17 +19,21 @@ fn create_populated_node() -> TestNode {
     node
 }
 
+fn flip_bit(disk: &MemoryDisk, file_name: &str, offset: u64) {
+    let (file, mut byte) = (disk.open_file(file_name).unwrap(), [0]);
+    file.read_at(&mut byte, offset).unwrap();
+    file.write_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+}
+
 #[test]
 fn no_flipped_bit_changes_the_state_unnoticed() {
     let mut original = create_populated_node();
     let expected = original.verify_contents();
     let (mut damage_count, mut corrupt_value_count) = (0, 0);
-    for file in original.disk.list_files().unwrap() {
+    for file in original.disk.list_files().unwrap().iter().filter(|file| file.name != "reserve") {
         for offset in 0..file.length {
             let disk = original.disk.copy_disk();
-            let (handle, mut byte) = (disk.open_file(&file.name).unwrap(), [0]);
-            handle.read_at(&mut byte, offset).unwrap();
-            handle.write_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+            flip_bit(&disk, &file.name, offset);
             let scrubbed = TestNode::open(disk.clone()).and_then(|mut node| {
                 (0..4).for_each(|second| _ = node.ledger.run_background_step(second * 1_000_000));
                 node.write_batch().map(|_| node)
@@ -54,6 +58,23 @@ fn no_flipped_bit_changes_the_state_unnoticed() {
     }
     assert!(damage_count > 0);
     assert!(corrupt_value_count >= 8 * 40, "a corrupt value alone is never damage");
+}
+
+#[test]
+fn a_flipped_bit_is_repaired_in_a_synced_batch_whose_marker_was_lost() {
+    let (mut original, shard_id) = TestNode::with_shard(true);
+    original.append(&shard_id, vec![create_put("a", vec![0; 1200]), create_put("b", "two")]).unwrap();
+    original.flush();
+    let (expected, end_offset) = (original.verify_contents(), original.ledger.durable_position());
+    let file_name = "0000000000000000.segment";
+    original.disk.open_file(file_name).unwrap().write_at(&[0; 100], end_offset).unwrap();
+    for offset in 0..end_offset {
+        let disk = original.disk.copy_disk();
+        flip_bit(&disk, file_name, offset);
+        let mut node = TestNode::open(disk).unwrap();
+        node.restart_after_power_loss();
+        assert_eq!(node.verify_contents(), expected, "offset {offset}");
+    }
 }
 
 #[test]
@@ -110,12 +131,33 @@ fn a_full_disk_serves_reads_and_resumes_when_space_returns() {
 }
 
 #[test]
+fn the_reserve_makes_commits_durable_on_a_full_disk_and_is_renewed() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    for _ in 0..2 {
+        node.disk.set_capacity(u64::MAX);
+        node.run_for_seconds(2);
+        node.commit(&shard_id, Vec::new());
+        node.flush();
+        for index in 0..4 {
+            // Another process takes all free space again.
+            node.disk.set_capacity(node.disk.get_used_bytes());
+            assert!(node.ledger.has_reserve_space(3000));
+            node.commit(&shard_id, vec![create_put("key", generate_value(index, 3000))]);
+            node.flush();
+            assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+        }
+        assert!(!node.ledger.has_space(1) && !node.ledger.has_reserve_space(10_000));
+    }
+}
+
+#[test]
 fn the_disk_limit_bounds_has_space() {
     let config = StoreConfig { disk_limit_bytes: 10_000, ..StoreConfig::for_simulation() };
     let mut ledger = Ledger::format(Arc::new(MemoryDisk::new(0)), config, 0).unwrap();
     assert!(ledger.has_space(10_000) && !ledger.has_space(10_001));
     ledger.put_metadata(b"key", vec![0; 6000]);
     assert!(ledger.has_space(3000) && !ledger.has_space(4000));
+    assert!(ledger.has_reserve_space(20_000) && !ledger.has_reserve_space(21_000));
 }
 
 #[test]
@@ -138,7 +180,7 @@ fn intact_entries_after_a_torn_one_are_removed() {
     node.disk.fail_after(1);
     node.write_batch().unwrap_err();
     let disk = node.disk.copy_disk();
-    assert!(disk.corrupt_bytes(&torn) && disk.contains_bytes(&intact));
+    assert!(torn.chunks(500).all(|half| disk.corrupt_bytes(half)) && disk.contains_bytes(&intact));
 
     let recovered = TestNode::open(disk).unwrap();
     assert_eq!(recovered.ledger.list_metadata(b""), [(b"promise".to_vec(), vec![1])]);

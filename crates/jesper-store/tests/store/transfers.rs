@@ -137,7 +137,7 @@ fn each_forged_transfer_is_refused_and_leaves_nothing_behind() {
     });
 
     learner.run_for_seconds(3);
-    assert!(learner.disk.get_used_bytes() < 8 << 10);
+    assert!(sum_data_bytes(&learner.disk) < 8 << 10);
     assert_eq!(learner.ledger.get_statistics().index_bytes, 0);
     assert!(learner.import(&shard_id, &target, &pages).unwrap());
 }

@@ -1,0 +1,59 @@
+//! The two threads that block on the disk: one syncs the log, and one writes checkpoints and packed segments.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use jesper_store::{Ledger, WriteBatch};
+
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+
+/// After each step the background thread pauses for as long as the step took, so it backs off on a busy disk.
+const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
+
+/// The ledger hands out one batch of each kind at a time, which bounds the channels.
+pub struct DiskThreads {
+    log_batches: mpsc::Sender<WriteBatch>,
+    background_batches: mpsc::Sender<WriteBatch>,
+}
+
+impl DiskThreads {
+    pub fn spawn(inbox: &Arc<Inbox>, metrics: Metrics) -> io::Result<Self> {
+        let record_duration =
+            move |duration: Duration| metrics.disk_write_seconds.observe(duration.as_secs_f64());
+        let pause_thread = |duration: Duration| thread::sleep(duration.min(MAX_BACKGROUND_PAUSE));
+        Ok(Self {
+            log_batches: spawn_thread("disk", inbox.clone(), record_duration)?,
+            background_batches: spawn_thread("background", inbox.clone(), pause_thread)?,
+        })
+    }
+
+    /// Starts the ledger's next batches. Each result arrives as `Event::WriteFinished`.
+    pub fn submit_batches(&self, ledger: &mut Ledger) {
+        let send_batch = |sender: &mpsc::Sender<_>, batch: Option<WriteBatch>| {
+            if let Some(batch) = batch {
+                sender.send(batch).expect("a disk thread outlives its sender");
+            }
+        };
+        send_batch(&self.log_batches, ledger.take_write_batch());
+        send_batch(&self.background_batches, ledger.take_background_batch());
+    }
+}
+
+/// `handle_duration` runs after each batch's result is delivered.
+fn spawn_thread(
+    name: &str,
+    inbox: Arc<Inbox>,
+    handle_duration: impl Fn(Duration) + Send + 'static,
+) -> io::Result<mpsc::Sender<WriteBatch>> {
+    let (sender, receiver) = mpsc::channel::<WriteBatch>();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        for batch in receiver {
+            let started_at = Instant::now();
+            inbox.push_event(Event::WriteFinished(batch.execute()));
+            handle_duration(started_at.elapsed());
+        }
+    })?;
+    Ok(sender)
+}

@@ -1,0 +1,156 @@
+//! Writes one batch of entries to the active segment, with one sync.
+//!
+//! Space is allocated ahead of the entries, so that a sync allocates no blocks. While batches are small,
+//! that space is also filled with zeros, so that a sync needs no file system journal commit either.
+//! For larger batches, writing every block twice costs more than it saves (journal/storage.md).
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::SegmentLog;
+use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
+use super::segment::SegmentName;
+use super::space::{RESERVE_FILE, create_reserve_file};
+use crate::disk::{is_out_of_space, make_fatal};
+use crate::{Disk, DiskFile};
+
+/// Zeros are prewritten only if they have room for this many batches of the mean size.
+const MIN_BATCHES_PER_PREWRITE: usize = 16;
+/// One allocation doubles the file, by at most `segment_bytes` divided by this.
+const MAX_ALLOCATION_DIVISOR: u64 = 8;
+/// One large write of zeros would create large page cache folios, which every later batch dirties whole.
+const ZERO_PAGE: [u8; 4096] = [0; 4096];
+
+/// The file of a segment that is not sealed.
+#[derive(Clone)]
+pub(super) struct ActiveFile {
+    file: Arc<dyn DiskFile>,
+    pub length: u64,
+    zeros_end: u64,
+}
+
+impl ActiveFile {
+    pub fn new(file: Arc<dyn DiskFile>, length: u64) -> Self {
+        Self { file, length, zeros_end: 0 }
+    }
+}
+
+pub(super) struct SegmentAppend {
+    /// `None` starts a new segment.
+    active_file: Option<ActiveFile>,
+    segment_start: u64,
+    offset: u64,
+    bytes: Arc<Vec<u8>>,
+    salt: u64,
+    /// The file offsets to fill with zeros.
+    zeros: Range<u64>,
+    /// The file's new length, if the batch does not fit in it.
+    allocated_length: Option<u64>,
+    reserve_bytes: u64,
+    has_reserve_file: bool,
+    creates_reserve_file: bool,
+}
+
+pub(super) struct AppendResult {
+    pub active_file: io::Result<ActiveFile>,
+    pub has_reserve_file: bool,
+}
+
+impl SegmentLog {
+    /// Plans the write of `self.writing`.
+    pub(super) fn plan_append(&self) -> SegmentAppend {
+        let segment_start =
+            self.get_active_segment().map_or(self.durable_position, |segment| segment.name.get_start());
+        let (length, zeros_end) =
+            self.active_file.as_ref().map_or((0, 0), |active| (active.length, active.zeros_end));
+        let offset = self.durable_position - segment_start;
+        let end_offset = offset + (self.writing.len() + SYNC_MARKER_BYTES) as u64;
+
+        let (prewrite_bytes, segment_bytes) = (self.config.prewrite_bytes, self.config.segment_bytes);
+        let needs_zeros =
+            end_offset > zeros_end && self.mean_batch_bytes * MIN_BATCHES_PER_PREWRITE <= prewrite_bytes;
+        let zero_count = if needs_zeros { prewrite_bytes as u64 } else { 0 };
+        let zeros = end_offset..end_offset + zero_count.min(segment_bytes.saturating_sub(end_offset));
+        let grown_length = end_offset + offset.min(segment_bytes / MAX_ALLOCATION_DIVISOR);
+        SegmentAppend {
+            active_file: self.active_file.clone(),
+            segment_start,
+            offset,
+            bytes: self.writing.clone(),
+            salt: self.identity.salt,
+            allocated_length: (zeros.end > length).then(|| grown_length.min(segment_bytes).max(zeros.end)),
+            zeros,
+            reserve_bytes: self.config.reserve_bytes,
+            has_reserve_file: self.has_reserve_file,
+            creates_reserve_file: !self.has_reserve_file && self.has_space(self.config.reserve_bytes),
+        }
+    }
+}
+
+impl SegmentAppend {
+    pub fn allocates_space(&self) -> bool {
+        self.allocated_length.is_some() || self.creates_reserve_file
+    }
+
+    pub fn execute(mut self, disk: &dyn Disk) -> AppendResult {
+        let mut has_reserve_file = self.has_reserve_file
+            || (self.creates_reserve_file && create_reserve_file(disk, self.reserve_bytes).is_ok());
+        let mut active_file = self.write_entries(disk);
+        if has_reserve_file && active_file.as_ref().is_err_and(is_out_of_space) {
+            has_reserve_file = false;
+            // Allocating all of the reserve at once keeps it from the process that filled the disk.
+            let length = self.active_file.as_ref().map_or(0, |active| active.length);
+            self.allocated_length = self.allocated_length.max(Some(length + self.reserve_bytes));
+            if disk.remove_file(RESERVE_FILE).is_ok() {
+                active_file = self.write_entries(disk);
+            }
+        }
+        AppendResult { active_file, has_reserve_file }
+    }
+
+    fn write_entries(&self, disk: &dyn Disk) -> io::Result<ActiveFile> {
+        let is_new_segment = self.active_file.is_none();
+        let mut active = match self.active_file.clone() {
+            Some(active) => active,
+            None => {
+                let name = SegmentName::Plain { start: self.segment_start };
+                ActiveFile::new(disk.create_file(&name.to_string())?, 0)
+            }
+        };
+        let file = &*active.file;
+        if let Some(length) = self.allocated_length {
+            file.preallocate(active.length..length);
+            active.length = length;
+        }
+        file.write_at(&self.bytes, self.offset)?;
+        for offset in self.zeros.clone().step_by(ZERO_PAGE.len()) {
+            let length = ZERO_PAGE.len().min((self.zeros.end - offset) as usize);
+            write_if_space(file, &ZERO_PAGE[..length], offset)?;
+        }
+        active.zeros_end = active.zeros_end.max(self.zeros.end);
+        file.sync().map_err(make_fatal)?;
+        if is_new_segment {
+            disk.sync_directory().map_err(make_fatal)?;
+        }
+        write_sync_marker(file, self.segment_start, self.offset + self.bytes.len() as u64, self.salt)?;
+        Ok(active)
+    }
+}
+
+/// Records, without another sync, that the file is durable up to `offset`. The next batch starts with
+/// the same bytes. Without the marker, corruption of the last batch could pass for a torn write.
+pub(super) fn write_sync_marker(
+    file: &dyn DiskFile,
+    segment_start: u64,
+    offset: u64,
+    salt: u64,
+) -> io::Result<()> {
+    let mut marker = Vec::with_capacity(SYNC_MARKER_BYTES);
+    append_sync_marker(&mut marker, segment_start + offset, salt);
+    write_if_space(file, &marker, offset)
+}
+
+fn write_if_space(file: &dyn DiskFile, bytes: &[u8], offset: u64) -> io::Result<()> {
+    file.write_at(bytes, offset).or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,99 @@
+//! File operations: the bounded steps in which checkpoints and packed segments are written and published.
+
+use std::io;
+use std::ops::Range;
+
+use super::identity::DAMAGE_FILE;
+use super::read::describe_read_error;
+use crate::disk::make_fatal;
+use crate::{Disk, StoreError};
+
+pub(super) const TEMPORARY_FILE: &str = "temporary";
+
+pub(crate) enum FileOperation {
+    /// Writes to the temporary file. Offset 0 creates it.
+    WriteTemporary {
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    /// Writes `ranges` of the segment file `source` to the temporary file. They are sorted and disjoint.
+    CopyToTemporary {
+        offset: u64,
+        source: String,
+        ranges: Vec<Range<u64>>,
+    },
+    /// Makes the temporary file durable under this name.
+    PublishTemporary(String),
+    Remove(Vec<String>),
+    /// Makes every later `open` fail with `Damaged`.
+    MarkDamaged,
+}
+
+pub(super) enum OperationError {
+    Read(StoreError),
+    Write(io::Error),
+}
+
+impl From<io::Error> for OperationError {
+    fn from(error: io::Error) -> Self {
+        Self::Write(error)
+    }
+}
+
+impl From<OperationError> for StoreError {
+    fn from(error: OperationError) -> Self {
+        match error {
+            OperationError::Read(error) => error,
+            OperationError::Write(error) => error.into(),
+        }
+    }
+}
+
+impl FileOperation {
+    pub(super) fn execute(self, disk: &dyn Disk) -> Result<(), OperationError> {
+        self.change_files(disk).inspect_err(|_| {
+            // Returns the partial file's space. If this fails too, the next start-up removes it.
+            let _ = disk.remove_file(TEMPORARY_FILE);
+        })
+    }
+
+    fn change_files(self, disk: &dyn Disk) -> Result<(), OperationError> {
+        match self {
+            Self::WriteTemporary { offset, bytes } => return Ok(write_temporary(disk, &bytes, offset)?),
+            Self::CopyToTemporary { offset, source, ranges } => {
+                let bytes = read_ranges(disk, &source, &ranges)
+                    .map_err(|error| OperationError::Read(describe_read_error(&source, error)))?;
+                return Ok(write_temporary(disk, &bytes, offset)?);
+            }
+            Self::PublishTemporary(name) => {
+                disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
+                disk.rename_file(TEMPORARY_FILE, &name)?;
+            }
+            Self::MarkDamaged => drop(disk.create_file(DAMAGE_FILE)?),
+            Self::Remove(names) => names.iter().try_for_each(|name| disk.remove_file(name))?,
+        }
+        Ok(disk.sync_directory().map_err(make_fatal)?)
+    }
+}
+
+fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let file = if offset == 0 { disk.create_file(TEMPORARY_FILE)? } else { disk.open_file(TEMPORARY_FILE)? };
+    file.write_at(bytes, offset)?;
+    // The log's syncs then queue behind at most one step.
+    file.write_back()
+}
+
+/// Returns the concatenated `ranges` of the file `name`, with one read.
+fn read_ranges(disk: &dyn Disk, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let block_start = ranges.first().map_or(0, |range| range.start);
+    let mut block = vec![0; ranges.last().map_or(0, |range| range.end - block_start) as usize];
+    disk.open_file(name)?.read_at(&mut block, block_start)?;
+    let mut length = 0;
+    for range in ranges {
+        let indexes = (range.start - block_start) as usize..(range.end - block_start) as usize;
+        block.copy_within(indexes.clone(), length);
+        length += indexes.len();
+    }
+    block.truncate(length);
+    Ok(block)
+}

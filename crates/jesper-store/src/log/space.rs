@@ -1,0 +1,54 @@
+//! Free space, and the reserve that lets accepted commits become durable on a full file system.
+//!
+//! The reserve is a file that only occupies blocks. A write that finds the disk full moves them to the
+//! active segment.
+
+use std::io;
+
+use super::SegmentLog;
+use crate::Disk;
+
+pub(super) const RESERVE_FILE: &str = "reserve";
+
+impl SegmentLog {
+    /// Returns the size of all segments, including entries that are not yet written.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.segment_file_bytes - self.get_preallocated_bytes() + self.get_unwritten_bytes()
+    }
+
+    /// Returns whether the file system can take `byte_count` more bytes and keep `min_free_bytes`.
+    pub fn has_space(&self, byte_count: u64) -> bool {
+        self.can_write(byte_count.saturating_add(self.config.min_free_bytes), self.available_bytes)
+    }
+
+    /// Returns whether `byte_count` more bytes fit in the free space and the reserve together.
+    pub fn has_reserve_space(&self, byte_count: u64) -> bool {
+        let reserve_bytes = if self.has_reserve_file { self.config.reserve_bytes } else { 0 };
+        let allocated_bytes = reserve_bytes + self.get_preallocated_bytes();
+        self.can_write(byte_count, self.available_bytes.saturating_add(allocated_bytes))
+    }
+
+    /// Measures the free space again, and allows one retry of a write that found the disk full.
+    pub fn refresh_available_space(&mut self) {
+        self.available_bytes = self.disk.get_available_bytes().unwrap_or(self.available_bytes);
+        self.is_waiting_for_space = false;
+    }
+
+    fn can_write(&self, byte_count: u64, capacity: u64) -> bool {
+        !self.is_waiting_for_space && byte_count.saturating_add(self.get_unwritten_bytes()) <= capacity
+    }
+
+    fn get_unwritten_bytes(&self) -> u64 {
+        self.appended_position() - self.durable_position
+    }
+
+    /// Returns the size of the active file beyond its last entry.
+    fn get_preallocated_bytes(&self) -> u64 {
+        self.get_active_segment()
+            .map_or(0, |active| active.file_length - (active.end - active.name.get_start()))
+    }
+}
+
+pub(super) fn create_reserve_file(disk: &dyn Disk, byte_count: u64) -> io::Result<()> {
+    disk.create_file(RESERVE_FILE).map(|file| file.preallocate(0..byte_count))
+}
