@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use crate::{
     AttemptOutcome, JobError, Result,
     backoff::compute_backoff,
+    countersigner::Countersigner,
     dispatch::VerifiedResult,
     store::{JobRecord, JobStore},
 };
@@ -32,33 +33,45 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Acceptor {
     store: JobStore,
-    key: SecretKey,
-    /// The current generation, then the previous one.
-    recent_tasks: Mutex<[HashMap<TaskId, PendingSave>; 2]>,
+    countersigner: Arc<Countersigner>,
+    recent_tasks: Mutex<RecentTasks>,
     pending_saves: Arc<Semaphore>,
 }
+
+/// The current generation, then the previous one.
+#[derive(Default)]
+struct RecentTasks([HashMap<TaskId, PendingSave>; 2]);
 
 type PendingSave = Shared<BoxFuture<'static, Result<AttemptOutcome, String>>>;
 
 impl Acceptor {
     pub fn new(store: JobStore, key: SecretKey) -> Self {
         Self {
+            countersigner: Countersigner::new(store.client.records().clone(), key),
             store,
-            key,
             recent_tasks: Mutex::default(),
             pending_saves: Arc::new(Semaphore::new(MAX_PENDING_SAVES)),
         }
     }
 
-    /// Returns the receipt of `task` if one is saved or being saved. `None` proves nothing.
-    pub async fn find_receipt(&self, task: TaskId) -> Option<WorkReceipt> {
-        let recent_save =
-            self.recent_tasks.lock().iter().find_map(|generation| generation.get(&task).cloned());
-        if let Some(save) = recent_save {
-            return save.await.ok().map(|outcome| outcome.receipt);
-        }
-        let client = self.store.client.records().clone().with_timeout(LOOKUP_TIMEOUT);
-        read_receipt(&client, task, Consistency::AllowStale).await.ok()
+    /// Returns the receipt of `task` if this node has recently read it, saved it or started to save it.
+    pub async fn find_recent_receipt(&self, task: TaskId) -> Option<WorkReceipt> {
+        let save = self.recent_tasks.lock().find_save(&task)?;
+        save.await.ok().map(|outcome| outcome.receipt)
+    }
+
+    /// Awaits `lease`, and meanwhile looks for a stored receipt of `task` for [`Self::find_recent_receipt`].
+    pub async fn load_receipt_during<T>(&self, task: TaskId, lease: impl Future<Output = T>) -> T {
+        let load_receipt = async {
+            let client = self.store.client.records().clone().with_timeout(LOOKUP_TIMEOUT);
+            if !client.is_probably_unwritten(&task.get_receipt_key()).await
+                && let Ok(receipt) = Box::pin(read_receipt(&client, task, Consistency::AllowStale)).await
+            {
+                let outcome = std::future::ready(Ok(AttemptOutcome { receipt, is_duplicate: true }));
+                self.recent_tasks.lock().insert_save(task, outcome.boxed().shared());
+            }
+        };
+        tokio::join!(lease, load_receipt).0
     }
 
     /// Saves the output and the log. Empty ones need no record.
@@ -86,27 +99,39 @@ impl Acceptor {
     fn start_save(&self, run: &VerifiedResult, is_confirmed: bool) -> Result<(PendingSave, bool)> {
         let task = run.result.task;
         let mut recent_tasks = self.recent_tasks.lock();
-        let recent_save = recent_tasks.iter().find_map(|generation| generation.get(&task));
-        if let Some(save) = recent_save.filter(|save| !matches!(save.peek(), Some(Err(_)))) {
-            return Ok((save.clone(), true));
+        if let Some(save) = recent_tasks.find_save(&task) {
+            return Ok((save, true));
         }
         let permit = self.pending_saves.clone().try_acquire_owned();
         let permit = permit.map_err(|_| {
             JobError::Unavailable(format!("{MAX_PENDING_SAVES} receipts are waiting to be saved"))
         })?;
-        let (client, key, result) =
-            (self.store.client.records().clone(), self.key.clone(), run.result.clone());
+        let (client, countersigner, result) =
+            (self.store.client.records().clone(), self.countersigner.clone(), run.result.clone());
         let save = tokio::spawn(async move {
             let _permit = permit;
-            let receipt = WorkReceipt::countersign(result, is_confirmed, &key, client.verifier().pool());
-            retry_write(&client, &receipt).await.map_err(|error| error.to_string())
+            retry_write(&client, &countersigner.countersign_result(result, is_confirmed).await?).await
         });
-        let save = save.map(|joined| joined.unwrap_or_else(|error| Err(error.to_string()))).boxed().shared();
-        if recent_tasks[0].len() >= MAX_RECENT_TASKS {
-            recent_tasks[1] = std::mem::take(&mut recent_tasks[0]);
-        }
-        recent_tasks[0].insert(task, save.clone());
+        let save =
+            save.map(|joined| joined.map_err(|error| error.to_string())?.map_err(|error| error.to_string()));
+        let save = save.boxed().shared();
+        recent_tasks.insert_save(task, save.clone());
         Ok((save, false))
+    }
+}
+
+impl RecentTasks {
+    /// Ignores a save that has failed.
+    fn find_save(&self, task: &TaskId) -> Option<PendingSave> {
+        let save = self.0.iter().find_map(|generation| generation.get(task));
+        save.filter(|save| !matches!(save.peek(), Some(Err(_)))).cloned()
+    }
+
+    fn insert_save(&mut self, task: TaskId, save: PendingSave) {
+        if self.0[0].len() >= MAX_RECENT_TASKS {
+            self.0[1] = std::mem::take(&mut self.0[0]);
+        }
+        self.0[0].insert(task, save);
     }
 }
 

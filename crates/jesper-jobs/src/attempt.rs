@@ -1,24 +1,26 @@
 //! Single attempts, for programs that do their own scheduling: one small WASI task on a chosen lab.
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_client::RecordClient;
-use jesper_types::{LabId, WorkReceipt, hash_value};
-use rand::seq::SliceRandom;
+use jesper_types::{LabId, NodeId, TaskId, WorkReceipt, hash_value};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::{
     JobError, Result, TaskArray, TaskDefinition,
-    acceptor::Acceptor,
     dispatch::{DeliveredResult, LeaseError, run_lease},
     protocol::{Lease, ServiceRequest, call_any_node},
+    scheduler::Scheduler,
     spec::{AcceptancePolicy, JobSpec},
-    store::JobStore,
 };
 
 /// An attempt tries at most this many nodes of the requester, and of the worker's lab.
 const MAX_TRIED_NODES: usize = 4;
+/// An attempt waits this long for a concurrent attempt of its task before it leases the task too.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The binary form of `(module (func (export "_start")))`.
 const TRIVIAL_MODULE: &[u8] =
     b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x07\x0a\x01\x06_start\0\0\x0a\x04\x01\x02\0\x0b";
@@ -41,12 +43,8 @@ pub struct AttemptOutcome {
 
 /// Has a node of the client's lab lease `attempt` and accept its result.
 pub async fn run_attempt(client: &RecordClient, attempt: Attempt) -> Result<AttemptOutcome> {
-    // All attempts of one task prefer the same node, which answers the duplicates from memory.
-    let hash = hash_value(attempt.name.as_bytes());
-    let mut nodes = client
-        .get_membership()
-        .rank_lab_nodes(&client.lab(), u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
-    nodes.truncate(MAX_TRIED_NODES);
+    // A lab's attempts prefer one node, which batches their receipts and answers duplicates from memory.
+    let nodes = select_nodes(client, client.lab());
     call_any_node(client, nodes, &ServiceRequest::RunAttempt(attempt)).await
 }
 
@@ -57,35 +55,70 @@ impl Attempt {
     }
 }
 
-pub(crate) async fn handle_attempt(
-    store: &JobStore,
-    acceptor: &Acceptor,
-    scratch_directory: &Path,
-    attempt: Attempt,
-) -> Result<AttemptOutcome> {
-    let spec = JobSpec {
-        name: attempt.name,
-        array: TaskArray::from_last_index(0),
-        definition: TaskDefinition::from_module(attempt.module),
-        task_inputs: Vec::new(),
-        policy: AcceptancePolicy::Rerun { percent: 0 },
-    };
-    let job = spec.create_header(&store.get_namespace_key()?);
-    let lease =
-        Lease { lease_id: rand::random(), job, index: 0, definition: spec.definition, task_input: None };
-    let client = store.client.records();
-    let describe_error = |error: LeaseError| match error {
-        LeaseError::TaskFailed { error, .. } => JobError::Invalid(error.to_string()),
-        error => JobError::Unavailable(format!("no node of the worker's lab delivered a result: {error}")),
-    };
-    let delivered =
-        run_on_lab(client, attempt.worker_lab, &lease, scratch_directory).await.map_err(describe_error)?;
-    if let Some(receipt) = acceptor.find_receipt(delivered.result.task).await {
-        return Ok(AttemptOutcome { receipt, is_duplicate: true });
+/// The requester node's side of [`run_attempt`].
+pub(crate) struct AttemptRunner {
+    scheduler: Arc<Scheduler>,
+    /// The attempt that runs a task holds its lock.
+    task_locks: Mutex<HashMap<TaskId, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl AttemptRunner {
+    pub fn new(scheduler: Arc<Scheduler>) -> Arc<Self> {
+        Arc::new(Self { scheduler, task_locks: Mutex::default() })
     }
-    let verified = delivered.verify_signature(client).map_err(describe_error)?;
-    acceptor.save_output(&verified).await?;
-    acceptor.save_receipt(&verified, false).await
+
+    pub async fn handle_attempt(&self, attempt: Attempt) -> Result<AttemptOutcome> {
+        let Scheduler { store, acceptor, .. } = &*self.scheduler;
+        let spec = JobSpec {
+            name: attempt.name,
+            array: TaskArray::from_last_index(0),
+            definition: TaskDefinition::from_module(attempt.module),
+            task_inputs: Vec::new(),
+            policy: AcceptancePolicy::Rerun { percent: 0 },
+        };
+        let job = spec.create_header(&store.get_namespace_key()?);
+        let lease =
+            Lease { lease_id: rand::random(), job, index: 0, definition: spec.definition, task_input: None };
+        let task = lease.get_task_id(store.client.lab());
+        let task_lock = self.task_locks.lock().entry(task).or_default().clone();
+        let _guard = timeout(HEDGE_DELAY, task_lock.lock()).await;
+        match acceptor.find_recent_receipt(task).await {
+            Some(receipt) => Ok(AttemptOutcome { receipt, is_duplicate: true }),
+            None => Box::pin(self.lease_and_accept(task, &lease, attempt.worker_lab)).await,
+        }
+    }
+
+    pub fn remove_unused_locks(&self) {
+        self.task_locks.lock().retain(|_, lock| Arc::strong_count(lock) > 1);
+    }
+
+    async fn lease_and_accept(&self, task: TaskId, lease: &Lease, lab: LabId) -> Result<AttemptOutcome> {
+        let Scheduler { store, acceptor, scratch_directory, .. } = &*self.scheduler;
+        let client = store.client.records();
+        let result =
+            acceptor.load_receipt_during(task, run_on_lab(client, lab, lease, scratch_directory)).await;
+        if let Some(receipt) = acceptor.find_recent_receipt(task).await {
+            return Ok(AttemptOutcome { receipt, is_duplicate: true });
+        }
+        let verified =
+            result.and_then(|delivered| delivered.verify_signature(client)).map_err(|error| match error {
+                LeaseError::TaskFailed { error, .. } => JobError::Invalid(error.to_string()),
+                error => {
+                    JobError::Unavailable(format!("no node of the worker's lab delivered a result: {error}"))
+                }
+            })?;
+        acceptor.save_output(&verified).await?;
+        acceptor.save_receipt(&verified, false).await
+    }
+}
+
+/// Returns the nodes of `lab` to try. The order is fixed per pair of labs, so that connections are reused.
+fn select_nodes(client: &RecordClient, lab: LabId) -> Vec<NodeId> {
+    let hash = hash_value(&client.lab().0);
+    let slot_id = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+    let mut nodes = client.get_membership().rank_lab_nodes(&lab, slot_id);
+    nodes.truncate(MAX_TRIED_NODES);
+    nodes
 }
 
 async fn run_on_lab(
@@ -94,10 +127,8 @@ async fn run_on_lab(
     lease: &Lease,
     scratch_directory: &Path,
 ) -> Result<DeliveredResult, LeaseError> {
-    let mut nodes = client.get_membership().list_lab_nodes(&lab);
-    nodes.shuffle(&mut rand::rng());
     let mut result = Err(LeaseError::NotStarted("the lab has no node".into()));
-    for node in nodes.into_iter().take(MAX_TRIED_NODES) {
+    for node in select_nodes(client, lab) {
         result = run_lease(client, node, lease, scratch_directory, |_| {}).await;
         if matches!(result, Ok(_) | Err(LeaseError::TaskFailed { .. })) {
             break;

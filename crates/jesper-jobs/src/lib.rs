@@ -10,6 +10,7 @@ mod array;
 mod attempt;
 mod backoff;
 mod client;
+mod countersigner;
 mod delete;
 mod dispatch;
 mod error;

@@ -10,7 +10,7 @@ use jesper_types::{NodeId, Permission, Principal, SecretKey, WorkerSettings, dec
 use crate::{
     JobError, Result, Tiers,
     acceptor::Acceptor,
-    attempt::handle_attempt,
+    attempt::AttemptRunner,
     protocol::ServiceRequest,
     scheduler::Scheduler,
     store::JobStore,
@@ -39,6 +39,7 @@ pub struct ServiceContext {
 pub struct JobService {
     worker: Arc<Worker>,
     scheduler: Arc<Scheduler>,
+    attempts: Arc<AttemptRunner>,
     tally: Arc<TallyService>,
     /// Present if the node offers native commands.
     native_executor: Option<Arc<Executor>>,
@@ -70,7 +71,14 @@ impl JobService {
             executor.clone(),
             scratch_directory,
         );
-        Ok(Self { worker, scheduler, tally, native_executor: settings.allow_native.then_some(executor) })
+        let attempts = AttemptRunner::new(scheduler.clone());
+        Ok(Self {
+            worker,
+            scheduler,
+            attempts,
+            tally,
+            native_executor: settings.allow_native.then_some(executor),
+        })
     }
 
     /// Does the background work. It never returns.
@@ -83,6 +91,7 @@ impl JobService {
         let run_ticks = async {
             loop {
                 self.worker.remove_expired_state();
+                self.attempts.remove_unused_locks();
                 self.tally.poll_tiers().await;
                 tokio::time::sleep(TICK_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
             }
@@ -98,7 +107,7 @@ impl JobService {
     }
 
     async fn route_request(&self, principal: &Principal, request: ServiceRequest) -> Result<Vec<u8>> {
-        let Scheduler { store, acceptor, scratch_directory, .. } = &*self.scheduler;
+        let store = &self.scheduler.store;
         let membership = store.client.records().get_membership();
         let require_node = || {
             let node = principal.node().filter(|node| !membership.is_retired(node));
@@ -125,7 +134,7 @@ impl JobService {
                 membership
                     .authorize_permission(principal, Permission::Jobs)
                     .map_err(|error| JobError::Denied(error.to_string()))?;
-                encode(&Box::pin(handle_attempt(store, acceptor, scratch_directory, attempt)).await?)
+                encode(&Box::pin(self.attempts.handle_attempt(attempt)).await?)
             }
             ServiceRequest::ReloadQueue => {
                 self.scheduler.reload_queue();

@@ -1,11 +1,11 @@
-//! Runs jobs and maintenance on a runtime of their own, so that they never delay the core.
+//! Runs jobs and maintenance on a runtime of their own, whose threads have a lower priority than the core's.
 //! They reach the pool like any client, with the node's key.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, thread};
 
 use bytes::Bytes;
 use jesper_admin::NodeConfig;
@@ -15,8 +15,8 @@ use jesper_net::Responder;
 use jesper_protocol::Core;
 use jesper_types::wire::{Refusal, Response};
 use jesper_types::{LabId, Membership, Principal};
-use tokio::runtime::{Handle, Runtime};
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::inbox::{Event, Inbox};
 
@@ -26,6 +26,8 @@ const BYTES_PER_PERMIT: usize = 4096;
 const OVERLOAD_RETRY_MS: u32 = 100;
 /// The time that a stopping node waits for tasks on blocking threads.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
+/// Added to the node's nice value. On a contended core, such a thread gets a tenth of the core thread's time.
+const NICE_INCREMENT: i32 = 10;
 
 pub struct Services {
     runtime: Handle,
@@ -35,7 +37,11 @@ pub struct Services {
 }
 
 /// Dropping it stops the services.
-pub struct ServicesRuntime(Option<Runtime>);
+pub struct ServicesRuntime {
+    handle: Handle,
+    /// The thread returns when the sender is dropped.
+    thread: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
 
 impl Services {
     pub fn start(
@@ -44,12 +50,9 @@ impl Services {
         core: &Core,
         inbox: Arc<Inbox>,
     ) -> io::Result<(Self, ServicesRuntime)> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("services")
-            .enable_all()
-            .build()?;
-        let _context = runtime.enter();
+        let runtime = ServicesRuntime::start()?;
+        let handle = runtime.handle.clone();
+        let _context = handle.enter();
         let membership = Membership::clone(core.membership());
         let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
         let records =
@@ -63,11 +66,10 @@ impl Services {
             protected_paths: vec![node_directory, config.data_directory.clone()],
             on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),
         })?;
-        runtime.spawn(jobs.clone().run());
-        runtime.spawn(run_maintenance_service(client, config.get_node_id()));
-        let services =
-            Self { runtime: runtime.handle().clone(), client: records, jobs, call_permits: BTreeMap::new() };
-        Ok((services, ServicesRuntime(Some(runtime))))
+        handle.spawn(jobs.clone().run());
+        handle.spawn(run_maintenance_service(client, config.get_node_id()));
+        let services = Self { runtime: handle.clone(), client: records, jobs, call_permits: BTreeMap::new() };
+        Ok((services, runtime))
     }
 
     pub fn handle_call(&mut self, principal: Principal, payload: Bytes, responder: Responder) {
@@ -100,10 +102,30 @@ impl Services {
     }
 }
 
+impl ServicesRuntime {
+    fn start() -> io::Result<Self> {
+        // This scheduler runs tasks in FIFO order, so the requests of a batch leave in one system call.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_name("services-pool")
+            .enable_all()
+            .build()?;
+        let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name("services".into()).spawn(move || {
+            // On Linux the value belongs to this thread. The blocking threads and child processes inherit it.
+            // SAFETY: `nice` accesses no memory. Lowering a priority needs no privilege.
+            unsafe { libc::nice(NICE_INCREMENT) };
+            let _ = runtime.block_on(stop_receiver);
+            runtime.shutdown_timeout(STOP_TIMEOUT);
+        })?;
+        Ok(Self { handle, thread: Some((stop_sender, thread)) })
+    }
+}
+
 impl Drop for ServicesRuntime {
     fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_timeout(STOP_TIMEOUT);
+        if let Some((stop_sender, thread)) = self.thread.take() {
+            drop(stop_sender);
+            let _ = thread.join();
         }
     }
 }

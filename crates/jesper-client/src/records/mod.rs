@@ -23,6 +23,7 @@ mod submit;
 mod view;
 mod watermark;
 mod write;
+mod write_hint;
 mod write_window;
 
 use std::{

@@ -130,13 +130,12 @@ impl JobRun {
                     running.get_or_insert_with(|| RunningTask::register(&self.progress));
                 }
             };
-            let result =
-                run_lease(client, worker, &lease, &self.scheduler.scratch_directory, on_first_reply).await;
+            let (acceptor, task) = (&self.scheduler.acceptor, lease.get_task_id(client.lab()));
+            let run = run_lease(client, worker, &lease, &self.scheduler.scratch_directory, on_first_reply);
+            let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
             slot.release(matches!(result, Err(LeaseError::NotStarted(_) | LeaseError::Lost(_))));
-            if let Ok(delivered) = &result
-                && self.scheduler.acceptor.find_receipt(delivered.result.task).await.is_some()
-            {
+            if acceptor.find_recent_receipt(task).await.is_some() {
                 return Run::AlreadyAccepted;
             }
             let error = match result.and_then(|delivered| delivered.verify_signature(client)) {

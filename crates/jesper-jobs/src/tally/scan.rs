@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     num::NonZero,
     sync::Arc,
+    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,10 @@ use jesper_types::{
     wire::{MAX_PAGE_ENTRIES, Record},
 };
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
+};
 
 use super::{TallyReport, UnreadShard};
 use crate::Result;
@@ -27,10 +31,12 @@ const MAX_CONCURRENT_SHARDS: usize = 4;
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct TallyState(BTreeMap<LabId, RequesterTally>);
 
-/// One pass over all labs' receipts that advances `state`.
-pub(super) struct Scan<'a> {
-    client: &'a RecordClient,
-    state: &'a Mutex<TallyState>,
+/// Advances `state` by one pass over all labs' receipts at a time. A pass can be dropped at any point.
+pub(super) struct Scanner {
+    client: RecordClient,
+    pub state: Mutex<TallyState>,
+    /// Replaces `client` for each requester whose tally was reset.
+    sessions: Mutex<BTreeMap<LabId, RecordClient>>,
     thread_count: usize,
     threads: Arc<Semaphore>,
 }
@@ -38,10 +44,10 @@ pub(super) struct Scan<'a> {
 /// Reads every lab's receipts with proofs and verifies both signatures of each, on all cores.
 pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     client.refresh_membership().await?;
-    let state = Mutex::default();
     let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    Scan::new(client, &state, thread_count).scan_pool().await;
-    Ok(state.into_inner().create_report())
+    let scanner = Scanner::new(client.clone(), TallyState::default(), thread_count);
+    scanner.scan_pool(Duration::ZERO).await;
+    Ok(scanner.state.into_inner().create_report())
 }
 
 /// Verifies records of the `_receipts` namespace of `owner`, with one batch for all signatures.
@@ -106,14 +112,24 @@ impl TallyState {
     }
 }
 
-impl<'a> Scan<'a> {
-    pub fn new(client: &'a RecordClient, state: &'a Mutex<TallyState>, thread_count: usize) -> Self {
-        Self { client, state, thread_count, threads: Arc::new(Semaphore::new(thread_count)) }
+impl Scanner {
+    pub fn new(client: RecordClient, state: TallyState, thread_count: usize) -> Self {
+        let threads = Arc::new(Semaphore::new(thread_count));
+        Self { client, state: Mutex::new(state), sessions: Mutex::default(), thread_count, threads }
     }
 
-    pub async fn scan_pool(&self) {
-        let owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
-        stream::iter(owners).for_each_concurrent(MAX_CONCURRENT_OWNERS, |owner| self.scan_owner(owner)).await;
+    /// Starts the labs' scans at even intervals over `duration`.
+    pub async fn scan_pool(&self, duration: Duration) {
+        let mut owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
+        // Labs whose passes start together then read different shards.
+        let own_index = owners.iter().position(|&lab| lab == self.client.lab()).unwrap_or(0);
+        owners.rotate_left(own_index);
+        let (started_at, interval) = (Instant::now(), duration / owners.len() as u32);
+        let scan_when_due = |(index, owner)| async move {
+            sleep_until(started_at + interval * index).await;
+            self.scan_owner(owner).await;
+        };
+        stream::iter((0..).zip(owners)).for_each_concurrent(MAX_CONCURRENT_OWNERS, scan_when_due).await;
     }
 
     async fn scan_owner(&self, owner: LabId) {
@@ -132,6 +148,8 @@ impl<'a> Scan<'a> {
                 forced_shards: std::mem::take(&mut tally.forced_shards),
                 ..Default::default()
             };
+            // The watermarks can be heads that the seal has abandoned.
+            self.sessions.lock().insert(owner, self.client.new_session());
         }
     }
 
@@ -149,9 +167,10 @@ impl<'a> Scan<'a> {
     /// Reads the pages of `range` in order while earlier ones are verified.
     async fn scan_range(&self, owner: LabId, range: KeyRange) -> Vec<UnreadShard> {
         let cursor = &self.state.lock().0.entry(owner).or_default().cursor.clone();
+        let session = &self.sessions.lock().get(&owner).unwrap_or(&self.client).clone();
         let pages = stream::unfold(Some(range), |range| async move {
             let range = range.filter(|range| !range.is_empty())?;
-            let (next_start, page) = match read_receipt_page(self.client, owner, &range, cursor).await {
+            let (next_start, page) = match read_receipt_page(session, owner, &range, cursor).await {
                 Ok(page) => (page.next_start.clone(), Ok(page)),
                 Err(error) => {
                     let shard = self
@@ -160,6 +179,7 @@ impl<'a> Scan<'a> {
                         .await
                         .unwrap_or_default()
                         .pop();
+                    shard.iter().for_each(|shard| self.record_forced_seals(owner, &shard.id));
                     let unread = UnreadShard {
                         owner,
                         shard: shard.as_ref().map(|shard| shard.id),
@@ -192,13 +212,9 @@ impl<'a> Scan<'a> {
             refresh.map_err(|error| UnreadShard { owner, shard: Some(shard), cause: error.to_string() })?;
             (page, workers) = self.verify_page(page).await;
         }
+        self.record_forced_seals(owner, &shard);
         let mut state = self.state.lock();
         let tally = state.0.entry(owner).or_default();
-        for succession in
-            self.client.get_lineage(&shard).iter().filter(|succession| succession.seal.forced.is_some())
-        {
-            tally.needs_reset |= tally.forced_shards.insert(succession.certificate.certified.head.shard);
-        }
         if tally.needs_reset {
             return Ok(());
         }
@@ -209,6 +225,17 @@ impl<'a> Scan<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Requests a reset if the lineage of `shard` has a forced seal that the tally of `owner` has not seen.
+    fn record_forced_seals(&self, owner: LabId, shard: &ShardId) {
+        let mut state = self.state.lock();
+        let tally = state.0.entry(owner).or_default();
+        for succession in
+            self.client.get_lineage(shard).iter().filter(|succession| succession.seal.forced.is_some())
+        {
+            tally.needs_reset |= tally.forced_shards.insert(succession.certificate.certified.head.shard);
+        }
     }
 
     /// Returns `page` with the lab that each of its records credits.

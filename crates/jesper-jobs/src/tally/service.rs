@@ -5,18 +5,21 @@
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{FutureExt, future::select};
 use jesper_client::RecordClient;
 use jesper_types::{FileMode, Hash, LabId, NodeId, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::{
     TallyReport, Tiers, check_job_size,
-    scan::{Scan, TallyState},
+    scan::{Scanner, TallyState},
 };
 use crate::{
     JobError, Result,
@@ -25,6 +28,8 @@ use crate::{
 
 /// A poll starts a scan if the last one started longer ago than this.
 const SCAN_INTERVAL: Duration = Duration::from_secs(12);
+/// A scan that nobody waits for is spread over this time per lab, up to [`SCAN_INTERVAL`].
+const SCAN_TIME_PER_LAB: Duration = Duration::from_millis(500);
 /// A directory node that nobody polls still scans this often, which bounds its work after a failover.
 const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 /// An unavailable shard delays a scan by this much.
@@ -38,7 +43,9 @@ pub(crate) struct TallyService {
     client: RecordClient,
     node: NodeId,
     state_directory: PathBuf,
-    state: Mutex<TallyState>,
+    scanner: Scanner,
+    /// Ends a spread scan, so that a full-speed one can start.
+    report_requested: Arc<Notify>,
     /// Held during a scan.
     last_scan_start: Arc<tokio::sync::Mutex<Instant>>,
     earned_tiers: Mutex<Tiers>,
@@ -56,10 +63,13 @@ impl TallyService {
     ) -> Arc<Self> {
         let earned_tiers: Tiers = load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default();
         on_tiers(earned_tiers.clone());
+        let client = client.clone().with_timeout(READ_TIMEOUT);
+        let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
-            client: client.clone().with_timeout(READ_TIMEOUT),
+            scanner: Scanner::new(client.new_session(), state, 1),
+            report_requested: Arc::default(),
+            client,
             node,
-            state: Mutex::new(load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default()),
             state_directory,
             last_scan_start: Arc::new(Instant::now().into()),
             earned_tiers: Mutex::new(earned_tiers),
@@ -89,11 +99,13 @@ impl TallyService {
     pub async fn create_current_report(self: &Arc<Self>) -> Result<TallyReport> {
         let (requested_at, service) = (Instant::now(), self.clone());
         let scan = tokio::spawn(async move {
+            service.report_requested.notify_waiters();
             let mut last_scan_start = service.last_scan_start.lock().await;
             if *last_scan_start < requested_at {
-                service.scan_receipts(&mut last_scan_start).await;
+                *last_scan_start = Instant::now();
+                service.scan_receipts(service.scanner.scan_pool(Duration::ZERO)).await;
             }
-            service.state.lock().create_report()
+            service.scanner.state.lock().create_report()
         });
         scan.await.map_err(|error| JobError::Unavailable(error.to_string()))
     }
@@ -128,19 +140,25 @@ impl TallyService {
         if let Ok(mut last_scan_start) = self.last_scan_start.clone().try_lock_owned()
             && last_scan_start.elapsed() > max_age
         {
-            let service = self.clone();
-            tokio::spawn(async move { service.scan_receipts(&mut last_scan_start).await });
+            *last_scan_start = Instant::now();
+            let (service, report_requested) = (self.clone(), self.report_requested.clone().notified_owned());
+            let lab_count = self.client.get_membership().list_all_labs().count() as u32;
+            tokio::spawn(async move {
+                let pass = service.scanner.scan_pool(SCAN_INTERVAL.min(SCAN_TIME_PER_LAB * lab_count));
+                service.scan_receipts(select(pin!(pass), pin!(report_requested)).map(drop)).await;
+                drop(last_scan_start);
+            });
         }
     }
 
-    async fn scan_receipts(&self, last_scan_start: &mut Instant) {
-        *last_scan_start = Instant::now();
-        let previous_counts = self.state.lock().create_report().counts;
-        Scan::new(&self.client, &self.state, 1).scan_pool().await;
-        let report = self.state.lock().create_report();
+    /// Awaits `pass` of the scanner, then publishes and saves its counts.
+    async fn scan_receipts(&self, pass: impl Future<Output = ()>) {
+        let previous_counts = self.scanner.state.lock().create_report().counts;
+        pass.await;
+        let report = self.scanner.state.lock().create_report();
         self.raise_tiers(report.compute_tiers(self.client.get_membership().tier_table())).await;
         if report.counts != previous_counts {
-            let state = self.state.lock().clone();
+            let state = self.scanner.state.lock().clone();
             save_cache(self.state_directory.join(STATE_FILE_NAME), state).await;
         }
     }

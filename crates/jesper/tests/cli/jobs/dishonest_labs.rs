@@ -16,6 +16,7 @@ use jesper_types::{
 };
 
 use super::JobPool;
+use crate::harness::wait_until;
 
 #[test]
 fn forged_and_repeated_receipts_count_nothing_extra() {
@@ -29,6 +30,10 @@ fn forged_and_repeated_receipts_count_nothing_extra() {
     };
     let (saved, unsaved) = (pool.sign_receipt(0, 1, 0), pool.sign_receipt(0, 1, 1));
     save_value(0, 0, encode(&saved)).unwrap();
+    let hints = [&saved, &unsaved].map(|receipt| {
+        pool.runtime.block_on(pool.clients[0].is_probably_unwritten(&receipt.result().task.get_receipt_key()))
+    });
+    assert_eq!(hints, [false, true]);
     let sign_with = |worker_index: usize, acceptor_index: usize| {
         let mut receipt = unsaved.clone();
         receipt.worker_signature =
@@ -82,6 +87,11 @@ fn result_with_a_wrong_signature_does_not_occupy_the_receipt_key() {
     let receipt: WorkReceipt = run_on_lab(2).unwrap().receipt;
     // The stored receipt answers before the wrong signature is examined.
     assert_eq!(run_on_lab(3).unwrap().receipt, receipt);
+    pool.list_lab_nodes(0).for_each(|node| node.kill().unwrap());
+    pool.start_nodes(pool.list_lab_nodes(0)).unwrap();
+    wait_until("a restarted requester finds the receipt too", || {
+        run_on_lab(3).is_ok_and(|outcome| outcome.receipt == receipt)
+    });
     assert_eq!(pool.get_accepted_counts(), [0, 0, 1, 0, 0, 0]);
 }
 

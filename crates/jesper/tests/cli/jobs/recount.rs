@@ -4,7 +4,7 @@ use std::{ops::Range, process::Command, time::Instant};
 
 use futures::{StreamExt, stream};
 use jesper_client::Error;
-use jesper_jobs::fetch_tally;
+use jesper_jobs::{fetch_tally, recount_receipts};
 use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
 
 use super::{JobPool, read_size};
@@ -29,6 +29,47 @@ fn tally_stays_exact_across_pages_splits_and_restarts() {
     save_receipts(&pool, 1, 3200..3300);
     pool.start_all().unwrap();
     assert_eq!(pool.get_accepted_counts(), [660, 0, 660, 660, 660, 660]);
+}
+
+/// Two replicas miss 50 receipts, and the other four members lose their disks.
+#[test]
+fn tally_is_exact_after_a_forced_seal_that_loses_counted_receipts() {
+    let mut pool = JobPool::start(|layout| layout.node_counts = vec![1; 7]);
+    let replicas = pool.locate_replicas("lab-01:_receipts/0");
+    let is_member = |index: &usize| replicas.iter().any(|node| node.id.lab == pool.clients[*index].lab());
+    let observer = pool.clients[(0..7).find(|index| *index != 1 && !is_member(index)).unwrap()].clone();
+    let wait_for_count = |pool: &JobPool, expected_count| {
+        wait_until(&format!("the tally and a recount are {expected_count}"), || {
+            let tally = pool.runtime.block_on(fetch_tally(&observer)).unwrap();
+            assert!(tally.get_total_count() <= 150, "a task was counted twice: {tally:?}");
+            (tally.get_total_count(), tally.unread_shards.len()) == (expected_count, 0)
+                && tally == pool.runtime.block_on(recount_receipts(&observer.new_session())).unwrap()
+        })
+    };
+    save_receipts(&pool, 1, 0..99);
+    // With two other replicas paused, the first two must save this receipt and all earlier ones.
+    replicas[3..].iter().for_each(|node| node.pause().unwrap());
+    save_receipts(&pool, 1, 99..100);
+    replicas[3..].iter().for_each(|node| node.resume().unwrap());
+    replicas[..2].iter().for_each(|node| node.kill().unwrap());
+    save_receipts(&pool, 1, 100..150);
+    wait_for_count(&pool, 150);
+
+    replicas[2..]
+        .iter()
+        .copied()
+        .chain(pool.list_lab_nodes(1))
+        .for_each(|node| node.kill().and_then(|()| node.wipe()).unwrap());
+    pool.start_all().unwrap();
+    // The old session has seen the lost commits, so it refuses the shard.
+    pool.clients[1] = pool.clients[1].new_session();
+    let key = Key::new("raw", "key").unwrap();
+    wait_until("the shard accepts writes", || {
+        pool.runtime.block_on(pool.clients[1].put(key.clone(), vec![])).is_ok()
+    });
+    wait_for_count(&pool, 100);
+    save_receipts(&pool, 1, 100..150);
+    wait_for_count(&pool, 150);
 }
 
 #[test]

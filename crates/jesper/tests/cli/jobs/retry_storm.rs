@@ -1,18 +1,26 @@
 //! Every task is resubmitted five to ten times, concurrently and late, during an outage.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use jesper_client::RecordClient;
-use jesper_jobs::{Attempt, TallyReport, fetch_tally, recount_receipts, run_attempt};
+use jesper_jobs::{
+    Attempt, AttemptOutcome, TallyReport, fetch_tally,
+    protocol::{ServiceRequest, call_node},
+    recount_receipts, run_attempt,
+};
 use jesper_types::{Key, LabId, WorkReceipt};
 use tokio::{task::JoinSet, time::sleep_until};
 
-use super::{JobPool, create_client, read_size};
+use super::{
+    JobPool, create_client, read_size,
+    wasi_sandbox::{create_module, format_sleep},
+};
 use crate::harness::wait_until;
 
 const LAB_COUNT: usize = 10;
@@ -34,6 +42,62 @@ fn measure_retry_storm() {
     );
 }
 
+/// Each run outlasts the hedge delay, so all attempts deliver a result. They race within and between nodes.
+#[test]
+fn concurrent_results_on_several_requester_nodes_share_one_receipt() {
+    let pool = JobPool::start(|layout| {
+        layout.node_counts[0] = 3;
+        layout.node_options.jobs.slots = Some(16);
+    });
+    let (client, nodes) = (&pool.clients[0], Vec::from_iter(pool.list_lab_nodes(0)));
+    let module = Bytes::from(create_module(&format_sleep(Duration::from_millis(1500))));
+    let send_attempt = async |task: usize, index: usize| {
+        let worker_lab = pool.clients[1 + index % 5].lab();
+        let attempt = Attempt { name: task.to_string(), module: module.clone(), worker_lab };
+        let outcome: AttemptOutcome =
+            call_node(client, nodes[index % 3].id, &ServiceRequest::RunAttempt(attempt)).await.unwrap();
+        outcome
+    };
+    let tasks = (0..5).map(|task| join_all((0..9).map(|index| send_attempt(task, index))));
+    let outcomes = pool.runtime.block_on(join_all(tasks));
+    for outcomes in &outcomes {
+        assert!(outcomes.iter().all(|outcome| outcome.receipt == outcomes[0].receipt));
+        assert_eq!(outcomes.iter().filter(|outcome| !outcome.is_duplicate).count(), 1);
+    }
+    assert_eq!(pool.get_accepted_counts().iter().sum::<u64>(), 5);
+}
+
+#[test]
+fn concurrent_results_share_countersignatures() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.slots = Some(64));
+    let attempts = (0..64).map(|task| Attempt::new_trivial(task.to_string(), pool.clients[1].lab()));
+    let outcomes =
+        pool.runtime.block_on(join_all(attempts.map(|attempt| run_attempt(&pool.clients[0], attempt))));
+    let signatures = outcomes.into_iter().map(|outcome| outcome.unwrap().receipt.acceptance.signature.bytes);
+    assert!(BTreeSet::from_iter(signatures).len() < 64);
+    assert_eq!(pool.get_accepted_counts(), [0, 64, 0, 0, 0, 0]);
+}
+
+/// The load of one part of a run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    NoTasks,
+    OneAttempt,
+    Storm,
+    /// The attempts of a task go to all nodes of the requester in turn, which [`run_attempt`] avoids.
+    ScatteredStorm,
+}
+
+impl Phase {
+    fn count_attempts(self, task: usize) -> usize {
+        match self {
+            Self::NoTasks => 0,
+            Self::OneAttempt => 1,
+            Self::Storm | Self::ScatteredStorm => 6 + task % 6,
+        }
+    }
+}
+
 /// What the clients have sent and received.
 struct Storm {
     clients: Vec<RecordClient>,
@@ -43,36 +107,38 @@ struct Storm {
 
 impl Storm {
     /// Returns whether the attempt was answered. All answers for one task must be the same receipt.
-    async fn send_attempt(&self, task: usize, attempt_index: usize) -> bool {
+    async fn send_attempt(&self, task: usize, attempt_index: usize, phase: Phase) -> bool {
         let worker_index = (task + 1 + (task / LAB_COUNT + attempt_index) % (LAB_COUNT - 1)) % LAB_COUNT;
         self.receipts.lock().unwrap().entry(task).or_default();
         let attempt = Attempt::new_trivial(task.to_string(), self.clients[worker_index].lab());
-        let Ok(outcome) = run_attempt(&self.clients[task % LAB_COUNT], attempt).await else { return false };
+        let client = &self.clients[task % LAB_COUNT];
+        let result = if phase == Phase::ScatteredStorm {
+            let nodes = client.get_membership().list_lab_nodes(&client.lab());
+            call_node(client, nodes[attempt_index % nodes.len()], &ServiceRequest::RunAttempt(attempt)).await
+        } else {
+            run_attempt(client, attempt).await
+        };
+        let Ok(outcome) = result else { return false };
         let previous = self.receipts.lock().unwrap().insert(task, Some(outcome.receipt.clone())).flatten();
         assert!(previous.is_none_or(|previous| previous == outcome.receipt), "task {task} has two receipts");
         true
     }
 
     /// Starts new tasks at `task_rate`, open loop. The first three attempts of a task are concurrent.
-    async fn send_tasks(
-        self: Arc<Self>,
-        task_rate: usize,
-        duration: Duration,
-        count_attempts: fn(usize) -> usize,
-    ) -> JoinSet<()> {
+    async fn send_tasks(self: Arc<Self>, task_rate: usize, duration: Duration, phase: Phase) -> JoinSet<()> {
         let (first_task, started_at, mut attempts) =
             (self.receipts.lock().unwrap().len(), Instant::now(), JoinSet::new());
         for offset in 0..task_rate * duration.as_secs() as usize {
             let due_at = started_at + Duration::from_secs(offset as u64) / task_rate as u32;
             sleep_until(due_at.into()).await;
-            for attempt_index in 0..count_attempts(offset) {
+            for attempt_index in 0..phase.count_attempts(offset) {
                 let storm = self.clone();
                 attempts.spawn(async move {
                     sleep_until(
                         (due_at + LATE_ATTEMPT_DELAY * attempt_index.saturating_sub(2) as u32).into(),
                     )
                     .await;
-                    storm.send_attempt(first_task + offset, attempt_index).await;
+                    storm.send_attempt(first_task + offset, attempt_index, phase).await;
                 });
             }
         }
@@ -98,8 +164,8 @@ impl Storm {
     }
 }
 
-/// Returns the p99 latency of open-loop 1 KiB writes.
-async fn measure_write_p99(client: RecordClient, duration: Duration) -> Duration {
+/// Returns the p50 and p99 latency of open-loop 1 KiB writes.
+async fn measure_write_latency(client: RecordClient, duration: Duration) -> [Duration; 2] {
     let (started_at, mut writes) = (Instant::now(), JoinSet::new());
     for index in 0..duration.div_duration_f64(PROBE_INTERVAL) as u32 {
         let (client, due_at) = (client.clone(), started_at + PROBE_INTERVAL * index);
@@ -111,7 +177,7 @@ async fn measure_write_p99(client: RecordClient, duration: Duration) -> Duration
     }
     let mut latencies = writes.join_all().await;
     latencies.sort();
-    latencies[latencies.len() * 99 / 100]
+    [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100])
 }
 
 fn run_storm(nodes_per_lab: usize, task_rate: usize, duration: Duration) {
@@ -119,7 +185,9 @@ fn run_storm(nodes_per_lab: usize, task_rate: usize, duration: Duration) {
     let clients =
         pool.clients.iter().map(|client| client.clone().with_timeout(Duration::from_secs(3))).collect();
     let storm = Arc::new(Storm { clients, receipts: Mutex::default() });
-    pool.runtime.block_on(join_all((0..LAB_COUNT * LAB_COUNT).map(|task| storm.send_attempt(task, 0))));
+    pool.runtime.block_on(join_all(
+        (0..LAB_COUNT * LAB_COUNT).map(|task| storm.send_attempt(task, 0, Phase::OneAttempt)),
+    ));
 
     // The outage takes the quorum of lab 0's shard.
     let killed_nodes = &pool.locate_replicas("lab-00:_receipts/0")[..3];
@@ -135,24 +203,25 @@ fn run_storm(nodes_per_lab: usize, task_rate: usize, duration: Duration) {
     // The writer is another user, so it shares no thread or connection with the storm's clients.
     let (probe_runtime, probe_client) =
         (tokio::runtime::Runtime::new().unwrap(), create_client(&pool, observer_index));
-    probe_runtime.block_on(measure_write_p99(probe_client.clone(), PROBE_INTERVAL * 10));
+    probe_runtime.block_on(measure_write_latency(probe_client.clone(), PROBE_INTERVAL * 10));
     killed_nodes.iter().for_each(|node| node.kill().unwrap());
 
     let mut outage_reports = Vec::new();
-    for (phase, count_attempts) in
-        [("no tasks", (|_| 0) as fn(usize) -> usize), ("one attempt", |_| 1), ("storm", |task| 6 + task % 6)]
-    {
+    for phase in [Phase::NoTasks, Phase::OneAttempt, Phase::Storm, Phase::ScatteredStorm] {
         pool.runtime.block_on(async {
-            let load = tokio::spawn(storm.clone().send_tasks(task_rate, duration, count_attempts));
+            let load = tokio::spawn(storm.clone().send_tasks(task_rate, duration, phase));
             let read_counts = async {
                 tokio::time::sleep(duration / 2).await;
-                <[_; 2]>::from(tokio::join!(fetch_tally(observer), recount_receipts(observer))).map(Result::unwrap)
+                <[_; 2]>::from(tokio::join!(fetch_tally(observer), recount_receipts(observer)))
+                    .map(Result::unwrap)
             };
-            let (write_p99, reports) = tokio::join!(probe_runtime.spawn(measure_write_p99(probe_client.clone(), duration)), read_counts);
-let write_p99 = write_p99.unwrap();
+            let probe = probe_runtime.spawn(measure_write_latency(probe_client.clone(), duration));
+            let (latencies, reports) = tokio::join!(probe, read_counts);
+            let [p50, p99] = latencies.unwrap();
             let unanswered_count = storm.list_unanswered_tasks().len();
             let answered_count = storm.receipts.lock().unwrap().len() - unanswered_count;
-            println!("{phase}: write p99 {write_p99:.1?}; {answered_count} tasks answered and {unanswered_count} pending in total");
+            println!("{phase:?}: write p50 {p50:.1?}, p99 {p99:.1?}");
+            println!("  {answered_count} tasks answered and {unanswered_count} pending in total");
             outage_reports.extend(reports);
             load.await.unwrap().join_all().await;
         });
@@ -161,7 +230,8 @@ let write_p99 = write_p99.unwrap();
     let recovered_at = Instant::now();
     pool.start_all().unwrap();
     wait_until("every task has a receipt", || {
-        let attempts = stream::iter(storm.list_unanswered_tasks()).map(|task| storm.send_attempt(task, 0));
+        let attempts = stream::iter(storm.list_unanswered_tasks())
+            .map(|task| storm.send_attempt(task, 0, Phase::OneAttempt));
         pool.runtime.block_on(attempts.buffer_unordered(256).all(std::future::ready))
     });
     let expected = TallyReport { counts: storm.compute_expected_counts(), ..TallyReport::default() };

@@ -1,6 +1,6 @@
 //! The WASI sandbox.
 
-use std::{fs, pin::pin};
+use std::{fs, pin::pin, time::Duration};
 
 use jesper_jobs::sandbox::{Execution, Invocation, TaskError, TaskLimits, WasiSandbox};
 
@@ -26,6 +26,19 @@ const PRELUDE: &str = r#"
         (drop (call $read (local.get $from) (i32.const 0) (i32.const 1) (i32.const 4)))
         (drop (call $write (local.get $to) (i32.const 0) (i32.const 1) (i32.const 8))))"#;
 
+pub fn create_module(body: &str) -> Vec<u8> {
+    wat::parse_str(format!(r#"(module {PRELUDE} (func (export "_start") {body}))"#)).unwrap()
+}
+
+/// Returns a body that sleeps for `duration`.
+pub fn format_sleep(duration: Duration) -> String {
+    format!(
+        "(i32.store (i32.const 1040) (i32.const 1)) (i64.store (i32.const 1048) (i64.const {}))
+        (drop (call $poll (i32.const 1024) (i32.const 2048) (i32.const 1) (i32.const 8)))",
+        duration.as_nanos()
+    )
+}
+
 /// Runs `body` with a mount that holds the file `key`, beside which lies the file `node.key`.
 async fn run_body(body: &str, customize: impl FnOnce(&mut Invocation)) -> Execution {
     let directory = tempfile::tempdir().unwrap();
@@ -33,14 +46,13 @@ async fn run_body(body: &str, customize: impl FnOnce(&mut Invocation)) -> Execut
     fs::create_dir(&input_directory).unwrap();
     fs::write(input_directory.join("key"), "input").unwrap();
     fs::write(directory.path().join("node.key"), "secret").unwrap();
-    let module = wat::parse_str(format!(r#"(module {PRELUDE} (func (export "_start") {body}))"#)).unwrap();
     let mut invocation = Invocation {
         mounts: vec![(input_directory, "/input")],
         stdin: "stdin".into(),
         ..Invocation::default()
     };
     customize(&mut invocation);
-    WasiSandbox::new(EXECUTABLE).run_module(module.into(), invocation).await
+    WasiSandbox::new(EXECUTABLE).run_module(create_module(body).into(), invocation).await
 }
 
 #[tokio::test]
@@ -78,9 +90,7 @@ async fn loops_and_sleeps_end_at_their_limits() {
         (loop $next (drop (call $write (i32.const 2) (i32.const 0) (i32.const 1) (i32.const 8))) (br $next))";
     let fill_memory = "(drop (memory.grow (i32.const 1000)))
         (loop $next (memory.fill (i32.const 0) (i32.const 1) (i32.const 60000000)) (br $next))";
-    let sleep =
-        "(i32.store (i32.const 1040) (i32.const 1)) (i64.store (i32.const 1048) (i64.const 600000000000))
-        (drop (call $poll (i32.const 1024) (i32.const 2048) (i32.const 1) (i32.const 8)))";
+    let sleep = &format_sleep(Duration::from_secs(600));
     assert_eq!(run_body(spin, |run| run.limits.fuel = 1_000_000).await.output, Err(TaskError::FuelLimit));
     for body in [spin, sleep, write_logs, fill_memory] {
         assert_eq!(run_body(body, |run| run.limits.time_ms = 100).await.output, Err(TaskError::TimeLimit));
@@ -99,7 +109,7 @@ async fn memory_is_limited() {
 
 /// Returns a module with one function whose `size` variables are all live in `size` nested loops.
 /// The compiler's time and memory are at least quadratic in `size`.
-pub fn create_expensive_module(size: usize) -> Vec<u8> {
+fn create_expensive_module(size: usize) -> Vec<u8> {
     let increment = |index| format!("(local.set {index} (i32.add (local.get {index}) (i32.const 1)))");
     let (locals, increments) = (" i32".repeat(size), String::from_iter((0..size).map(increment)));
     let (loop_starts, loop_ends) =
