@@ -19,7 +19,6 @@ use crate::{
     message::{PeerMessage, ShardMessage},
 };
 
-const SUCCESSION_PREFIX: &[u8] = b"succession/";
 const TIERS_KEY: &[u8] = b"tiers";
 
 /// An effect that the driver performs.
@@ -185,21 +184,16 @@ impl Context {
     pub fn add_succession(&mut self, succession: &Arc<Succession>) -> Result<bool, VerifyError> {
         let is_new = self.directory.add_succession(succession, &self.membership, &self.verifier)?;
         if is_new {
-            // Counters rise along a lineage, so key order lists parents first. A forced seal can lower the sequence.
-            let Counter { term, sequence } = succession.certificate.head().counter;
-            let counter = [term.number, term.nonce, sequence].map(u64::to_be_bytes);
-            self.ledger.put_metadata(
-                &[SUCCESSION_PREFIX, counter.as_flattened(), &succession.parent().0].concat(),
-                encode(succession),
-            );
+            self.ledger.append_to_archive(&encode(succession));
             self.new_successions.push(succession.clone());
         }
         Ok(is_new)
     }
 
     pub fn load_successions(&mut self) {
-        for (_, bytes) in self.ledger.list_metadata(SUCCESSION_PREFIX) {
-            let succession = decode(&bytes).expect("the ledger returns the metadata that was stored");
+        for bytes in self.ledger.read_archive() {
+            let succession = decode(&bytes.expect("opening the ledger has checked the archive"))
+                .expect("the archive holds successions");
             self.directory.add_trusted_succession(&succession);
             self.new_successions.push(succession);
         }

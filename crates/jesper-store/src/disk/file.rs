@@ -111,6 +111,11 @@ impl DiskFile for File {
     }
 
     #[cfg(target_os = "linux")]
+    fn evict_pages(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
     fn write_back(&self) -> io::Result<()> {
         use std::os::fd::AsRawFd;
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;

@@ -42,6 +42,8 @@ pub trait DiskFile: Send + Sync {
     fn write_back(&self) -> io::Result<()> {
         Ok(())
     }
+    /// Frees the cached pages that are not dirty.
+    fn evict_pages(&self) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -26,6 +26,9 @@ const RECLAIM_BYTES_PER_MILLISECOND: u64 = 5000;
 const RECLAIM_DISK_DIVISOR: u64 = 32;
 /// When space is short, this fraction of a segment is enough.
 const RECLAIM_SEGMENT_DIVISOR: u64 = 8;
+/// Each node lowers its minimum thresholds by up to this much, so that nodes that share a disk and a load
+/// do not all write their checkpoints at once.
+const MAX_JITTER_PERCENT: u64 = 60;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatistics {
@@ -50,6 +53,7 @@ pub(super) struct Background {
     pub has_removed_values: bool,
     pub statistics: StoreStatistics,
     task: Option<Task>,
+    jitter_percent: u64,
     /// Monotonic time since the ledger was opened.
     uptime: Duration,
     last_step_at: Option<Timestamp>,
@@ -65,8 +69,12 @@ enum Task {
 }
 
 impl Background {
-    pub fn new(last_checkpoint: CheckpointInfo) -> Self {
-        Self { last_checkpoint, ..Self::default() }
+    pub fn new(last_checkpoint: CheckpointInfo, random: u64) -> Self {
+        Self { last_checkpoint, jitter_percent: random % MAX_JITTER_PERCENT, ..Self::default() }
+    }
+
+    fn apply_jitter(&self, threshold: u64) -> u64 {
+        threshold - threshold / 100 * self.jitter_percent
     }
 }
 
@@ -188,19 +196,23 @@ impl Ledger {
         let garbage = self.log.pending_garbage();
         let config = self.log.config();
         let tolerated_bytes = if self.has_space(config.segment_bytes) {
-            config.tolerated_garbage_bytes.max(self.disk_bytes() / RECLAIM_DISK_DIVISOR)
+            self.background
+                .apply_jitter(config.tolerated_garbage_bytes)
+                .max(self.disk_bytes() / RECLAIM_DISK_DIVISOR)
         } else {
             config.segment_bytes / RECLAIM_SEGMENT_DIVISOR
         };
         self.background.has_removed_values
-            || garbage.has_purged_values()
-            || garbage.byte_count() > tolerated_bytes
+            || garbage.has_purged_values
+            || garbage.byte_count > tolerated_bytes
     }
 
     fn is_checkpoint_due(&self) -> bool {
         let (config, last) = (self.log.config(), self.background.last_checkpoint);
-        let interval_bytes =
-            config.checkpoint_interval_bytes.max(last.byte_count * LOG_BYTES_PER_CHECKPOINT_BYTE);
+        let interval_bytes = self
+            .background
+            .apply_jitter(config.checkpoint_interval_bytes)
+            .max(last.byte_count * LOG_BYTES_PER_CHECKPOINT_BYTE);
         let delay =
             config.reclaim_delay + Duration::from_millis(last.byte_count / RECLAIM_BYTES_PER_MILLISECOND);
         self.appended_position() - last.position >= interval_bytes

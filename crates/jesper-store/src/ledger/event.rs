@@ -58,6 +58,7 @@ pub(super) enum Event {
     },
     /// Frees entries whose event a crash cut off.
     Discard(Extent),
+    AppendToArchive(Extent),
 }
 
 impl Ledger {
@@ -116,6 +117,7 @@ impl Ledger {
                 }
             }
             Event::FinishImport { shard_id, imported } => self.apply_import(&shard_id, imported),
+            Event::AppendToArchive(extent) => self.state.archive.push(extent),
             Event::Discard(extent) => self.log.erase_extent(extent),
         }
     }

@@ -11,7 +11,9 @@ use super::{Ledger, ShardState};
 
 impl Ledger {
     pub fn list_shards(&self) -> Vec<ShardId> {
-        self.state.shards.keys().copied().collect()
+        let mut shard_ids = Vec::from_iter(self.state.shards.keys().copied());
+        shard_ids.sort_unstable();
+        shard_ids
     }
 
     pub fn get_shard(&self, shard_id: &ShardId) -> Option<&ShardState> {

@@ -6,6 +6,7 @@
 //!
 //! A `ShardId` argument must name a held shard, unless the method returns an `Option`.
 
+mod archive;
 mod background;
 mod checkpoint;
 mod event;
@@ -61,7 +62,9 @@ pub struct Ledger {
 struct DurableState {
     incarnation: u64,
     metadata: BTreeMap<Vec<u8>, Vec<u8>>,
-    shards: BTreeMap<ShardId, ShardState>,
+    archive: Vec<Extent>,
+    /// Its iteration order is random, and must not affect any result.
+    shards: foldhash::HashMap<ShardId, ShardState>,
     /// The predecessor of each record that was imported before its predecessor.
     deferred_links: BTreeMap<RecordLocation, RecordLocation>,
     /// What each unfinished import has written, to be freed if it is aborted.

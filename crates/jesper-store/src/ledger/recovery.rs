@@ -37,8 +37,8 @@ impl Ledger {
 
     /// Recovers the ledger on `disk`. All recovered state is durable.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
-        let initial_state =
-            DurableState { incarnation: read_identity(&*disk)?.incarnation, ..Default::default() };
+        let identity = read_identity(&*disk)?;
+        let initial_state = DurableState { incarnation: identity.incarnation, ..Default::default() };
         let mut forest = Forest::new();
         let (checkpoint, state, garbage) = load_checkpoint(&*disk, &mut forest)?.unwrap_or((
             Default::default(),
@@ -46,7 +46,7 @@ impl Ledger {
             Default::default(),
         ));
         let mut log = SegmentLog::open(disk, config, checkpoint.position)?;
-        log.release_garbage(garbage);
+        garbage.into_iter().for_each(|garbage| log.release_garbage(garbage));
         let mut ledger = Self {
             log,
             forest,
@@ -55,12 +55,13 @@ impl Ledger {
             imports: Default::default(),
             exports: Default::default(),
             next_export_id: 0,
-            background: Background::new(checkpoint),
+            background: Background::new(checkpoint, identity.salt),
             scrubber: Default::default(),
             damage: Default::default(),
         };
         ledger.replay_events(checkpoint.position)?;
         ledger.rebuild_tails()?;
+        ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));
         Ok(ledger)
     }

@@ -1,7 +1,6 @@
 //! Scrubbing: reading every retained record at a limited rate, and repairing corrupt values.
 
 use std::cell::RefCell;
-use std::ops::Bound;
 use std::time::Duration;
 
 use jesper_types::{RecordHeader, ShardId};
@@ -77,7 +76,7 @@ impl Ledger {
                 return Ok(());
             }
             self.scrubber.paused_time = Duration::ZERO;
-            self.select_scrubbed_shard(Bound::Unbounded);
+            self.select_scrubbed_shard(None);
         }
         let allowance = self.log.config().scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
         self.scrubber.budget_bytes = self.scrubber.budget_bytes.min(0) + allowance as i64;
@@ -92,16 +91,16 @@ impl Ledger {
                 *next_key = [key, &[0]].concat();
                 self.scrubber.next_link = Some(leaf.location);
             } else {
-                self.select_scrubbed_shard(Bound::Excluded(shard_id));
+                self.select_scrubbed_shard(Some(shard_id));
             }
         }
         Ok(())
     }
 
-    fn select_scrubbed_shard(&mut self, lower_bound: Bound<ShardId>) {
-        let next =
-            self.state.shards.range((lower_bound, Bound::Unbounded)).find(|(_, shard)| shard.keeps_values);
-        self.scrubber.cursor = next.map(|(shard_id, _)| (*shard_id, Vec::new()));
+    fn select_scrubbed_shard(&mut self, previous: Option<ShardId>) {
+        let shards = self.state.shards.iter().filter(|(_, shard)| shard.keeps_values);
+        let next = shards.map(|(shard_id, _)| *shard_id).filter(|&shard_id| Some(shard_id) > previous).min();
+        self.scrubber.cursor = next.map(|shard_id| (shard_id, Vec::new()));
         self.background.statistics.scrub_pass_count += u64::from(next.is_none());
     }
 

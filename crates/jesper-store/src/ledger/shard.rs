@@ -1,11 +1,11 @@
 //! The state of one shard: a settled tree version, and a tail of later commits with one version each.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::Root;
-use jesper_types::{CertifiedHead, CommitBody, Descriptor, Head, Mutation, Signed};
+use jesper_types::{CertifiedHead, CommitBody, Descriptor, Head, Mutation, Signature, Signed};
 
 use super::head_log::HeadLog;
 use crate::log::Extent;
@@ -39,9 +39,9 @@ pub(super) struct TailCommit {
 /// The part of a commit's body that its records and values do not determine.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum StoredBody {
-    /// `None` stands for a put.
-    Write(Vec<Option<Box<Mutation>>>),
-    Control(CommitBody),
+    /// The mutations other than puts, by index.
+    Write(BTreeMap<u32, Mutation>),
+    Control(Box<CommitBody>),
 }
 
 impl ShardState {
@@ -121,6 +121,12 @@ impl ShardState {
 }
 
 pub(super) fn set_last_head(term_heads: &mut Vec<Signed<Head>>, head: &Signed<Head>) {
-    term_heads.pop_if(|last| last.counter.term == head.counter.term);
-    term_heads.push(head.clone());
+    match term_heads.last_mut().filter(|last| last.counter.term == head.counter.term) {
+        // Every commit takes this branch, which reuses the path's allocation.
+        Some(Signed { payload, signature: Signature { path, bytes } }) => {
+            (*payload, *bytes) = (head.payload.clone(), head.signature.bytes);
+            path.clone_from(&head.signature.path);
+        }
+        None => term_heads.push(head.clone()),
+    }
 }

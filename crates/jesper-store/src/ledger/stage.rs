@@ -7,6 +7,7 @@ use jesper_types::{
     CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
     ShardId, Term, Timestamp, hash_values,
 };
+use smallvec::SmallVec;
 
 use super::record::create_leaf;
 use super::release::RemovedVersions;
@@ -19,8 +20,11 @@ pub struct StagedCommit {
     pub head: Head,
     pub(super) root: Root,
     pub(super) batch: AppliedBatch,
-    pub(super) predecessors: Vec<Predecessor>,
+    pub(super) predecessors: PerMutation<Predecessor>,
 }
+
+/// One item per mutation. Most commits are small enough to need no allocation.
+pub(super) type PerMutation<T> = SmallVec<[T; 4]>;
 
 #[derive(Clone, Copy)]
 pub(super) enum Predecessor {
@@ -31,7 +35,7 @@ pub(super) enum Predecessor {
 
 struct DerivedRecords {
     headers: Vec<RecordHeader>,
-    predecessors: Vec<Predecessor>,
+    predecessors: PerMutation<Predecessor>,
 }
 
 impl Ledger {
@@ -52,7 +56,7 @@ impl Ledger {
 
         // The locations are set when the records are appended.
         let updates = headers.iter().zip(&digests);
-        let updates: Vec<_> = updates
+        let updates: PerMutation<_> = updates
             .map(|(header, digest)| (header.key.as_bytes(), create_leaf(header, *digest, 0)))
             .collect();
         let root = self.forest.update(shard.get_last_root(), &updates).map_err(|error| {
@@ -61,6 +65,7 @@ impl Ledger {
                 None => CommitError::Tree(error),
             }
         })?;
+        drop(updates);
         let log: MerkleLog = digests.into_iter().collect();
         let head = Head {
             shard: *shard_id,
@@ -89,19 +94,20 @@ impl Ledger {
     ) -> Result<DerivedRecords, CommitError> {
         let mut derived = DerivedRecords {
             headers: Vec::with_capacity(mutations.len()),
-            predecessors: Vec::with_capacity(mutations.len()),
+            predecessors: PerMutation::with_capacity(mutations.len()),
         };
-        let keys: Vec<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
+        let keys: PerMutation<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
         let leaves = self.forest.get_many(shard.get_last_root(), &keys);
-        let value_hashes = hash_values(&mutations.iter().map(Mutation::value).collect::<Vec<_>>());
-        let mut latest_indexes = HashMap::with_capacity(mutations.len());
+        let value_hashes = hash_values(&mutations.iter().map(Mutation::value).collect::<PerMutation<_>>());
+        let mut latest_indexes = (mutations.len() > 1).then(|| HashMap::with_capacity(mutations.len()));
         for (index, mutation) in mutations.iter().enumerate() {
             let key = keys[index];
             if !shard.descriptor.range.contains(key) {
                 return Err(reject_mutation(index, "its key is outside the shard's range"));
             }
             let stored;
-            let (predecessor, current) = if let Some(earlier) = latest_indexes.insert(key, index) {
+            let earlier = latest_indexes.as_mut().and_then(|indexes| indexes.insert(key, index));
+            let (predecessor, current) = if let Some(earlier) = earlier {
                 let header: &RecordHeader = &derived.headers[earlier];
                 (Predecessor::Staged(earlier), Some((header, header.compute_hash())))
             } else if let Some(leaf) = leaves[index] {

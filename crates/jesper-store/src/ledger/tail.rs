@@ -9,7 +9,7 @@ use super::event::Event;
 use super::record::{append_record, append_value};
 use super::release::{Release, ReleaseWork};
 use super::shard::{StoredBody, TailCommit};
-use super::stage::Predecessor;
+use super::stage::{PerMutation, Predecessor};
 use super::{Ledger, StagedCommit, StoredRecord};
 use crate::CommitError;
 
@@ -34,10 +34,10 @@ impl Ledger {
         // All values come first, so that a writer frees them as one extent.
         let mutations = commit.body.mutations();
         let values_start = self.appended_position();
-        let value_locations: Vec<_> =
+        let value_locations: PerMutation<_> =
             mutations.iter().map(|mutation| append_value(&mut self.log, mutation.value())).collect();
         let values = values_start..self.appended_position();
-        let mut locations = Vec::with_capacity(mutations.len());
+        let mut locations = PerMutation::with_capacity(mutations.len());
         let mut removal_locations = Vec::new();
         for (index, header) in batch.headers.iter().enumerate() {
             let previous = match predecessors[index] {
@@ -53,14 +53,14 @@ impl Ledger {
         }
         let records = locations.first().map_or(0..0, |&start| start..self.appended_position());
 
-        let copy_unless_put = |mutation: &Mutation| {
-            (!matches!(mutation.operation, Operation::Put { .. })).then(|| Box::new(mutation.clone()))
-        };
         let body = match &commit.body {
             CommitBody::Write(mutations) => {
-                StoredBody::Write(mutations.iter().map(copy_unless_put).collect())
+                let others = (0..)
+                    .zip(mutations)
+                    .filter(|(_, mutation)| !matches!(mutation.operation, Operation::Put { .. }));
+                StoredBody::Write(others.map(|(index, mutation)| (index, mutation.clone())).collect())
             }
-            control => StoredBody::Control(control.clone()),
+            control => StoredBody::Control(Box::new(control.clone())),
         };
         let head = commit.head.clone();
         self.record_event(Event::AppendCommit(TailCommit {
@@ -115,11 +115,11 @@ impl Ledger {
     pub fn read_commit(&self, shard_id: &ShardId, sequence: u64) -> Option<Arc<Commit>> {
         let commit = self.get_shard(shard_id)?.get_tail_commit(sequence)?;
         let body = match &commit.body {
-            StoredBody::Control(body) => body.clone(),
+            StoredBody::Control(body) => CommitBody::clone(body),
             StoredBody::Write(stored) => {
-                let mutations = stored.iter().zip(self.load_records(&commit.records).ok()?);
-                let mutations = mutations.map(|(stored, record)| match stored {
-                    Some(mutation) => Some(Mutation::clone(mutation)),
+                let mutations = (0..).zip(self.load_records(&commit.records).ok()?);
+                let mutations = mutations.map(|(index, record)| match stored.get(&index) {
+                    Some(mutation) => Some(mutation.clone()),
                     None => self.rebuild_put(shard_id, record),
                 });
                 CommitBody::Write(mutations.collect::<Option<_>>()?)

@@ -29,6 +29,8 @@ pub enum EntryKind {
     FilePart = 5,
     /// A block of a shard's head log, kept until it is freed.
     HeadBlock = 6,
+    /// An entry of the archive, which is never freed.
+    Archived = 7,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -109,10 +111,14 @@ pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl BorshSerialize) 
     value.serialize(buffer).expect("writing to a Vec cannot fail");
 }
 
-/// Encodes `value` as a frame to be stored at `offset` of a file.
+/// Appends `value` as a frame to be stored at `offset` of a file.
+pub(crate) fn append_file_part(buffer: &mut Vec<u8>, value: &impl BorshSerialize, offset: u64) {
+    append_frame(buffer, offset, EntryKind::FilePart, |payload| append_encoded(payload, value));
+}
+
 pub(crate) fn encode_file_part(value: &impl BorshSerialize, offset: u64) -> Vec<u8> {
     let mut frame = Vec::new();
-    append_frame(&mut frame, offset, EntryKind::FilePart, |payload| append_encoded(payload, value));
+    append_file_part(&mut frame, value, offset);
     frame
 }
 

@@ -3,94 +3,113 @@
 //! A freed extent stays on disk until a checkpoint taken after the free is durable, because recovery
 //! from an earlier checkpoint may still read it.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::SegmentLog;
 use super::segment::{Extent, normalize_extents};
 
+/// Freed extents within about one segment, which bounds the work of storing or releasing them.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Garbage {
     extents: Vec<Extent>,
     /// The starts of those extents that hold purged values.
     purged_locations: Vec<u64>,
-    #[borsh(skip)]
-    byte_count: u64,
+}
+
+/// What was freed since the last checkpoint began.
+#[derive(Default)]
+pub struct PendingGarbage {
+    /// By position divided by `segment_bytes`.
+    parts: BTreeMap<u64, Garbage>,
+    pub byte_count: u64,
+    pub has_purged_values: bool,
 }
 
 impl Garbage {
-    pub fn byte_count(&self) -> u64 {
-        self.byte_count
-    }
-
-    pub fn has_purged_values(&self) -> bool {
-        !self.purged_locations.is_empty()
-    }
-
-    fn extend_from(&mut self, other: &Self) {
-        self.extents.extend_from_slice(&other.extents);
-        self.purged_locations.extend_from_slice(&other.purged_locations);
-        self.byte_count += other.byte_count;
+    pub fn extent_count(&self) -> usize {
+        self.extents.len()
     }
 }
 
 impl SegmentLog {
     /// Frees whole entries. Freeing an entry twice is harmless.
     pub fn free_extent(&mut self, extent: Extent) {
+        if extent.is_empty() {
+            return;
+        }
         self.pending_garbage.byte_count += extent.end - extent.start;
-        match self.pending_garbage.extents.last_mut() {
+        let extents = &mut self.get_pending_part(extent.start).extents;
+        match extents.last_mut() {
             Some(last) if last.end == extent.start => last.end = extent.end,
-            _ if extent.is_empty() => {}
-            _ => self.pending_garbage.extents.push(extent),
+            _ => extents.push(extent),
         }
     }
 
     /// Frees an entry and has compaction remove its bytes, however little space that returns.
     pub fn erase_extent(&mut self, extent: Extent) {
-        self.pending_garbage.purged_locations.extend((!extent.is_empty()).then_some(extent.start));
-        self.free_extent(extent);
+        if !extent.is_empty() {
+            self.mark_purged(extent.start);
+            self.free_extent(extent);
+        }
     }
 
-    pub fn pending_garbage(&self) -> &Garbage {
+    pub fn pending_garbage(&self) -> &PendingGarbage {
         &self.pending_garbage
     }
 
     /// Takes what was freed since the last checkpoint began. Pass it to `release_garbage` once the new
     /// checkpoint is durable, or to `restore_pending_garbage` if that checkpoint is abandoned.
-    pub fn take_pending_garbage(&mut self) -> Garbage {
-        std::mem::take(&mut self.pending_garbage)
+    pub fn take_pending_garbage(&mut self) -> Vec<Garbage> {
+        std::mem::take(&mut self.pending_garbage).parts.into_values().collect()
     }
 
-    pub fn restore_pending_garbage(&mut self, garbage: &Garbage) {
-        self.pending_garbage.extend_from(garbage);
+    pub fn restore_pending_garbage(&mut self, garbage: Garbage) {
+        garbage.purged_locations.into_iter().for_each(|location| self.mark_purged(location));
+        garbage.extents.into_iter().for_each(|extent| self.free_extent(extent));
     }
 
-    /// Returns what a checkpoint must record: `pending`, and the released garbage that is still stored.
-    pub fn list_garbage(&self, pending: &Garbage) -> Garbage {
-        let mut garbage = Garbage::default();
-        for segment in &self.segments {
-            garbage.extents.extend_from_slice(&segment.garbage);
-            garbage.purged_locations.extend(segment.purged_location);
-        }
-        garbage.extend_from(pending);
-        garbage
+    /// Returns the released garbage of the first segment from `next_index` on that stores any, and
+    /// advances `next_index` past that segment.
+    pub fn find_stored_garbage(&self, next_index: &mut usize) -> Option<Garbage> {
+        *next_index +=
+            1 + self.segments[*next_index..].iter().position(|segment| !segment.garbage.is_empty())?;
+        let segment = &self.segments[*next_index - 1];
+        Some(Garbage {
+            extents: segment.garbage.clone(),
+            purged_locations: Vec::from_iter(segment.purged_location),
+        })
     }
 
     /// Allows compaction to remove `garbage`.
-    pub fn release_garbage(&mut self, mut garbage: Garbage) {
+    pub fn release_garbage(&mut self, Garbage { mut extents, purged_locations }: Garbage) {
         self.may_need_compaction = true;
-        normalize_extents(&mut garbage.extents);
-        for segment in &mut self.segments {
-            let start = garbage.extents.partition_point(|extent| extent.end <= segment.name.get_start());
-            let end = garbage.extents.partition_point(|extent| extent.start < segment.end);
+        normalize_extents(&mut extents);
+        let Some((first, last)) = extents.first().zip(extents.last()) else { return };
+        let first_index = self.find_segment_index(first.start);
+        let segments = self.segments[first_index..].iter_mut();
+        for segment in segments.take_while(|segment| segment.name.get_start() < last.end) {
+            let start = extents.partition_point(|extent| extent.end <= segment.name.get_start());
+            let end = extents.partition_point(|extent| extent.start < segment.end);
             if start < end {
-                segment.add_garbage(&garbage.extents[start..end]);
+                segment.add_garbage(&extents[start..end]);
             }
         }
-        for location in garbage.purged_locations {
+        for location in purged_locations {
             let index = self.find_segment_index(location);
             if self.segments[index].find_offsets(location).is_some() {
                 self.segments[index].purged_location = Some(location);
             }
         }
+    }
+
+    fn mark_purged(&mut self, location: u64) {
+        self.pending_garbage.has_purged_values = true;
+        self.get_pending_part(location).purged_locations.push(location);
+    }
+
+    fn get_pending_part(&mut self, position: u64) -> &mut Garbage {
+        self.pending_garbage.parts.entry(position / self.config.segment_bytes).or_default()
     }
 }

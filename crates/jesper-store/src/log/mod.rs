@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub use batch::{WriteBatch, WriteResult};
 pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
-pub use garbage::Garbage;
+pub use garbage::{Garbage, PendingGarbage};
 pub use identity::{FORMAT_VERSION, format_disk};
 pub(crate) use operation::FileOperation;
 pub(crate) use read::describe_corrupt_entry;
@@ -59,7 +59,7 @@ pub struct SegmentLog {
     queued_operation: Option<FileOperation>,
     operation_status: OperationStatus,
     /// Freed extents that recovery from the durable checkpoint may still read.
-    pending_garbage: Garbage,
+    pending_garbage: PendingGarbage,
 }
 
 /// The state of the last submitted [`FileOperation`].

@@ -2,16 +2,17 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
 use super::read::describe_read_error;
 use crate::disk::make_fatal;
-use crate::{Disk, StoreError};
+use crate::{Disk, DiskFile, StoreError};
 
 pub(super) const TEMPORARY_FILE: &str = "temporary";
 
 pub(crate) enum FileOperation {
-    /// Writes to the temporary file. Offset 0 creates it.
+    /// Writes bytes that only a restart reads to the temporary file. Offset 0 creates it.
     WriteTemporary {
         offset: u64,
         bytes: Vec<u8>,
@@ -59,11 +60,15 @@ impl FileOperation {
 
     fn change_files(self, disk: &dyn Disk) -> Result<(), OperationError> {
         match self {
-            Self::WriteTemporary { offset, bytes } => return Ok(write_temporary(disk, &bytes, offset)?),
+            Self::WriteTemporary { offset, bytes } => {
+                write_temporary(disk, &bytes, offset)?.evict_pages();
+                return Ok(());
+            }
             Self::CopyToTemporary { offset, source, ranges } => {
                 let bytes = read_ranges(disk, &source, &ranges)
                     .map_err(|error| OperationError::Read(describe_read_error(&source, error)))?;
-                return Ok(write_temporary(disk, &bytes, offset)?);
+                write_temporary(disk, &bytes, offset)?;
+                return Ok(());
             }
             Self::PublishTemporary(name) => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
@@ -76,11 +81,11 @@ impl FileOperation {
     }
 }
 
-fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<()> {
+fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<Arc<dyn DiskFile>> {
     let file = if offset == 0 { disk.create_file(TEMPORARY_FILE)? } else { disk.open_file(TEMPORARY_FILE)? };
     file.write_at(bytes, offset)?;
     // The log's syncs then queue behind at most one step.
-    file.write_back()
+    file.write_back().map(|()| file)
 }
 
 /// Returns the concatenated `ranges` of the file `name`, with one read.

@@ -9,6 +9,7 @@ use crate::harness::*;
 /// Returns a node with a checkpoint, packed and plain segments, and events to replay.
 fn create_populated_node() -> TestNode {
     let (mut node, shard_id) = TestNode::with_shard(true);
+    node.ledger.append_to_archive(b"first");
     for index in 0..8 {
         node.commit(&shard_id, vec![create_put(&(index % 3).to_string(), generate_value(index, 40))]);
         node.run_for_seconds(u64::from(index == 4));
@@ -44,6 +45,7 @@ fn no_flipped_bit_changes_the_state_unnoticed() {
                 continue;
             };
             assert_eq!(node.ledger.get_metadata(b"promise"), Some(&[1][..]), "{} at {offset}", file.name);
+            assert!(node.ledger.read_archive().map(Result::unwrap).eq(["first"]));
             for (shard_id, header) in node.ledger.take_corrupt_values() {
                 assert!(!node.ledger.repair_value(&shard_id, &header, &generate_value(99, 40)));
                 assert!(node.ledger.repair_value(
@@ -91,11 +93,12 @@ fn a_missing_checkpoint_or_old_segment_is_damage() {
 }
 
 #[test]
-fn metadata_and_the_incarnation_survive_replay_and_checkpoints() {
+fn metadata_the_archive_and_the_incarnation_survive_replay_and_checkpoints() {
     for run_seconds in [0, 2] {
         let mut node = create_populated_node();
         ["a/2", "a/1", "a/3", "b"].iter().for_each(|key| node.ledger.put_metadata(key.as_bytes(), vec![7]));
         node.ledger.delete_metadata(b"a/3");
+        node.ledger.append_to_archive(b"second");
         node.ledger.set_incarnation(4);
         node.flush();
         node.run_for_seconds(run_seconds);
@@ -104,6 +107,7 @@ fn metadata_and_the_incarnation_survive_replay_and_checkpoints() {
             node.ledger.list_metadata(b"a/"),
             [(b"a/1".to_vec(), vec![7]), (b"a/2".to_vec(), vec![7])]
         );
+        assert!(node.ledger.read_archive().map(Result::unwrap).eq(["first", "second"]));
         assert_eq!(node.ledger.incarnation(), 4);
     }
 }
