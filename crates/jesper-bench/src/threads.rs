@@ -26,6 +26,8 @@ const MIN_PACED_RATE: f64 = 1000.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long one call of [`extend_pacing`] stays in effect.
 const PACING_DURATION: Duration = Duration::from_millis(20);
+/// At equal priority, 120 busy nodes leave ten client threads too little CPU time to keep the schedule.
+const PACED_NICE_VALUE: i32 = -15;
 
 thread_local! {
     static THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
@@ -56,7 +58,10 @@ pub fn get_thread_index() -> Option<usize> {
 
 /// Makes the calling thread sleep for `POLL_INTERVAL` whenever it runs out of work, so that replies accumulate.
 pub fn extend_pacing() {
-    PACED_UNTIL.set(Some(Instant::now() + PACING_DURATION));
+    if PACED_UNTIL.replace(Some(Instant::now() + PACING_DURATION)).is_none() {
+        // On Linux this changes the calling thread only. Without the privilege, the priority stays.
+        let _ = rustix::process::setpriority_process(None, PACED_NICE_VALUE);
+    }
 }
 
 impl ClientThreads {

@@ -1,4 +1,4 @@
-//! The event loop. Each round feeds all input to the core, flushes it once, and hands its output to the
+//! The event loop. Each round feeds the admitted input to the core, flushes it once, and hands its output to the
 //! connections and the disk threads.
 
 use std::pin::pin;
@@ -11,6 +11,7 @@ use jesper_protocol::{Core, Output, PeerMessage};
 use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
+use crate::admission::{AdmissionControl, estimate_response_cost};
 use crate::batching::{BatchPacer, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
@@ -30,6 +31,7 @@ pub struct Driver<I> {
     core: Core,
     endpoint: Endpoint,
     inbox: Arc<Inbox>,
+    admission: AdmissionControl<Event>,
     authenticator: Authenticator,
     services: Services,
     interceptor: I,
@@ -37,8 +39,8 @@ pub struct Driver<I> {
     pacer: BatchPacer,
     cpu_monitor: CpuMonitor,
     disk_threads: DiskThreads,
-    /// The unanswered requests by token, with their arrival times. The core bounds their number.
-    responders: foldhash::HashMap<u64, (Responder, Timestamp)>,
+    /// The unanswered requests by token, with their labs and arrival times. The core bounds their number.
+    responders: foldhash::HashMap<u64, (Responder, LabId, Timestamp)>,
     next_token: u64,
     /// The lab and address of each peer that was sent a message. The transport names a peer by its key alone.
     peers: foldhash::HashMap<PublicKey, (LabId, String)>,
@@ -64,6 +66,7 @@ impl<I: Interceptor> Driver<I> {
             core,
             endpoint,
             inbox,
+            admission: AdmissionControl::default(),
             authenticator,
             services,
             interceptor,
@@ -87,6 +90,8 @@ impl<I: Interceptor> Driver<I> {
             let cpu_percent = self.cpu_monitor.measure_cpu_percent(round_started_at);
             self.core.set_cpu_percent(cpu_percent);
             self.inbox.take_events(&mut events);
+            let rejected_count = self.admission.filter_events(round_started_at, &mut events);
+            self.metrics.admission_rejections.inc_by(rejected_count as u64);
             self.run_round(events.drain(..))?;
             let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
@@ -95,6 +100,11 @@ impl<I: Interceptor> Driver<I> {
             if self.is_handover_finished() {
                 run_ready_tasks().await;
                 return Ok(());
+            }
+            if self.admission.has_backlog() {
+                run_ready_tasks().await;
+                tokio::task::yield_now().await;
+                continue;
             }
             if !round_interval.is_zero() {
                 gather_input(&self.endpoint, round_started_at + round_interval).await;
@@ -123,6 +133,10 @@ impl<I: Interceptor> Driver<I> {
         }
         self.core.flush(now);
         self.disk_threads.submit_batches(self.core.ledger_mut());
+        // A full disk has no write to wait for, and the core rejects the commits.
+        let ledger = self.core.ledger();
+        let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
+        self.admission.record_log_positions(ledger.appended_position(), durable_position);
         let membership = self.core.membership();
         if membership.generation() != self.membership_generation {
             self.membership_generation = membership.generation();
@@ -145,13 +159,13 @@ impl<I: Interceptor> Driver<I> {
 
     fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<(), NodeError> {
         match event {
-            Event::Message(from, message) => {
+            Event::Message { from, message, .. } => {
                 self.pacer.record_event(&from.key);
                 if let Some(message) = self.interceptor.intercept_incoming_message(from, message) {
                     self.core.handle_message(now, from, message);
                 }
             }
-            Event::Request(principal, request, responder) => {
+            Event::Request { principal, request, responder, .. } => {
                 self.handle_request(now, principal, request, responder)
             }
             Event::LinkDown(key) => {
@@ -162,6 +176,7 @@ impl<I: Interceptor> Driver<I> {
             Event::WriteFinished(result) => self.core.ledger_mut().finish_write_batch(result)?,
             Event::Tiers(tiers) => self.core.set_tiers(tiers),
             Event::EncodeMetrics(reply) => {
+                self.metrics.admission_queue_length.set(self.admission.count_queued_items() as i64);
                 let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];
                 let _ = reply.send(
                     self.metrics
@@ -191,7 +206,7 @@ impl<I: Interceptor> Driver<I> {
                 self.services.handle_call(principal, payload, responder);
             }
             Some(request) => {
-                self.responders.insert(self.next_token, (responder, now));
+                self.responders.insert(self.next_token, (responder, principal.lab(), now));
                 self.core.handle_request(now, self.next_token, &principal, request);
             }
             None => {}
@@ -222,7 +237,8 @@ impl<I: Interceptor> Driver<I> {
     }
 
     fn send_response(&mut self, now: Timestamp, token: u64, response: Response) {
-        let Some((responder, arrived_at)) = self.responders.remove(&token) else { return };
+        let Some((responder, lab, arrived_at)) = self.responders.remove(&token) else { return };
+        self.admission.charge_response(lab, estimate_response_cost(&response));
         self.metrics.record_response(&response, now.saturating_sub(arrived_at));
         if let Some(response) = self.interceptor.intercept_response(token, response) {
             responder.send_response(&response);

@@ -1,7 +1,7 @@
 //! The queue of input for the core.
 //!
 //! Connections share the core's thread, and each reads a bounded quantum between two rounds of the core. That
-//! bounds this queue: when the core falls behind, input waits in the sockets and TCP slows the senders.
+//! bounds this queue. What the core cannot take in one round then waits in [`crate::admission`].
 
 use std::collections::BTreeMap;
 
@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 pub enum Event {
-    Message(NodeId, PeerMessage),
-    Request(Principal, Request, Responder),
+    Message { from: NodeId, message: PeerMessage, byte_count: usize },
+    Request { principal: Principal, request: Request, responder: Responder, byte_count: usize },
     LinkDown(PublicKey),
     WriteFinished(WriteResult),
     Tiers(BTreeMap<LabId, usize>),

@@ -3,6 +3,7 @@
 //! It has three threads. The caller's thread runs the core and all sockets, so a message reaches the core
 //! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance.
 
+mod admission;
 mod batching;
 mod cpu_monitor;
 mod disk_threads;

@@ -13,7 +13,7 @@ use jesper_net::Statistics;
 use jesper_types::status::{NodeStatus, ShardRole, ShardStatus, SuspicionReason};
 use jesper_types::wire::Response;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -31,6 +31,8 @@ const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=u
 pub struct Metrics {
     pub disk_write_seconds: Histogram,
     pub dropped_messages: Counter,
+    pub admission_rejections: Counter,
+    pub admission_queue_length: Gauge,
     save_seconds: Histogram,
     read_seconds: Histogram,
     rounds: Counter,
@@ -43,6 +45,8 @@ impl Metrics {
         Self {
             disk_write_seconds: create_histogram(),
             dropped_messages: Counter::default(),
+            admission_rejections: Counter::default(),
+            admission_queue_length: Gauge::default(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
             rounds: Counter::default(),
@@ -81,6 +85,16 @@ impl Metrics {
             "dropped_messages",
             "Messages not sent because the peer is down or its queue is full",
             own.dropped_messages,
+        );
+        registry.register(
+            "admission_rejections",
+            "Requests refused and messages dropped because their lab exceeded its share",
+            own.admission_rejections,
+        );
+        registry.register(
+            "admission_queue_length",
+            "Requests and messages that wait for their lab's share",
+            own.admission_queue_length,
         );
         registry.register("core_rounds", "Rounds of the event loop", own.rounds);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);

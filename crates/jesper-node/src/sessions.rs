@@ -63,13 +63,14 @@ impl Session for MemberSession {
             .principal
             .node()
             .ok_or_else(|| Rejection::Malformed("a user key sent a peer message".into()))?;
-        self.inbox.push_event(Event::Message(node, message));
+        self.inbox.push_event(Event::Message { from: node, message, byte_count: payload.len() });
         Ok(())
     }
 
     fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection> {
         let request = self.decode_authenticated(payload)?;
-        self.inbox.push_event(Event::Request(self.principal, request, responder));
+        let (principal, byte_count) = (self.principal, payload.len());
+        self.inbox.push_event(Event::Request { principal, request, responder, byte_count });
         Ok(())
     }
 }

@@ -119,6 +119,9 @@ impl<'a, E: Environment> Submission<'a, E> {
     /// Returns `None` if the shard has successors.
     async fn wait_for_permit(&mut self) -> Result<Option<WritePermit<'a>>> {
         let Exchange { client, route, deadline, now: queued_at, .. } = self.exchange;
+        if route.write_window.is_queue_full() {
+            return Err(self.create_error_with(Answer::Backlogged));
+        }
         let poll_interval =
             deadline.saturating_sub(queued_at).div_ceil(MIN_POLLS_PER_WAIT).min(SEAL_POLL_INTERVAL_US);
         let mut acquisition = pin!(route.write_window.acquire_permit());
@@ -137,7 +140,10 @@ impl<'a, E: Environment> Submission<'a, E> {
             let is_making_progress = route.last_writer.lock().is_some_and(|(_, saved_at)| saved_at > shed_at);
             match input {
                 Either::Left((permit, _)) => return Ok(Some(permit)),
-                _ if is_making_progress => return Err(self.create_error_with(Answer::Backlogged)),
+                _ if is_making_progress => {
+                    route.write_window.start_shedding();
+                    return Err(self.create_error_with(Answer::Backlogged));
+                }
                 _ => {}
             }
         }

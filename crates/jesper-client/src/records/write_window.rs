@@ -3,6 +3,8 @@
 //! A write that waits in a socket still costs the writer CPU time after its deadline or after the shard's seal.
 //! A write that waits in the client can expire or take a new route at no cost to the writer.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -21,6 +23,9 @@ pub(super) struct WriteWindow {
     permits: Semaphore,
     /// The available and the held permits together.
     limit: Mutex<usize>,
+    waiting_count: AtomicUsize,
+    /// A write has waited too long, and the queue has not been empty since.
+    is_shedding: AtomicBool,
 }
 
 /// Counts as one write in flight until it is dropped.
@@ -29,22 +34,39 @@ pub(super) struct WritePermit<'a> {
     permit: SemaphorePermit<'a>,
 }
 
+/// Counts as one waiting write until it is dropped.
+struct Waiter<'a>(&'a AtomicUsize);
+
 impl WriteWindow {
     /// A successor starts with the limit of `ancestor`, because it starts with the same writer.
     pub fn new(ancestor: Option<&Self>) -> Self {
         let limit = ancestor.map_or(MAX_LIMIT, |window| *window.limit.lock());
-        Self { permits: Semaphore::new(limit), limit: Mutex::new(limit) }
+        let (waiting_count, is_shedding) = Default::default();
+        Self { permits: Semaphore::new(limit), limit: Mutex::new(limit), waiting_count, is_shedding }
     }
 
     pub fn try_acquire_permit(&self) -> Option<WritePermit<'_>> {
-        Some(WritePermit { window: self, permit: self.permits.try_acquire().ok()? })
+        let permit = self.permits.try_acquire().ok()?;
+        self.is_shedding.store(false, Relaxed);
+        Some(WritePermit { window: self, permit })
     }
 
     pub async fn acquire_permit(&self) -> WritePermit<'_> {
+        self.waiting_count.fetch_add(1, Relaxed);
+        let _waiter = Waiter(&self.waiting_count);
         WritePermit {
             window: self,
             permit: self.permits.acquire().await.expect("the semaphore is never closed"),
         }
+    }
+
+    pub fn start_shedding(&self) {
+        self.is_shedding.store(true, Relaxed);
+    }
+
+    /// Returns whether a new write must be refused at once. Only a lasting overload limits the queue, to one window.
+    pub fn is_queue_full(&self) -> bool {
+        self.is_shedding.load(Relaxed) && self.waiting_count.load(Relaxed) >= *self.limit.lock()
     }
 
     /// Lowers the limit to the number of writes in flight.
@@ -74,6 +96,12 @@ impl WritePermit<'_> {
             *limit -= 1;
             self.permit.forget();
         }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 

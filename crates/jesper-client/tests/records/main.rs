@@ -3,6 +3,7 @@
 mod driver;
 mod fake_pool;
 mod lying_replicas;
+mod overload;
 mod proof_files;
 mod reads;
 mod watermarks;

@@ -4,3 +4,4 @@ mod connections;
 mod forgeries;
 mod harness;
 mod lifecycle;
+mod overload;

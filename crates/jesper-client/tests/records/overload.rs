@@ -1,0 +1,96 @@
+//! An open loop of writes against a writer that cannot keep up, in virtual time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use jesper_client::*;
+use jesper_types::wire::*;
+
+use crate::{driver::*, fake_pool::*};
+
+const STEP_US: u64 = 100_000;
+const WRITES_PER_STEP: usize = 20;
+
+/// What happened during one call of [`OpenLoop::run_steps`].
+#[derive(Debug, Default)]
+struct Counts {
+    requests: usize,
+    saved: usize,
+    refused_at_once: usize,
+    refused_later: usize,
+}
+
+struct OpenLoop {
+    client: TestClient,
+    /// With their start times.
+    writes: Vec<(u64, PendingOperation<bool>)>,
+    unanswered: VecDeque<(u64, Request)>,
+}
+
+impl OpenLoop {
+    fn new(pool: &FakePool) -> Self {
+        let client = create_client(pool).with_timeout(Duration::from_secs(4));
+        Self { client, writes: Vec::new(), unanswered: VecDeque::new() }
+    }
+
+    /// The writer answers up to `capacity` requests per step, in arrival order.
+    fn run_steps(
+        &mut self,
+        step_count: usize,
+        capacity: usize,
+        mut respond: impl FnMut(&Request) -> Response,
+    ) -> Counts {
+        let (environment, mut counts) = (self.client.environment(), Counts::default());
+        for _ in 0..step_count {
+            let now = environment.get_time() + STEP_US;
+            environment.set_time(now);
+            for client in std::iter::repeat_n(self.client.clone(), WRITES_PER_STEP) {
+                let write = async move { client.put(create_key("a"), "value").await.is_ok() };
+                self.writes.push((now, PendingOperation::new(write)));
+            }
+            self.writes.retain_mut(|(started_at, write)| {
+                match write.poll_result() {
+                    None => return true,
+                    Some(true) => counts.saved += 1,
+                    Some(false) if *started_at == now => counts.refused_at_once += 1,
+                    Some(false) => counts.refused_later += 1,
+                }
+                false
+            });
+            while let Some((token, _, request)) = environment.poll_request() {
+                counts.requests += 1;
+                self.unanswered.push_back((token, request));
+            }
+            for (token, request) in self.unanswered.drain(..capacity.min(self.unanswered.len())) {
+                environment.handle_response(token, Ok(respond(&request)));
+            }
+        }
+        counts
+    }
+}
+
+#[test]
+fn excess_writes_are_refused_at_once_and_take_no_capacity() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    let mut run_steps =
+        |step_count, capacity| load.run_steps(step_count, capacity, |request| pool.respond(request));
+    run_steps(100, 5);
+    let counts = run_steps(20, 5);
+    assert_eq!(
+        [counts.requests, counts.saved, counts.refused_at_once, counts.refused_later],
+        [100, 100, 300, 0]
+    );
+
+    run_steps(10, 100);
+    let recovered = run_steps(5, 100);
+    assert_eq!([recovered.saved, recovered.refused_at_once], [100, 0]);
+}
+
+#[test]
+fn retries_after_overload_refusals_stay_within_the_budget() {
+    let mut load = OpenLoop::new(&FakePool::new());
+    let refuse = |_: &Request| Response::Refused(Refusal::Overloaded { retry_after_ms: 1 });
+    let (counts, write_count) = (load.run_steps(200, usize::MAX, refuse), 200 * WRITES_PER_STEP);
+    assert!(counts.refused_later > write_count / 2, "{counts:?}");
+    assert!(counts.requests <= write_count + 1000, "{counts:?}");
+}

@@ -1,0 +1,66 @@
+//! Estimates what input costs the core's thread. Only the ratios matter for fairness; the scale sets the length of
+//! a busy round.
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::wire::{Request, Response};
+
+use super::{Class, Cost};
+use crate::inbox::Event;
+
+const FRAME_US: u64 = 4;
+const BYTES_PER_US: u64 = 400;
+/// A signature check and the update of a whole tree path.
+const COMMIT_US: u64 = 30;
+const MUTATION_US: u64 = 8;
+const PROOF_US: u64 = 10;
+const SERVED_RECORD_US: u64 = 2;
+/// Routes, status, evidence and the other requests that scan state or check signatures.
+const CONTROL_REQUEST_US: u64 = 100;
+
+/// Returns `None` for an event that no lab caused.
+pub fn estimate_event_cost(event: &Event) -> Option<Cost> {
+    let (lab, byte_count, (class, work_us, is_commit)) = match event {
+        Event::Message { from, message, byte_count } => {
+            (from.lab, *byte_count as u64, classify_message(message))
+        }
+        Event::Request { principal, request, byte_count, .. } => {
+            (principal.lab(), *byte_count as u64, (Class::Request, estimate_request_cost(request), false))
+        }
+        _ => return None,
+    };
+    let cpu_us = FRAME_US + work_us + byte_count / BYTES_PER_US;
+    Some(Cost { lab, class, cpu_us, disk_bytes: if is_commit { byte_count } else { 0 } })
+}
+
+/// Returns the microseconds that `response` took beyond the estimate for its request.
+pub fn estimate_response_cost(response: &Response) -> u64 {
+    let Response::Page(page) = response else { return 0 };
+    let values = page.records.iter().filter_map(|record| record.value.as_ref());
+    let byte_count: usize = values.map(|value| value.len()).sum();
+    page.records.len() as u64 * SERVED_RECORD_US + byte_count as u64 / BYTES_PER_US
+}
+
+fn estimate_request_cost(request: &Request) -> u64 {
+    match request {
+        Request::Write(_) => MUTATION_US,
+        Request::Read(_) => PROOF_US,
+        // Services have their own thread and their own limits per lab.
+        Request::Freshness { .. } | Request::SavedFreshness { .. } | Request::Service { .. } => 0,
+        _ => CONTROL_REQUEST_US,
+    }
+}
+
+/// Returns the class, the microseconds of work, and whether the message is a commit.
+fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
+    match message {
+        PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
+            (Class::Replication, COMMIT_US + MUTATION_US * commit.body.mutations().len() as u64, true)
+        }
+        PeerMessage::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::RequestCertificate { .. })
+        | PeerMessage::Gossip(_)
+        | PeerMessage::Ping
+        | PeerMessage::Pong(_)
+        | PeerMessage::Leaving => (Class::Control, 0, false),
+        _ => (Class::Replication, 0, false),
+    }
+}

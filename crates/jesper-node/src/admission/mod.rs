@@ -1,0 +1,213 @@
+//! Admission control: each lab gets an equal share of every round of the event loop and of every disk write.
+//!
+//! Input within its lab's share reaches the core at once. The rest waits here, in one bounded queue per lab and
+//! class, and the next round starts without a sleep, so a lab can use all the capacity that others leave.
+//! A request that does not fit or waits too long is refused with a retry hint. A delayed commit delays its receipt,
+//! which slows its owner's writers and clients; one that does not fit is dropped, and the replica fetches it later.
+
+mod cost;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use jesper_types::LabId;
+use jesper_types::wire::{Refusal, Response};
+
+use self::cost::estimate_event_cost;
+pub use self::cost::estimate_response_cost;
+use crate::inbox::Event;
+
+/// The CPU time that one lab's input of one class may take in a round.
+const MAX_SHARE_US: u64 = 8_000;
+/// All shares in use together stay within this time, which bounds a round's length.
+const MAX_TOTAL_SHARE_US: u64 = 32_000;
+/// The work in one queue, which is at most 100 MB.
+const MAX_QUEUED_US: u64 = 256_000;
+/// Above this work in all queues together, only a queue below an equal part of it accepts items.
+const MAX_TOTAL_QUEUED_US: u64 = 640_000;
+/// The bytes that one lab's commits may add to one disk write.
+const DISK_SHARE_BYTES: u64 = 8 << 20;
+/// Below the time after which a client probes a silent writer.
+const MAX_REQUEST_DELAY: Duration = Duration::from_millis(400);
+const RETRY_AFTER_MS: u32 = 200;
+
+/// Decides when, and whether, the core gets each item of input.
+pub struct AdmissionControl<T> {
+    flows: foldhash::HashMap<(LabId, Class), Flow<T>>,
+    share_us: u64,
+    total_queued_us: u64,
+    /// The end of the log when the disk shares were last renewed.
+    renewal_position: u64,
+}
+
+/// The estimated cost of one item, and the lab that caused it.
+#[derive(Clone, Copy, Debug)]
+struct Cost {
+    lab: LabId,
+    class: Class,
+    /// Grows with the item's size, so a limit on queued CPU time limits memory too.
+    cpu_us: u64,
+    disk_bytes: u64,
+}
+
+/// Order is preserved within one lab and class only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Class {
+    Request,
+    /// Commits, and the messages that must not overtake them.
+    Replication,
+    /// Receipts, pings and gossip, on which other labs' writes and fork evidence depend.
+    Control,
+}
+
+/// Where [`AdmissionControl`] puts the items that it does not hold back.
+struct Decisions<T> {
+    admitted: Vec<T>,
+    rejected: Vec<T>,
+}
+
+struct Flow<T> {
+    /// Includes what earlier rounds took beyond their shares.
+    spent_us: u64,
+    disk_bytes: u64,
+    queue: VecDeque<(T, Cost, Instant)>,
+    queued_us: u64,
+}
+
+impl AdmissionControl<Event> {
+    /// Replaces the new `events` by those of this round. Returns the number of refused requests and dropped messages.
+    pub fn filter_events(&mut self, now: Instant, events: &mut Vec<Event>) -> usize {
+        let mut decisions = Decisions { admitted: Vec::with_capacity(events.len()), rejected: Vec::new() };
+        self.start_round(now, &mut decisions);
+        for event in events.drain(..) {
+            match estimate_event_cost(&event) {
+                Some(cost) => self.offer_item(now, event, cost, &mut decisions),
+                None => decisions.admitted.push(event),
+            }
+        }
+        *events = decisions.admitted;
+        let rejected_count = decisions.rejected.len();
+        for event in decisions.rejected {
+            if let Event::Request { responder, .. } = event {
+                responder.send_response(&Response::Refused(Refusal::Overloaded {
+                    retry_after_ms: RETRY_AFTER_MS,
+                }));
+            }
+        }
+        rejected_count
+    }
+}
+
+impl<T> AdmissionControl<T> {
+    /// Renews the shares of CPU time, and decides on the queued items that are due.
+    fn start_round(&mut self, now: Instant, decisions: &mut Decisions<T>) {
+        let share_us = self.compute_share();
+        let previous_share_us = std::mem::replace(&mut self.share_us, share_us);
+        self.flows.retain(|&(_, class), flow| {
+            flow.spent_us = flow.spent_us.saturating_sub(previous_share_us);
+            while let Some(&(_, cost, arrived_at)) = flow.queue.front() {
+                if flow.try_charge(cost, share_us) {
+                    decisions.admitted.extend(flow.pop_item());
+                } else if class == Class::Request && now - arrived_at > MAX_REQUEST_DELAY {
+                    decisions.rejected.extend(flow.pop_item());
+                } else {
+                    break;
+                }
+            }
+            flow.spent_us > 0 || flow.disk_bytes > 0
+        });
+        self.total_queued_us = self.flows.values().map(|flow| flow.queued_us).sum();
+    }
+
+    /// Admits, queues or rejects an item that has just arrived.
+    fn offer_item(&mut self, now: Instant, item: T, cost: Cost, decisions: &mut Decisions<T>) {
+        let max_queued_us = match self.total_queued_us < MAX_TOTAL_QUEUED_US {
+            true => MAX_QUEUED_US,
+            false => MAX_QUEUED_US.min(MAX_TOTAL_QUEUED_US / self.flows.len() as u64),
+        };
+        // Commits cannot fill a queue completely, so they never displace the other messages of their class.
+        let reserved_us = if cost.disk_bytes > 0 { max_queued_us / 8 } else { 0 };
+        let flow = self.flows.entry((cost.lab, cost.class)).or_default();
+        if flow.queue.is_empty() && flow.try_charge(cost, self.share_us) {
+            decisions.admitted.push(item);
+        } else if flow.queued_us + reserved_us < max_queued_us {
+            flow.queued_us += cost.cpu_us;
+            self.total_queued_us += cost.cpu_us;
+            flow.queue.push_back((item, cost, now));
+        } else {
+            decisions.rejected.push(item);
+        }
+    }
+
+    /// Charges `lab` for the part of a request's cost that only its response reveals.
+    pub fn charge_response(&mut self, lab: LabId, cpu_us: u64) {
+        if cpu_us > 0 {
+            self.flows.entry((lab, Class::Request)).or_default().spent_us += cpu_us;
+        }
+    }
+
+    /// Renews the disk shares once everything before the last renewal is durable. A lab therefore has at most two
+    /// shares in memory, however slow the disk is.
+    pub fn record_log_positions(&mut self, appended_position: u64, durable_position: u64) {
+        if durable_position >= self.renewal_position {
+            self.renewal_position = appended_position;
+            self.flows.values_mut().for_each(|flow| flow.disk_bytes = 0);
+        }
+    }
+
+    /// Returns whether queued items wait for nothing but further rounds.
+    pub fn has_backlog(&self) -> bool {
+        self.flows.values().any(|flow| !flow.queue.is_empty() && flow.disk_bytes < DISK_SHARE_BYTES)
+    }
+
+    pub fn count_queued_items(&self) -> usize {
+        self.flows.values().map(|flow| flow.queue.len()).sum()
+    }
+
+    /// Returns the largest share with which the last round's demands fit in a round: max-min fairness.
+    fn compute_share(&self) -> u64 {
+        let demands = self.flows.values().map(|flow| (flow.spent_us + flow.queued_us).min(MAX_SHARE_US));
+        if demands.clone().sum::<u64>() <= MAX_TOTAL_SHARE_US {
+            return MAX_SHARE_US;
+        }
+        let (mut demands, mut remaining_us) = (Vec::from_iter(demands), MAX_TOTAL_SHARE_US);
+        demands.sort_unstable_by_key(|&demand| std::cmp::Reverse(demand));
+        loop {
+            let share_us = remaining_us / demands.len() as u64;
+            let Some(demand) = demands.pop_if(|demand| *demand <= share_us) else { return share_us.max(1) };
+            remaining_us -= demand;
+        }
+    }
+}
+
+impl<T> Flow<T> {
+    /// The last item of a round may exceed the share, so that no item is too large.
+    fn try_charge(&mut self, cost: Cost, share_us: u64) -> bool {
+        let is_within_share = self.spent_us < share_us && self.disk_bytes < DISK_SHARE_BYTES;
+        if is_within_share {
+            self.spent_us += cost.cpu_us;
+            self.disk_bytes += cost.disk_bytes;
+        }
+        is_within_share
+    }
+
+    fn pop_item(&mut self) -> Option<T> {
+        let (item, cost, _) = self.queue.pop_front()?;
+        self.queued_us -= cost.cpu_us;
+        Some(item)
+    }
+}
+
+impl<T> Default for AdmissionControl<T> {
+    fn default() -> Self {
+        Self { flows: Default::default(), share_us: MAX_SHARE_US, total_queued_us: 0, renewal_position: 0 }
+    }
+}
+
+impl<T> Default for Flow<T> {
+    fn default() -> Self {
+        Self { spent_us: 0, disk_bytes: 0, queue: VecDeque::new(), queued_us: 0 }
+    }
+}
