@@ -2,6 +2,7 @@
 //! and disk, each run on a new cluster, and each at the best of several concurrency levels.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,8 +33,6 @@ const PRELOAD_CONCURRENCY: usize = 256;
 const SMALL_VALUE_BYTES: u64 = 1 << 10;
 const LARGE_VALUE_BYTES: u64 = 200 << 10;
 const RANGE_KEY_COUNT: usize = 100;
-/// A run of puts ends early at this many bytes. Each system stores them five to ten times.
-const MAX_PUT_BYTES_PER_RUN: u64 = 512 << 20;
 /// This many of a run's puts are read back afterwards.
 const READ_BACK_COUNT: usize = 200;
 
@@ -57,6 +56,12 @@ pub struct Arguments {
     /// The duration of one run
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Open operations; repeat it to try several levels [default: two or three levels per case]
+    #[arg(long = "concurrency", value_name = "COUNT")]
+    concurrency_levels: Vec<NonZeroUsize>,
+    /// A run of puts ends early after this many MiB of values. Each system stores them five to ten times
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..))]
+    max_put_mib: u32,
     #[command(flatten)]
     pool: PoolOptions,
 }
@@ -104,12 +109,7 @@ pub async fn compare_with_etcd(arguments: &Arguments, json: bool) -> Result<()> 
     for &case in if arguments.cases.is_empty() { Case::value_variants() } else { &arguments.cases } {
         let mut results = Vec::new();
         for system in [System::Etcd, System::Jesper] {
-            let mut best = (0.0, 0);
-            for concurrency in case.list_concurrency_levels() {
-                let rate = measure_system(arguments, system, case, concurrency).await?.operations_per_second;
-                best = if rate >= best.0 { (rate, concurrency) } else { best };
-            }
-            results.push((system, best.1, Vec::new()));
+            results.push((system, select_concurrency(arguments, system, case).await?, Vec::new()));
         }
         for _ in 0..arguments.runs {
             for (system, concurrency, runs) in &mut results {
@@ -119,6 +119,21 @@ pub async fn compare_with_etcd(arguments: &Arguments, json: bool) -> Result<()> 
         print_comparisons(case, &results[1].2, &results[0].2, json)?;
     }
     Ok(())
+}
+
+/// Returns the concurrency level with the highest rate.
+async fn select_concurrency(arguments: &Arguments, system: System, case: Case) -> Result<usize> {
+    let levels = match &arguments.concurrency_levels[..] {
+        [] => case.list_concurrency_levels().to_vec(),
+        [level] => return Ok(level.get()),
+        levels => levels.iter().map(|level| level.get()).collect(),
+    };
+    let mut best = (0.0, 0);
+    for concurrency in levels {
+        let rate = measure_system(arguments, system, case, concurrency).await?.operations_per_second;
+        best = if rate >= best.0 { (rate, concurrency) } else { best };
+    }
+    Ok(best.1)
 }
 
 fn print_comparisons(case: Case, jesper_runs: &[Run], peer_runs: &[Run], json: bool) -> Result<()> {
@@ -167,12 +182,12 @@ async fn measure_system(
             let workload = Workload::parse_from(["", "uniform", "--owners=1", "--namespace", NAMESPACE]);
             split_key_spaces(&pool, &workload, arguments.shards.unwrap_or(nodes_per_lab.pow(2) as u64))
                 .await?;
-            measure_case(&executor, pool.list_process_ids(), case, concurrency, arguments.duration).await
+            measure_case(&executor, pool.list_process_ids(), case, concurrency, arguments).await
         }
         System::Etcd => {
             let directory = TempDir::with_prefix("jesper-bench-")?;
             let cluster = Arc::new(EtcdCluster::start(&arguments.etcd, directory.path()).await?);
-            measure_case(&cluster, cluster.list_process_ids(), case, concurrency, arguments.duration).await
+            measure_case(&cluster, cluster.list_process_ids(), case, concurrency, arguments).await
         }
     }
 }
@@ -182,7 +197,7 @@ async fn measure_case(
     mut pids: Vec<u32>,
     case: Case,
     concurrency: usize,
-    duration: Duration,
+    &Arguments { duration, max_put_mib, .. }: &Arguments,
 ) -> Result<Run> {
     let mut hashes = BTreeMap::new();
     let preload = (0..PRELOADED_KEY_COUNT).map(|index| create_put(index, SMALL_VALUE_BYTES));
@@ -193,7 +208,7 @@ async fn measure_case(
     let first_usage = UsageSamples::from_processes(pids.clone());
     let (started_at, start_us) = (Instant::now(), get_time_us());
     let lines = (0..)
-        .map_while(move |index| case.create_line(index, &keys))
+        .map_while(move |index| case.create_line(index, &keys, u64::from(max_put_mib) << 20))
         .take_while(move |_| started_at.elapsed() < duration);
     let history = run_closed_loop(executor, lines, concurrency).await;
     let cpu_seconds = UsageSamples::from_processes(pids).compute_usage_since(&first_usage).cpu_seconds;
@@ -238,19 +253,19 @@ fn verify_answers(history: &[HistoryLine], hashes: &mut BTreeMap<String, Option<
 }
 
 impl Case {
-    fn list_concurrency_levels(self) -> [usize; 2] {
+    fn list_concurrency_levels(self) -> &'static [usize] {
         match self {
-            Self::SmallPut => [1024, 4096],
-            Self::Get => [512, 2048],
-            Self::LargePut | Self::Range => [64, 256],
+            Self::SmallPut => &[1024, 4096, 16_384],
+            Self::Get => &[512, 2048],
+            Self::LargePut => &[64, 256],
+            Self::Range => &[64, 256, 1024],
         }
     }
 
     /// `keys` are the preloaded keys in order.
-    fn create_line(self, index: u64, keys: &[String]) -> Option<TraceLine> {
-        let create_new_put = |size| {
-            (index * size < MAX_PUT_BYTES_PER_RUN).then(|| create_put(PRELOADED_KEY_COUNT + index, size))
-        };
+    fn create_line(self, index: u64, keys: &[String], max_put_bytes: u64) -> Option<TraceLine> {
+        let create_new_put =
+            |size| (index * size < max_put_bytes).then(|| create_put(PRELOADED_KEY_COUNT + index, size));
         let keys = &keys[rand::random_range(0..keys.len() - RANGE_KEY_COUNT)..];
         match self {
             Self::SmallPut => create_new_put(SMALL_VALUE_BYTES),

@@ -193,16 +193,15 @@ fn read_records(
     let ledger = &context.ledger;
     let mut records = Vec::with_capacity(locations.len());
     let Content::History { mut start, min_version, with_value } = content else {
-        let mut byte_count = 0;
+        let (mut reader, mut byte_count) = (ledger.create_page_reader(locations.len()), 0);
         for &location in locations {
-            let stored = ledger.read_record(location)?;
-            let has_value =
-                content == Content::Values && stored.header.is_live && byte_count < MAX_PAGE_VALUE_BYTES;
+            let (stored, value) = if content == Content::Values && byte_count < MAX_PAGE_VALUE_BYTES {
+                reader.read_with_value(location)?
+            } else {
+                (ledger.read_record(location)?, None)
+            };
             byte_count += stored.header.value_size as usize;
-            records.push(Record {
-                value: has_value.then(|| ledger.read_value(&stored)).transpose()?,
-                header: stored.header,
-            });
+            records.push(Record { header: stored.header, value });
         }
         return Ok(records);
     };

@@ -90,7 +90,9 @@ impl Disk for FileDisk {
 
 impl DiskFile for File {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        // A raw system call avoids the C library's cancellation point, which is a tenth of a cached read.
+        let length = rustix::io::pread(self, &mut *buffer, offset).unwrap_or(0);
+        self.read_exact_at(&mut buffer[length..], offset + length as u64)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -5,12 +5,15 @@ use jesper_tree::{Hash, Leaf};
 use jesper_types::RecordHeader;
 
 use super::Ledger;
-use crate::log::frame::append_encoded;
+use crate::log::frame::{append_encoded, decode_payload};
 use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_corrupt_entry};
 use crate::{ReadError, StoreError};
 
 /// Covers a record with a key and metadata of about 250 bytes. A longer one takes a second read.
-const RECORD_LENGTH_HINT: usize = 480;
+pub(super) const RECORD_FRAME_HINT: usize = 496;
+const LONG_RECORD_HINT: usize = 2 << 10;
+/// Up to this mean size, a replica stores each value of a commit directly before its record.
+pub(super) const MAX_ADJACENT_VALUE_BYTES: usize = 8 << 10;
 
 pub type RecordLocation = u64;
 
@@ -59,8 +62,15 @@ impl Ledger {
     }
 
     pub(super) fn load_record(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
+        let mut frame = [0; RECORD_FRAME_HINT];
+        if self.log.read_around(location, 0, &mut frame).is_ok()
+            && let Some(payload) = decode_payload(&frame, location, EntryKind::Record)
+            && let Some(record) = self.decode_record(location, payload)
+        {
+            return Ok(record);
+        }
         self.log
-            .read_entry(location, EntryKind::Record, RECORD_LENGTH_HINT)
+            .read_entry(location, EntryKind::Record, LONG_RECORD_HINT)
             .and_then(|payload| {
                 self.decode_record(location, &payload).ok_or_else(|| describe_corrupt_entry(location))
             })
@@ -72,8 +82,9 @@ impl Ledger {
         if extent.is_empty() {
             return Ok(Vec::new());
         }
-        let records =
-            self.log.read_entries(extent.clone(), |location, payload| self.decode_record(location, payload));
+        let records = self.log.read_entries(extent.clone(), EntryKind::Record, |location, payload| {
+            self.decode_record(location, payload)
+        });
         records.inspect_err(|error| self.note_damage(error))
     }
 
@@ -93,7 +104,7 @@ impl Ledger {
         Ok(None)
     }
 
-    fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
+    pub(super) fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
         let (header, previous, value_location): (RecordHeader, Option<u64>, _) =
             borsh::from_slice(payload).ok()?;
         let previous = previous.or_else(|| self.state.deferred_links.get(&location).copied());

@@ -6,7 +6,7 @@ use jesper_tree::log::MerkleLog;
 use jesper_types::{CertifiedHead, Commit, CommitBody, Head, Mutation, Operation, RecordHeader, ShardId};
 
 use super::event::Event;
-use super::record::{append_record, append_value};
+use super::record::{MAX_ADJACENT_VALUE_BYTES, append_record, append_value};
 use super::release::{Release, ReleaseWork};
 use super::shard::{StoredBody, TailCommit};
 use super::stage::{PerMutation, Predecessor};
@@ -25,18 +25,19 @@ impl Ledger {
     pub fn append_staged(&mut self, staged: StagedCommit, commit: &Commit) -> AppliedBatch {
         let StagedCommit { head, root, batch, predecessors } = staged;
         assert_eq!(head, *commit.head, "the commit has the staged head");
-        assert_eq!(
-            head.counter.sequence,
-            self.state.shards[&head.shard].next_sequence(),
-            "the shard is unchanged"
-        );
+        let shard = &self.state.shards[&head.shard];
+        assert_eq!(head.counter.sequence, shard.next_sequence(), "the shard is unchanged");
+        let keeps_values = shard.keeps_values;
 
-        // All values come first, so that a writer frees them as one extent.
+        // Values that come first are freed as one extent on a writer, and need not be read with the records.
         let mutations = commit.body.mutations();
-        let values_start = self.appended_position();
+        let value_bytes: usize = mutations.iter().map(|mutation| mutation.value().len()).sum();
+        let is_interleaved = keeps_values && value_bytes <= mutations.len() * MAX_ADJACENT_VALUE_BYTES;
+        let leading = if is_interleaved { &[] } else { mutations };
+        let values_start = self.log.prepare_entry();
         let value_locations: PerMutation<_> =
-            mutations.iter().map(|mutation| append_value(&mut self.log, mutation.value())).collect();
-        let values = values_start..self.appended_position();
+            leading.iter().map(|mutation| append_value(&mut self.log, mutation.value())).collect();
+        let records_start = self.appended_position();
         let mut locations = PerMutation::with_capacity(mutations.len());
         let mut removal_locations = Vec::new();
         for (index, header) in batch.headers.iter().enumerate() {
@@ -44,14 +45,18 @@ impl Ledger {
                 Predecessor::Stored(location) => location,
                 Predecessor::Staged(earlier) => Some(locations[earlier]),
             };
-            let location = append_record(&mut self.log, header, previous, value_locations[index]);
+            let value_location = value_locations.get(index).copied();
+            let value_location =
+                value_location.unwrap_or_else(|| append_value(&mut self.log, mutations[index].value()));
+            let location = append_record(&mut self.log, header, previous, value_location);
             self.forest.set_location(root, header.key.as_bytes(), location);
             locations.push(location);
             if matches!(mutations[index].operation, Operation::Purge | Operation::Expire { .. }) {
                 removal_locations.push(location);
             }
         }
-        let records = locations.first().map_or(0..0, |&start| start..self.appended_position());
+        let records = records_start..self.appended_position();
+        let values = values_start..if is_interleaved { records.end } else { records.start };
 
         let body = match &commit.body {
             CommitBody::Write(mutations) => {

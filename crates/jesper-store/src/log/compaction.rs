@@ -97,7 +97,7 @@ impl SegmentLog {
         let Compaction { remaining, written_bytes, .. } = compaction;
         let first_position = remaining.last()?.start;
         let segment = &self.segments[self.find_segment_index(first_position)];
-        let find_offset = |position| segment.find_offsets(position).expect("a live extent is stored").start;
+        let find_offset = |position| segment.locate_position(position).expect("a live extent is stored").1;
         let (offset, step_bytes) = (*written_bytes, self.config.step_bytes as u64);
         let block_end = find_offset(first_position) + MAX_READ_STEP_MULTIPLE * step_bytes;
         let mut ranges = Vec::new();

@@ -63,6 +63,11 @@ impl FrameHeader {
     }
 }
 
+/// Returns the payload of the frame at the start of `bytes`, if that is complete, intact and of `kind`.
+pub(crate) fn decode_payload(bytes: &[u8], position: u64, kind: EntryKind) -> Option<&[u8]> {
+    FrameHeader::decode(bytes, position).filter(|header| header.kind == kind)?.check_payload(bytes)
+}
+
 /// Appends to `buffer` a frame for `position` whose payload `write_payload` appends.
 pub(crate) fn append_frame(
     buffer: &mut Vec<u8>,

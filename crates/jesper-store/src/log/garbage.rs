@@ -98,7 +98,7 @@ impl SegmentLog {
         }
         for location in purged_locations {
             let index = self.find_segment_index(location);
-            if self.segments[index].find_offsets(location).is_some() {
+            if self.segments[index].locate_position(location).is_some() {
                 self.segments[index].purged_location = Some(location);
             }
         }

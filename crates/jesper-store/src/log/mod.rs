@@ -72,14 +72,19 @@ pub enum OperationStatus {
 }
 
 impl SegmentLog {
-    /// Appends an entry whose payload `write_payload` appends to its argument.
-    pub fn append_entry(&mut self, kind: EntryKind, write_payload: impl FnOnce(&mut Vec<u8>)) -> Extent {
+    /// Returns the location of the next entry, which the caller must append. A batch starts with a sync marker.
+    pub fn prepare_entry(&mut self) -> u64 {
         if self.buffer.is_empty() {
             let position = self.appended_position();
             frame::append_sync_marker(&mut self.buffer, position, self.identity.salt);
             self.free_extent(position..self.appended_position());
         }
-        let location = self.appended_position();
+        self.appended_position()
+    }
+
+    /// Appends an entry whose payload `write_payload` appends to its argument.
+    pub fn append_entry(&mut self, kind: EntryKind, write_payload: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        let location = self.prepare_entry();
         frame::append_frame(&mut self.buffer, location, kind, write_payload);
         let extent = location..self.appended_position();
         if kind == EntryKind::Event {

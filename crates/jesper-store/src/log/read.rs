@@ -33,10 +33,11 @@ impl SegmentLog {
         Ok(Bytes::from(frame).slice(FRAME_HEADER_BYTES..header.get_frame_length()))
     }
 
-    /// Decodes the adjacent entries that fill `extent`, with one disk read.
+    /// Decodes the entries of `kind` among the adjacent ones that fill `extent`, with one disk read.
     pub fn read_entries<T>(
         &self,
         extent: Extent,
+        kind: EntryKind,
         decode_entry: impl Fn(u64, &[u8]) -> Option<T>,
     ) -> Result<Vec<T>, StoreError> {
         let mut bytes = Vec::new();
@@ -44,11 +45,14 @@ impl SegmentLog {
         let mut entries = Vec::new();
         let mut location = extent.start;
         while location < extent.end {
-            let frame = &bytes[(location - extent.start) as usize..];
-            let payload = FrameHeader::decode(frame, location).and_then(|header| header.check_payload(frame));
-            let payload = payload.ok_or_else(|| describe_corrupt_entry(location))?;
-            entries.push(decode_entry(location, payload).ok_or_else(|| describe_corrupt_entry(location))?);
-            location += (FRAME_HEADER_BYTES + payload.len()) as u64;
+            let frame = bytes.get((location - extent.start) as usize..).unwrap_or_default();
+            let header =
+                FrameHeader::decode(frame, location).ok_or_else(|| describe_corrupt_entry(location))?;
+            if header.kind == kind {
+                let entry = header.check_payload(frame).and_then(|payload| decode_entry(location, payload));
+                entries.push(entry.ok_or_else(|| describe_corrupt_entry(location))?);
+            }
+            location += header.get_frame_length() as u64;
         }
         Ok(entries)
     }
@@ -57,37 +61,58 @@ impl SegmentLog {
     /// The write is not synced: if it is lost, the corruption is found again.
     pub fn restore_entry(&self, location: u64, kind: EntryKind, payload: &[u8]) -> std::io::Result<bool> {
         let Some(segment) = self.segments.get(self.find_segment_index(location)) else { return Ok(false) };
-        let Some(offsets) = segment.find_offsets(location) else { return Ok(false) };
+        let Some((_, offset)) = segment.locate_position(location) else { return Ok(false) };
         let mut frame = Vec::new();
         append_frame(&mut frame, location, kind, |buffer| buffer.extend_from_slice(payload));
-        self.open_files.borrow_mut().open_file(&*self.disk, segment.name)?.write_at(&frame, offsets.start)?;
+        self.open_files.borrow_mut().open_file(&*self.disk, segment.name)?.write_at(&frame, offset)?;
         Ok(true)
     }
 
-    /// Replaces `output` with up to `max_length` bytes from `position`. It stops early only at the
-    /// end of a buffer or a stored extent, which is always the end of an entry.
+    /// Fills `output` with the bytes from `lookback_bytes` before `position`, and returns their extent. That
+    /// is cut off at the bounds of a buffer or a stored extent, which are always bounds of entries.
+    pub(crate) fn read_around(
+        &self,
+        position: u64,
+        lookback_bytes: usize,
+        output: &mut [u8],
+    ) -> Result<Extent, StoreError> {
+        let window =
+            position.saturating_sub(lookback_bytes as u64)..position + (output.len() - lookback_bytes) as u64;
+        let clamp_window = |stored: Extent| window.start.max(stored.start)..window.end.min(stored.end);
+        let buffer_start = self.durable_position + self.writing.len() as u64;
+        for (start, bytes) in [(self.durable_position, &*self.writing), (buffer_start, &self.buffer)] {
+            let buffered = start..start + bytes.len() as u64;
+            if buffered.contains(&position) {
+                let extent = clamp_window(buffered);
+                let source = &bytes[(extent.start - start) as usize..(extent.end - start) as usize];
+                output[..source.len()].copy_from_slice(source);
+                return Ok(extent);
+            }
+        }
+        let segment = self.segments.get(self.find_segment_index(position));
+        let (name, (stored, offset)) = segment
+            .and_then(|segment| Some((segment.name, segment.locate_position(position)?)))
+            .ok_or_else(|| describe_corrupt_entry(position))?;
+        let extent = clamp_window(stored);
+        let output = &mut output[..(extent.end - extent.start) as usize];
+        let mut open_files = self.open_files.borrow_mut();
+        let file = open_files.open_file(&*self.disk, name);
+        file.and_then(|file| file.read_at(output, offset - (position - extent.start)))
+            .map_err(|error| describe_read_error(&name.to_string(), error))?;
+        Ok(extent)
+    }
+
+    /// Replaces `output` with up to `max_length` bytes from `position`.
     pub(super) fn read_bytes(
         &self,
         position: u64,
         max_length: usize,
         output: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
-        output.clear();
-        if let Some(offset) = position.checked_sub(self.durable_position) {
-            let source = match (offset as usize).checked_sub(self.writing.len()) {
-                Some(buffer_offset) => self.buffer.get(buffer_offset..).unwrap_or_default(),
-                None => &self.writing[offset as usize..],
-            };
-            output.extend_from_slice(&source[..max_length.min(source.len())]);
-            return Ok(());
-        }
-        let segment = &self.segments[self.find_segment_index(position)];
-        let offsets = segment.find_offsets(position).ok_or_else(|| describe_corrupt_entry(position))?;
-        output.resize(max_length.min((offsets.end - offsets.start) as usize), 0);
-        let mut open_files = self.open_files.borrow_mut();
-        let file = open_files.open_file(&*self.disk, segment.name);
-        file.and_then(|file| file.read_at(output, offsets.start))
-            .map_err(|error| describe_read_error(&segment.name.to_string(), error))
+        output.resize(max_length, 0);
+        let extent = self.read_around(position, 0, output)?;
+        output.truncate((extent.end - position) as usize);
+        Ok(())
     }
 }
 

@@ -106,18 +106,19 @@ impl Segment {
         Ok(segment)
     }
 
-    /// Returns the file offsets from `position` to the end of its extent, if the position is stored.
-    pub fn find_offsets(&self, position: u64) -> Option<Range<u64>> {
-        let offsets = match self.name {
-            SegmentName::Plain { start } => position - start..self.end - start,
+    /// Returns the stored extent that contains `position`, and the file offset of `position`.
+    pub fn locate_position(&self, position: u64) -> Option<(Extent, u64)> {
+        let (extent, offset) = match self.name {
+            SegmentName::Plain { start } => (start..self.end, 0),
             SegmentName::Packed { .. } => {
                 let index =
                     self.extent_map.partition_point(|&(start, _)| start <= position).checked_sub(1)?;
                 let (start, offset) = self.extent_map[index];
-                offset + (position - start)..self.get_end_offset(index)
+                (start..start + self.get_end_offset(index) - offset, offset)
             }
         };
-        (!offsets.is_empty()).then_some(offsets)
+        let offset = offset + (position - extent.start);
+        extent.contains(&position).then_some((extent, offset))
     }
 
     pub fn list_live_extents(&self) -> Vec<Extent> {

@@ -169,7 +169,13 @@ impl TestNode {
         let (proof, locations) = ledger.prove(shard_id, head.counter.sequence, &query);
         let entries = verify_proof(&tree_root, &query, &proof).unwrap().into_entries();
         assert_eq!(entries.len(), locations.len());
+        let mut reader = ledger.create_page_reader(locations.len());
         for (entry, location) in entries.iter().zip(locations) {
+            if shard.keeps_values() {
+                let record = ledger.read_record(location).unwrap();
+                let value = record.header.is_live.then(|| ledger.read_value(&record).unwrap());
+                assert_eq!(reader.read_with_value(location).unwrap(), (record, value));
+            }
             contents.chains.push(self.verify_chain(entry.digest, location, shard.keeps_values()));
         }
         contents

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use jesper_store::{Disk, Ledger, MemoryDisk, StoreConfig, StoreError};
+use jesper_store::{Disk, Ledger, MemoryDisk, ReadError, StoreConfig, StoreError};
 
 use crate::harness::*;
 
@@ -77,6 +77,29 @@ fn a_flipped_bit_is_repaired_in_a_synced_batch_whose_marker_was_lost() {
         node.restart_after_power_loss();
         assert_eq!(node.verify_contents(), expected, "offset {offset}");
     }
+}
+
+#[test]
+fn a_page_reader_handles_uneven_sizes_and_refuses_a_corrupt_value() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    let values = Vec::from_iter(
+        (0..).zip([900, 900, 5000, 0, 20, 30_000, 20]).map(|(seed, size)| generate_value(seed, size)),
+    );
+    let names = Vec::from_iter((0..values.len()).map(|index| index.to_string().repeat(1 + index % 3 * 400)));
+    node.commit(
+        &shard_id,
+        names.iter().zip(&values).map(|(name, value)| create_put(name, value.clone())).collect(),
+    );
+    let expected = node.verify_contents();
+    node.flush();
+    assert_eq!(node.verify_contents(), expected);
+
+    assert!(node.disk.corrupt_bytes(&values[0]));
+    let location = node.ledger.find_record(&shard_id, &create_key("0")).unwrap().unwrap().location();
+    assert!(matches!(
+        node.ledger.create_page_reader(1).read_with_value(location),
+        Err(ReadError::ValueUnavailable)
+    ));
 }
 
 #[test]
