@@ -166,6 +166,8 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("passed_audits", "Audits that peers passed", counters.passed_audits),
         ("failed_audits", "Audits that peers failed", counters.failed_audits),
         ("repaired_values", "Corrupt local values fetched again", counters.repaired_values),
+        ("checkpoints", "Checkpoints written", counters.checkpoints),
+        ("compactions", "Compacted segments written", counters.compactions),
         ("network_sent_bytes", "Bytes sent", sum(|network| network.sent_bytes)),
         ("network_received_bytes", "Bytes received", sum(|network| network.received_bytes)),
         ("network_received_frames", "Frames received", sum(|network| network.received_frames)),

@@ -78,4 +78,6 @@ pub struct Counters {
     pub passed_audits: u64,
     pub failed_audits: u64,
     pub repaired_values: u64,
+    pub checkpoints: u64,
+    pub compactions: u64,
 }

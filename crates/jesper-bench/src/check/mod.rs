@@ -5,6 +5,7 @@ mod register;
 mod tests;
 
 use std::collections::{BTreeMap, HashMap};
+use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,28 +51,52 @@ pub struct Violation {
     pub message: String,
 }
 
-/// Owners are independent, so their records are checked in parallel.
+/// Keys are independent, so each thread checks the keys of one hash partition, and all ranges against those keys.
 pub fn check_history(history: &[HistoryLine], options: CheckOptions) -> Vec<Violation> {
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let mut groups = vec![Vec::new(); thread_count];
+    let partition_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut groups = vec![Vec::new(); partition_count];
     for (entry, line) in history.iter().zip(1..) {
-        groups[entry.trace.get_owner() % thread_count].push((entry, line));
+        match &entry.trace.action {
+            Action::Put(Put { key, .. })
+            | Action::Delete { key, .. }
+            | Action::Get { key, .. }
+            | Action::History { key, .. } => {
+                groups[compute_partition(key, partition_count)].push((entry, line))
+            }
+            Action::Range(_) => groups.iter_mut().for_each(|group| group.push((entry, line))),
+            _ => {}
+        }
     }
     std::thread::scope(|scope| {
-        let threads =
-            Vec::from_iter(groups.iter().map(|group| scope.spawn(move || check_records(group, options))));
+        let threads = Vec::from_iter(groups.iter().enumerate().map(|(index, group)| {
+            let is_in_partition = move |key: &str| compute_partition(key, partition_count) == index;
+            scope.spawn(move || check_records(group, &is_in_partition, options))
+        }));
         let mut violations = Vec::from_iter(check_tasks(history).chain(check_forks(history, options)));
         violations.extend(
             threads.into_iter().flat_map(|thread| thread.join().expect("the checker does not panic")),
         );
-        violations.sort_by_key(|violation| violation.line);
+        violations.sort_by_key(|violation| (violation.line, violation.promise as u8));
+        // Several partitions can reject one range.
+        violations.dedup_by(|second, first| {
+            second.line == first.line && [first.promise, second.promise] == [Promise::P3; 2]
+        });
         violations
     })
 }
 
-/// `entries` holds all operations on some owners' records, with their line numbers.
-fn check_records(entries: &[(&HistoryLine, usize)], options: CheckOptions) -> Vec<Violation> {
-    let mut checker = Checker { options, registers: BTreeMap::new(), violations: Vec::new() };
+fn compute_partition(key: &str, partition_count: usize) -> usize {
+    foldhash::quality::FixedState::default().hash_one(key) as usize % partition_count
+}
+
+/// `entries` holds all ranges, and all other operations on the keys of one partition, with their line numbers.
+fn check_records(
+    entries: &[(&HistoryLine, usize)],
+    is_in_partition: &dyn Fn(&str) -> bool,
+    options: CheckOptions,
+) -> Vec<Violation> {
+    let mut checker =
+        Checker { options, is_in_partition, registers: BTreeMap::new(), violations: Vec::new() };
     let intervals = entries.iter().map(|&(entry, line)| {
         let finished_us = entry.finished_us.saturating_add(options.clock_skew_us);
         (entry, Interval { line, started_us: entry.started_us, finished_us })
@@ -100,6 +125,7 @@ impl Promise {
 
 struct Checker<'a> {
     options: CheckOptions,
+    is_in_partition: &'a dyn Fn(&str) -> bool,
     /// By owner, namespace and key.
     registers: BTreeMap<(usize, &'a str, &'a str), Register>,
     violations: Vec<Violation>,
@@ -118,7 +144,8 @@ impl<'a> Checker<'a> {
             }
             Action::History { namespace, key, .. } => (namespace, key, Content::default()),
             Action::Range(range) => {
-                for (key, &version) in outcome.keys.iter().flatten().zip(outcome.versions.iter().flatten()) {
+                let listed = outcome.keys.iter().flatten().zip(outcome.versions.iter().flatten());
+                for (key, &version) in listed.filter(|(key, _)| (self.is_in_partition)(key)) {
                     let observation = Observation { interval, version, content: value, is_write: false };
                     self.registers
                         .entry((owner, &range.namespace, key))
@@ -186,7 +213,9 @@ impl<'a> Checker<'a> {
                 ));
             }
         }
-        let is_unknown = |key: &&String| !self.registers.contains_key(&(range.owner, &range.namespace, key));
+        let is_unknown = |key: &&String| {
+            (self.is_in_partition)(key) && !self.registers.contains_key(&(range.owner, &range.namespace, key))
+        };
         if self.options.empty_start
             && let Some(key) = keys.iter().find(is_unknown)
         {

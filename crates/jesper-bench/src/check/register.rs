@@ -67,8 +67,8 @@ impl Content {
 
 impl Register {
     pub fn add_observation(&mut self, observation: Observation) {
-        // Most keys are observed once, and a history can have millions of keys.
-        if self.observations.is_empty() {
+        // Most keys are observed once or twice, and a history can have millions of keys.
+        if self.observations.len() < 2 {
             self.observations.reserve_exact(1);
         }
         self.observations.push(observation);

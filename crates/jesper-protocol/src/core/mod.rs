@@ -12,7 +12,7 @@ use std::{
 
 use jesper_store::Ledger;
 use jesper_types::{
-    status::{NodeStatus, Suspicion, SuspicionReason},
+    status::{Counters, NodeStatus, Suspicion, SuspicionReason},
     *,
 };
 
@@ -203,6 +203,7 @@ impl Core {
         }
         let mut suspicions: Vec<_> = suspicions.into_values().collect();
         suspicions.sort_by_key(|suspicion| suspicion.since);
+        let statistics = context.ledger.get_statistics();
         NodeStatus {
             member: context.me,
             disk_bytes: context.ledger.disk_bytes(),
@@ -212,7 +213,11 @@ impl Core {
             evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
             suspicions,
             penalized_labs: context.penalized_labs.iter().copied().collect(),
-            counters: context.counters,
+            counters: Counters {
+                checkpoints: statistics.checkpoint_count,
+                compactions: statistics.compaction_count,
+                ..context.counters
+            },
         }
     }
 
