@@ -8,6 +8,7 @@ mod forks;
 mod liar;
 mod measurement;
 mod overlap;
+mod phases;
 mod pool;
 mod presplit;
 mod report;
@@ -54,6 +55,8 @@ enum Command {
     Generate(workload::Workload),
     /// Generate a workload and replay it, on a new pool by default
     Run(Box<run::RunArguments>),
+    /// Run a plan of consecutive workloads on a running dev pool
+    Phases(phases::Arguments),
     /// Replay a trace against a running dev pool
     Replay(run::ReplayArguments),
     /// Check a history against the promises; several files are joined in order
@@ -108,6 +111,7 @@ async fn run_command(command: Command, json: bool) -> Result<()> {
             Ok(write_lines(stdout().lock(), workload.generate_preload(1).chain(workload.generate_trace()))?)
         }
         Command::Run(arguments) => print_report(&run::run_workload(*arguments).await?, json),
+        Command::Phases(arguments) => require_no_violations(&phases::run_phases(arguments).await?.violations),
         Command::Replay(arguments) => print_report(&run::replay_trace(arguments).await?, json),
         Command::Check { histories, options } => {
             let mut history = Vec::new();

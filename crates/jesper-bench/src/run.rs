@@ -149,7 +149,11 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     report.burst = summarize_burst(&measured, &burst_history, arguments.pool.timeout.as_micros() as u64);
     history.extend(measured.into_iter().chain(burst_history));
     if is_whole {
-        report.add_violations(read_back_namespaces(&executor, &workload, &mut history).await);
+        let ranges = (0..lab_count).map(|owner| {
+            let namespace = workload.namespace.clone();
+            Range { owner, namespace, start: String::new(), end: None, limit: None, values: false }
+        });
+        report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);
     }
     let partial = !is_whole || arguments.output.is_partial(&detector)?;
     if let Some(audit) = audit {
@@ -216,28 +220,17 @@ async fn preload_records(
     Ok(history)
 }
 
-/// Adds a complete listing of each lab's namespace to `history`, where the checker compares it with every write.
-async fn read_back_namespaces(
+/// Adds a complete listing of each range to `history`, where the checker compares it with every write.
+pub async fn read_back_ranges(
     executor: &Arc<PoolExecutor>,
-    workload: &Workload,
+    ranges: impl IntoIterator<Item = Range>,
     history: &mut Vec<HistoryLine>,
 ) -> Vec<Violation> {
-    let lab_count = workload.get_lab_count();
-    let pending = Vec::from_iter((0..lab_count).map(|owner| {
-        let range = Range {
-            owner,
-            namespace: workload.namespace.clone(),
-            start: String::new(),
-            end: None,
-            limit: None,
-            values: false,
-        };
-        TraceLine {
-            at_us: 0,
-            client: u32::MAX.into(),
-            lab: (owner + 1) % lab_count,
-            action: Action::Range(range),
-        }
+    let pending = Vec::from_iter(ranges.into_iter().map(|range| TraceLine {
+        at_us: 0,
+        client: u32::MAX.into(),
+        lab: (range.owner + 1) % executor.pool.get_lab_count(),
+        action: Action::Range(range),
     }));
     let (listings, failed) = run_until_answered(executor, pending.into_iter(), READ_BACK_CONCURRENCY).await;
     history.extend(listings.into_iter().filter(|entry| entry.outcome.status.is_answered()));
@@ -250,7 +243,7 @@ async fn read_back_namespaces(
 
 /// Runs `lines` in a closed loop, and then repeats the unanswered ones for up to `RECOVERY_TIMEOUT`.
 /// Returns the history of all attempts, and the last attempt of each line that stayed unanswered.
-async fn run_until_answered(
+pub async fn run_until_answered(
     executor: &Arc<PoolExecutor>,
     lines: impl Iterator<Item = TraceLine> + Send + 'static,
     concurrency: usize,

@@ -7,6 +7,9 @@ use jesper_types::{wire::*, *};
 use super::Core;
 use crate::{context::Context, gossip::Gossip, message::PeerMessage, shard::LocalShard};
 
+/// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
+const MAX_REDIRECT_SUCCESSIONS: usize = 32;
+
 impl Core {
     /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.
     pub fn handle_request(&mut self, now: Timestamp, token: u64, principal: &Principal, request: Request) {
@@ -31,7 +34,8 @@ impl Core {
                 membership
                     .authorize_write(principal, &write.key, &write.operation)
                     .map_err(deny_permission)?;
-                let (local, context, gossip) = self.find_owned_shard(principal, &write.shard)?;
+                let (local, context, gossip) =
+                    self.find_owned_shard(principal, &write.shard, Some(&write.key))?;
                 local.handle_write(context, gossip, token, principal.key(), write)?;
                 None
             }
@@ -75,14 +79,14 @@ impl Core {
             Request::Deliver(commit) => Some(self.deliver_commit(commit)?),
             Request::Split { shard, key } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
-                let (local, context, _) = self.find_owned_shard(principal, &shard)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
                 local.request_split(context, key)?;
                 self.lifecycle.split_requests.push((shard, token, self.context.now));
                 None
             }
             Request::Resume { shard, policy } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
-                let (local, context, _) = self.find_owned_shard(principal, &shard)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
                 local.handle_resume(context, token, policy);
                 None
             }
@@ -101,15 +105,17 @@ impl Core {
         if let Some(local) = self.shards.get_mut(id) {
             return Ok((local, &mut self.context, &mut self.gossip));
         }
-        let successions = self.context.directory.list_descendants(id, range, MAX_ROUTE_SUCCESSIONS);
+        let successions = self.context.directory.list_descendants(id, range, MAX_REDIRECT_SUCCESSIONS);
         Err(if successions.is_empty() { Refusal::UnknownShard } else { Refusal::Moved(successions) })
     }
 
     /// Returns a shard of the caller's lab, which must be this node's lab, and opens it if necessary.
+    /// The refusal for a sealed shard leads to the successor that holds `key`.
     fn find_owned_shard(
         &mut self,
         principal: &Principal,
         id: &ShardId,
+        key: Option<&Key>,
     ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
         let shard = self.context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.clone();
         if shard.descriptor.owner != principal.lab() {
@@ -120,6 +126,8 @@ impl Core {
         }
         if self.context.directory.get_succession(id).is_none() {
             self.open_shard(&shard);
+        } else if let Some(key) = key {
+            return self.find_shard(id, &KeyRange::point(key.as_bytes()));
         }
         self.find_shard(id, &shard.descriptor.range)
     }

@@ -16,6 +16,7 @@ mod reads;
 mod reconfiguration;
 mod replica;
 mod resumption;
+mod retries;
 mod term_opening;
 mod validation;
 mod vote;

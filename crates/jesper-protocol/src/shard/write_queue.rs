@@ -4,14 +4,14 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashSet, HashSetExt};
-use jesper_store::{ReadError, StoredRecord};
+use jesper_store::ReadError;
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     wire::*,
     *,
 };
 
-use super::LocalShard;
+use super::{LocalShard, retries::ChainSearch};
 use crate::{SECOND, context::Context, gossip::Gossip};
 
 const MAX_QUEUE_LENGTH: usize = 8192;
@@ -23,7 +23,6 @@ const NO_QUORUM_TIMEOUT: u64 = 3 * SECOND;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
 const SLOW_WRITE_TIMEOUT: u64 = 20 * SECOND;
 const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
-const RECENT_REQUEST_INTERVAL: u64 = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct WriteQueue(VecDeque<QueuedWrite>);
@@ -33,15 +32,6 @@ struct QueuedWrite {
     mutation: Mutation,
     condition: Condition,
     received_at: Timestamp,
-}
-
-/// The ids that a writer applied recently. They save a walk of the version chain for new requests.
-pub(super) struct RecentRequests {
-    /// The current and the previous interval's ids.
-    generations: [HashSet<RequestId>; 2],
-    /// Every applied request that is not in `generations` was created at or before this time.
-    horizon: Timestamp,
-    rotated_at: Timestamp,
 }
 
 impl WriteQueue {
@@ -69,24 +59,6 @@ impl WriteQueue {
 
     fn pop_write(&mut self, context: &mut Context) -> Option<QueuedWrite> {
         self.0.pop_front().inspect(|write| context.pending_write_bytes -= write.mutation.value().len())
-    }
-}
-
-impl RecentRequests {
-    pub fn new(horizon: Timestamp) -> Self {
-        Self { generations: Default::default(), horizon, rotated_at: 0 }
-    }
-
-    pub fn handle_tick(&mut self, context: &Context) {
-        if context.poll_interval(&mut self.rotated_at, RECENT_REQUEST_INTERVAL) {
-            let expired = std::mem::take(&mut self.generations[1]);
-            self.horizon = expired.iter().map(|id| id.created_at).fold(self.horizon, u64::max);
-            self.generations.swap(0, 1);
-        }
-    }
-
-    fn may_contain(&self, id: &RequestId) -> bool {
-        id.created_at <= self.horizon || self.generations.iter().any(|generation| generation.contains(id))
     }
 }
 
@@ -142,6 +114,8 @@ impl LocalShard {
         let mut deferred = Vec::new();
         let mut byte_count = 0;
         let mut key_hashes = HashSet::with_capacity(self.queue.0.len().min(MAX_COMMIT_MUTATIONS));
+        let mut request_ids = HashSet::with_capacity(key_hashes.capacity());
+        let mut search = ChainSearch::default();
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
         while mutations.len() < MAX_COMMIT_MUTATIONS
             && byte_count < MAX_COMMIT_BYTES
@@ -155,32 +129,37 @@ impl LocalShard {
                 .as_ref()
                 .is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
+            let is_conditional = is_write_once || write.condition != Condition::Always;
             let response =
                 if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
                     Some(Response::Refused(Refusal::OutcomeUnknown(
                         "the request id is older than the retained ids; check the client's clock".into(),
                     )))
-                } else if !may_be_retry && !is_write_once && write.condition == Condition::Always {
+                } else if !may_be_retry && !is_conditional {
                     None
-                } else if key_hashes.contains(&key_hash) {
+                } else if request_ids.contains(&mutation.request_id)
+                    || (is_conditional && key_hashes.contains(&key_hash))
+                {
                     // The check needs the result of an earlier mutation in this commit.
                     deferred.push(write);
                     continue;
                 } else {
-                    self.check_write(context, &write, may_be_retry, is_write_once).unwrap_or_else(|error| {
-                        Some(Response::Refused(Refusal::Unavailable(format!(
-                            "the writer cannot read its index: {error}"
-                        ))))
-                    })
+                    self.check_write(context, &write, may_be_retry.then_some(&mut search), is_write_once)
+                        .unwrap_or_else(|error| {
+                            Some(Response::Refused(Refusal::Unavailable(format!(
+                                "the writer cannot read its index: {error}"
+                            ))))
+                        })
                 };
             if let Some(response) = response {
                 context.reply(write.token, response);
                 continue;
             }
             if let Some(writer) = &mut self.writer {
-                writer.recent_requests.generations[0].insert(mutation.request_id);
+                writer.recent_requests.insert(mutation.request_id);
             }
             key_hashes.insert(key_hash);
+            request_ids.insert(mutation.request_id);
             byte_count += mutation.value().len();
             tokens.push(write.token);
             mutations.push(write.mutation);
@@ -227,7 +206,7 @@ impl LocalShard {
         &self,
         context: &Context,
         write: &QueuedWrite,
-        may_be_retry: bool,
+        retry_search: Option<&mut ChainSearch>,
         is_write_once: bool,
     ) -> Result<Option<Response>, ReadError> {
         let mutation = &write.mutation;
@@ -237,9 +216,9 @@ impl LocalShard {
             is_write_once && header.is_some() && matches!(mutation.operation, Operation::Put { .. });
         let conflict = (is_occupied || !write.condition.is_met(header))
             .then(|| header.map_or(0, |header| header.version));
-        if may_be_retry
+        if let Some(search) = retry_search
             && is_enforced(Rule::DeduplicateRequests)
-            && let Some(version) = find_request(context, current, mutation.request_id)?
+            && let Some(version) = search.find_request(context, current, mutation.request_id)?
         {
             return Ok(Some(Response::AlreadyApplied { version }));
         }
@@ -251,20 +230,4 @@ impl LocalShard {
             .err()
             .map(|error| Response::Refused(Refusal::Invalid(error.to_string()))))
     }
-}
-
-/// Returns the version that request `id` wrote. A link's timestamp is at least the creation time of
-/// every request up to it, which bounds the walk whatever the clocks say.
-fn find_request(
-    context: &Context,
-    mut link: Option<StoredRecord>,
-    id: RequestId,
-) -> Result<Option<u64>, ReadError> {
-    while let Some(stored) = link.filter(|stored| stored.header.timestamp >= id.created_at) {
-        if stored.header.request_id == id {
-            return Ok(Some(stored.header.version));
-        }
-        link = stored.previous.map(|location| context.ledger.read_record(location)).transpose()?;
-    }
-    Ok(None)
 }

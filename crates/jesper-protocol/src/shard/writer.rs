@@ -7,8 +7,7 @@ use jesper_store::{AppliedBatch, CommitError, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
-    LocalShard, pacing::compute_commit_interval, reconfiguration::Reconfiguration,
-    write_queue::RecentRequests,
+    LocalShard, pacing::compute_commit_interval, reconfiguration::Reconfiguration, retries::RecentRequests,
 };
 use crate::{
     MILLISECOND, SECOND,

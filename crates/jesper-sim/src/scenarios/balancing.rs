@@ -1,4 +1,4 @@
-//! Scenarios in which a lab balances writers and replicas among its nodes.
+//! Scenarios with uneven load: busy writers, full replicas and hot keys.
 
 use std::sync::Arc;
 
@@ -50,6 +50,27 @@ pub fn move_replicas_to_new_node(
             .map(|index| count_shards(simulation, index, ShardRole::Replica));
         Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
     })?;
+    simulation.finish_run()
+}
+
+/// A new writer must check each older request for a retry, and still commits those of one key together.
+pub fn drain_backlog_of_hot_key(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    simulation.config.network_latency = 30 * MILLISECOND;
+    let backlog = Vec::from_iter((0..100).map(|_| simulation.create_put_action(create_key(0))));
+    simulation.require_put()?;
+    simulation.restart_immediately(writers[0])?;
+    simulation.require_put()?;
+    let (owner, started_at) = (simulation.pool.labs[0].id, simulation.scheduler.now);
+    let calls = backlog.into_iter().map(|action| simulation.start_call(0, owner, action));
+    for index in calls.collect::<CheckResult<Vec<_>>>()? {
+        ensure!(
+            simulation.wait_for_call(index)?.get_saved_write().is_some(),
+            Robustness,
+            "a put was refused"
+        );
+    }
+    let duration = simulation.scheduler.now - started_at;
+    ensure!(duration < 500 * MILLISECOND, Robustness, "the backlog took {duration} µs of simulated time");
     simulation.finish_run()
 }
 

@@ -64,6 +64,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::certify_seal_in_two_terms,
     seals::read_from_replaced_replicas,
     balancing::delegate_writers,
+    balancing::drain_backlog_of_hot_key,
     balancing::move_replicas_to_new_node,
     losses::retire_three_replicas,
     losses::retire_four_replicas,

@@ -1,0 +1,209 @@
+//! `phases`: one machine's part of a long run. Every phase starts at a fixed time, so that the machines need no
+//! coordination, and all phases share one set of clients and one checked history.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use tokio::task::{JoinSet, block_in_place};
+
+use crate::check::{CheckOptions, check_history};
+use crate::executor::PoolExecutor;
+use crate::pool::{Pool, PoolOptions};
+use crate::presplit::split_key_spaces;
+use crate::report::{Report, TaskCounts};
+use crate::run::{read_back_ranges, run_until_answered};
+use crate::scheduler::{get_time_us, run_open_loop};
+use crate::threads::ThreadAssignment;
+use crate::trace::{Action, HistoryLine, Range, write_lines};
+use crate::workload::Workload;
+
+const RETRY_CONCURRENCY: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A file with one phase per line: NAME START_SECONDS split|preload|connect|run WORKLOAD [OPTIONS]
+    plan: PathBuf,
+    /// The directory of a running dev pool
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The Unix time in seconds from which the plan counts
+    #[arg(long, value_name = "SECONDS")]
+    start_at: u32,
+    /// Run only this part of each phase, counted from 0
+    #[arg(long, default_value_t = 0)]
+    part: u64,
+    /// The number of parts, normally one per machine
+    #[arg(long, default_value_t = 1)]
+    parts: u64,
+    /// Write each phase's report to NAME.json in this directory
+    #[arg(long = "output", value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    pool: PoolOptions,
+}
+
+#[derive(Parser)]
+#[command(no_binary_name = true)]
+struct Phase {
+    name: String,
+    start_seconds: u32,
+    step: Step,
+    #[command(flatten)]
+    workload: Workload,
+    /// For `split` and `preload`: the number of shards in total
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1 << 20))]
+    shards: u64,
+    /// For `preload`: the open puts of each part
+    #[arg(long, default_value = "1024")]
+    concurrency: std::num::NonZeroU16,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Step {
+    /// Create the namespaces and split the key spaces
+    Split,
+    /// Write the --preload records in a closed loop
+    Preload,
+    /// Fetch all routes and connect to every node
+    Connect,
+    /// Run the workload in an open loop
+    Run,
+}
+
+/// Runs the plan, reads every written key back, and returns the violations in the whole history.
+pub async fn run_phases(arguments: Arguments) -> Result<Report> {
+    let pool = Arc::new(Pool::open(&arguments.directory, &arguments.pool)?);
+    let phases = parse_plan(&arguments, pool.get_lab_count())?;
+    let runs = phases.iter().filter(|phase| phase.step == Step::Run);
+    let longest = runs.max_by_key(|phase| phase.workload.duration).context("the plan has no `run` phase")?;
+    let assignment =
+        ThreadAssignment::from_trace(longest.workload.generate_trace(), pool.list_runtimes().len());
+    std::fs::create_dir_all(&arguments.output_directory)?;
+    let executor = PoolExecutor::new(pool);
+    let mut tasks = JoinSet::new();
+    for phase in phases {
+        let (executor, assignment) = (executor.clone(), assignment.clone());
+        let start_us = (u64::from(arguments.start_at) + u64::from(phase.start_seconds)) * 1_000_000;
+        let report_path = arguments.output_directory.join(format!("{}.json", phase.name));
+        tasks.spawn(async move {
+            let result = run_phase(&executor, &assignment, &phase, start_us, &report_path).await;
+            result.inspect_err(|error| eprintln!("phase {} failed: {error:#}", phase.name))
+        });
+    }
+    let results = tasks.join_all().await;
+    let failure_count = results.iter().filter(|result| result.is_err()).count();
+    let mut history = Vec::from_iter(results.into_iter().flatten().flatten());
+    let mut report = Report::default();
+    let ranges = list_written_ranges(&history);
+    report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);
+    let options = CheckOptions { partial: arguments.parts > 1, ..CheckOptions::default() };
+    report.add_violations(check_history(&history, options));
+    write_lines(File::create(arguments.output_directory.join("check.json"))?, [&report])?;
+    ensure!(failure_count == 0, "{failure_count} phases failed");
+    Ok(report)
+}
+
+fn parse_plan(arguments: &Arguments, lab_count: usize) -> Result<Vec<Phase>> {
+    let Arguments { ref plan, part, parts, .. } = *arguments;
+    let text = std::fs::read_to_string(plan).with_context(|| format!("cannot read {}", plan.display()))?;
+    let parse_phase = |line: &str, index| -> Result<Phase> {
+        let mut phase = Phase::try_parse_from(line.split_whitespace())?;
+        phase.workload = Workload { labs: Some(lab_count), part, parts, phase: index, ..phase.workload };
+        phase.workload.validate_options()?;
+        Ok(phase)
+    };
+    let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty() && !line.starts_with('#'));
+    lines
+        .map(|(line, index)| {
+            parse_phase(line, index).with_context(|| format!("line {index} of the plan is invalid"))
+        })
+        .collect()
+}
+
+async fn run_phase(
+    executor: &Arc<PoolExecutor>,
+    assignment: &ThreadAssignment,
+    phase: &Phase,
+    start_us: u64,
+    report_path: &Path,
+) -> Result<Vec<HistoryLine>> {
+    let (pool, workload) = (&executor.pool, &phase.workload);
+    tokio::time::sleep(Duration::from_micros(start_us.saturating_sub(get_time_us()))).await;
+    let (mut history, mut shard_count) = (Vec::new(), 0);
+    match phase.step {
+        Step::Split => {
+            let namespaces = workload.list_writing_labs().map(|lab| (lab, &*workload.namespace));
+            executor.create_namespaces(namespaces.collect()).await?;
+            split_key_spaces(pool, workload, phase.shards).await?;
+        }
+        Step::Preload => {
+            let (lines, concurrency) =
+                (workload.generate_preload(phase.shards), phase.concurrency.get().into());
+            (history, _) = run_until_answered(executor, lines, concurrency).await;
+        }
+        Step::Connect => {
+            shard_count = pool.fetch_routes().await;
+            pool.connect_readers(assignment).await?;
+        }
+        Step::Run => {
+            let load = run_open_loop(executor, assignment, workload.generate_trace(), start_us);
+            history = executor.forks.measure_evidence(load).await;
+        }
+    }
+    let finish_us = history.iter().map(|entry| entry.finished_us).max().unwrap_or_else(get_time_us);
+    let timeout_us = pool.get_observer().timeout().as_micros() as u64;
+    let mut report = block_in_place(|| Report::from_history(&history, start_us, timeout_us));
+    (report.duration_seconds, report.shard_count) =
+        (finish_us.saturating_sub(start_us) as f64 / 1e6, shard_count);
+    report.tasks = Some(complete_tasks(executor, &mut history).await);
+    write_lines(File::create(report_path)?, [&report])?;
+    Ok(history)
+}
+
+/// Repeats the refused resumptions and the tasks without an accepted attempt, so that the true count is known.
+async fn complete_tasks(executor: &Arc<PoolExecutor>, history: &mut Vec<HistoryLine>) -> TaskCounts {
+    let mut known_tasks = list_accepted_tasks(history);
+    let refused =
+        history.iter().filter(|entry| !entry.outcome.status.is_answered()).map(|entry| &entry.trace);
+    let pending = refused.filter(|line| match &line.action {
+        Action::Task { task, .. } => known_tasks.insert(task),
+        action => matches!(action, Action::Resume { .. }),
+    });
+    let pending = Vec::from_iter(pending.cloned());
+    let (retries, failed) = run_until_answered(executor, pending.into_iter(), RETRY_CONCURRENCY).await;
+    if let Some(entry) = failed.first() {
+        eprintln!(
+            "{} tasks or resumptions stayed refused: {}",
+            failed.len(),
+            entry.outcome.describe_failure()
+        );
+    }
+    history.extend(retries);
+    TaskCounts { accepted: list_accepted_tasks(history).len() as u64, ..TaskCounts::default() }
+}
+
+fn list_accepted_tasks(history: &[HistoryLine]) -> BTreeSet<&String> {
+    let accepted = history.iter().filter(|entry| entry.outcome.status.is_answered());
+    let actions = accepted.map(|entry| &entry.trace.action);
+    actions
+        .filter_map(|action| if let Action::Task { task, .. } = action { Some(task) } else { None })
+        .collect()
+}
+
+/// Returns a range for each prefix, up to the last slash, of the keys that `history` puts.
+fn list_written_ranges(history: &[HistoryLine]) -> Vec<Range> {
+    let prefixes = BTreeSet::from_iter(history.iter().filter_map(|entry| {
+        let Action::Put(put) = &entry.trace.action else { return None };
+        Some((entry.trace.lab, &put.namespace, put.key.rsplit_once('/')?.0))
+    }));
+    Vec::from_iter(prefixes.into_iter().map(|(owner, namespace, prefix)| {
+        // '0' is the byte after '/'.
+        let (start, end) = (format!("{prefix}/"), Some(format!("{prefix}0")));
+        Range { owner, namespace: namespace.clone(), start, end, limit: None, values: false }
+    }))
+}

@@ -1,0 +1,184 @@
+"""Runs one machine's part of a plan. Start it once on every machine; docs/scale.md describes the plans.
+
+A server runs its nodes and kills and restarts them on schedule. A client runs `jesper-bench phases` and reads
+the tallies. Both record their resource use at the start of every phase.
+"""
+
+import argparse
+import json
+import lzma
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+
+BENCH_STEPS = {"split", "preload", "connect", "run"}
+MACHINE_STEPS = {"kill", "kill-labs", "restart", "count", "sample"}
+METRICS_TIMEOUT_SECONDS = 1
+COUNT_TIMEOUT = "60s"
+
+Json = dict[str, Any]
+
+
+class Phase(NamedTuple):
+    name: str
+    start_seconds: int
+    step: str
+    options: list[str]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", type=Path)
+    parser.add_argument("--servers", type=int, required=True, help="the machines with the lowest indexes")
+    parser.add_argument("--clients", type=int, required=True)
+    parser.add_argument("--index", type=int, required=True, help="of this machine, counted from 0")
+    parser.add_argument("--host-pattern", required=True, help="host name, with {} for the index")
+    parser.add_argument("--start-at", type=int, required=True, help="Unix time from which the plan counts")
+    parser.add_argument("--dir", dest="directory", type=Path, required=True, help="for the pool and its data")
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--threads", type=int, default=2, help="client threads of each client machine")
+    parser.add_argument("--layout", required=True, help="options for `jesper dev up`, including --seed")
+    Machine(parser.parse_args()).run_plan()
+
+
+class Machine:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.phases = parse_plan(arguments.plan.read_text(), arguments.servers + arguments.clients)
+        self.part: int = arguments.index - arguments.servers
+        self.is_server = self.part < 0
+        self.nodes: list[Json] = []
+
+    def run_plan(self) -> None:
+        self.arguments.output.mkdir(parents=True, exist_ok=True)
+        self.create_pool()
+        bench = None if self.is_server else self.start_bench()
+        samples = []
+        with ThreadPoolExecutor(len(self.phases)) as executor:
+            futures = []
+            for phase in self.phases:
+                time.sleep(max(0, self.arguments.start_at + phase.start_seconds - time.time()))
+                samples.append({"phase": phase.name, **self.sample_resources()})
+                self.write_result("samples", samples)
+                futures.append(executor.submit(self.run_step, phase))
+        for node in self.nodes:
+            shutil.copy(node["log"], self.arguments.output / f"{node['node']}.log")
+        if bench is not None:
+            bench.wait()
+            for path in (self.arguments.directory / "reports").iterdir():
+                self.write_result(f"report-{path.stem}", json.loads(path.read_text()))
+        for future in futures:
+            future.result()
+
+    def create_pool(self) -> None:
+        hosts = [self.arguments.host_pattern.format(index) for index in range(self.arguments.servers)]
+        role = ["--detach", "--local-host", hosts[self.arguments.index]] if self.is_server else ["--no-start"]
+        self.run_dev_command("up", "--hosts", ",".join(hosts), *role, *self.arguments.layout.split())
+        self.nodes = self.run_dev_command("status") if self.is_server else []
+
+    def start_bench(self) -> subprocess.Popen[bytes]:
+        arguments = self.arguments
+        phases = [phase for phase in self.phases if phase.step in BENCH_STEPS]
+        plan_path = arguments.directory / "plan"
+        plan_path.write_text("\n".join(" ".join([*map(str, phase[:3]), *phase.options]) for phase in phases))
+        options = {
+            "dir": arguments.directory,
+            "output": arguments.directory / "reports",
+            "start-at": arguments.start_at,
+            "part": self.part,
+            "parts": arguments.clients,
+            "threads": arguments.threads,
+        }
+        return subprocess.Popen(
+            ["jesper-bench", "phases", plan_path, *(f"--{name}={value}" for name, value in options.items())]
+        )
+
+    def run_step(self, phase: Phase) -> None:
+        if phase.step == "restart" and any(node["pid"] is None for node in self.nodes):
+            self.nodes = self.run_dev_command("start")
+        for node in self.nodes:
+            if node["pid"] is not None and is_killed(node, phase):
+                os.kill(node["pid"], signal.SIGKILL)
+                node["pid"] = None
+        if phase.step == "count" and not self.is_server:
+            labs = sorted(self.arguments.directory.glob("lab-*"))
+            labs = labs[-1:] if "--recount" in phase.options else labs
+            with ThreadPoolExecutor() as executor:
+                own_labs = labs[self.arguments.clients - 1 - self.part :: self.arguments.clients]
+                counts = executor.map(lambda lab: fetch_count(lab, phase.options), own_labs)
+            self.write_result(f"count-{phase.name}", list(counts))
+
+    def sample_resources(self) -> Json:
+        ticks_per_second = os.sysconf("SC_CLK_TCK") * os.sysconf("SC_NPROCESSORS_ONLN")
+        _, _, _, idle, io_wait, _, _, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+        interfaces = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+        return {
+            "time": time.time(),
+            "idle_seconds": (idle + io_wait) / ticks_per_second,
+            "steal_seconds": steal / ticks_per_second,
+            "packets": {fields[0].rstrip(":"): int(fields[2]) + int(fields[10]) for fields in interfaces},
+            "nodes": {node["node"]: sample_node(node) for node in self.nodes},
+        }
+
+    def run_dev_command(self, *options: str) -> list[Json]:
+        command = ["jesper", "--json", "dev", *options, "--dir", self.arguments.directory]
+        return [json.loads(line) for line in subprocess.check_output(command).splitlines()]
+
+    def write_result(self, name: str, value: object) -> None:
+        (self.arguments.output / f"{name}.json.xz").write_bytes(lzma.compress(json.dumps(value).encode(), preset=1))
+
+
+def parse_plan(text: str, machine_count: int) -> list[Phase]:
+    """Returns the phases by start time, with each `N/machine` multiplied by `machine_count`."""
+    text = re.sub(r"(\d+)/machine", lambda match: str(int(match[1]) * machine_count), text)
+    lines = [line.split() for line in text.splitlines() if line.strip() and not line.startswith("#")]
+    phases = [Phase(name, int(start), step, options) for name, start, step, *options in lines]
+    for phase in phases:
+        if phase.step not in BENCH_STEPS | MACHINE_STEPS:
+            raise SystemExit(f"phase {phase.name} has the unknown step {phase.step!r}")
+    return sorted(phases, key=lambda phase: phase.start_seconds)
+
+
+def is_killed(node: Json, phase: Phase) -> bool:
+    if phase.step == "kill":
+        return random.Random(phase.name + node["node"]).random() < float(phase.options[0])
+    return phase.step == "kill-labs" and node["lab"] in phase.options
+
+
+def sample_node(node: Json) -> dict[str, float]:
+    """Returns the node's unlabelled metrics, CPU time and memory, or nothing if it does not answer."""
+    try:
+        url = f"http://{node['metrics_address']}/metrics"
+        with urllib.request.urlopen(url, timeout=METRICS_TIMEOUT_SECONDS) as response:
+            metrics = re.findall(r"^jesper_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
+        fields = Path(f"/proc/{node['pid']}/stat").read_text().split()
+    except OSError:
+        return {}
+    return {name: float(value) for name, value in metrics} | {
+        "cpu_seconds": (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
+        "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGE_SIZE"),
+    }
+
+
+def fetch_count(lab_directory: Path, options: list[str]) -> Json:
+    config_path = lab_directory / "client.toml"
+    command = ["jesper", "--json", f"--config={config_path}", f"--timeout={COUNT_TIMEOUT}", "tier", *options]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    return {
+        "lab": lab_directory.name,
+        "finished_at": time.time(),
+        "count": sum(json.loads(line)["accepted_count"] for line in result.stdout.splitlines()),
+        "error": result.stderr[:500] if result.returncode else None,
+    }
+
+
+if __name__ == "__main__":
+    main()
