@@ -15,15 +15,13 @@ impl Core {
     pub(super) fn process_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
         let verifier = &self.context.verifier;
-        let claims = inbox.iter().filter_map(|(_, message)| match message {
-            PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => Some(verifier.create_claim(
-                &commit.head.signer.node.key,
-                &*commit.head,
-                &commit.head.signature,
-            )),
-            _ => None,
-        });
-        verifier.verify_batch(claims.collect());
+        let mut claims = Vec::with_capacity(inbox.len());
+        for (_, message) in &inbox {
+            if let PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) = message {
+                claims.extend(list_commit_claims(verifier, commit));
+            }
+        }
+        verifier.verify_batch(claims);
         for (from, message) in inbox.drain(..) {
             self.process_message(from, message);
             self.activate_successions();
@@ -148,4 +146,14 @@ impl Core {
         self.shards.values_mut().for_each(|local| local.resign(context));
         self.gossip = Gossip::new(context);
     }
+}
+
+/// Returns the signatures that a replica checks before it replays `commit`: the head's and those of work receipts.
+fn list_commit_claims(verifier: &Verifier, commit: &Commit) -> impl Iterator<Item = Claim> {
+    let Commit { head, body } = commit;
+    let mutations = body.mutations().iter().filter(|mutation| mutation.key.namespace() == RECEIPTS_NAMESPACE);
+    mutations
+        .filter_map(|mutation| decode::<work::WorkReceipt>(mutation.value()).ok())
+        .flat_map(|receipt| receipt.create_claims(verifier))
+        .chain([verifier.create_claim(&head.signer.node.key, &**head, &head.signature)])
 }
