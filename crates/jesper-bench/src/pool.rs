@@ -38,7 +38,7 @@ pub struct PoolOptions {
 
 pub struct Pool {
     dev_pool: DevPool,
-    /// By lab index. They share routes and verification caches.
+    /// By lab index. They share the membership and lineages, but each lab verifies its own signatures.
     clients: Vec<Client>,
     configs: Vec<ClientConfig>,
     /// Empty if the main runtime runs the clients.

@@ -23,6 +23,8 @@ use crate::{Answer, Answers, Violation};
 const DISCOVERY_INTERVAL_US: u64 = 200_000;
 const MIN_BACKOFF_US: u64 = 10_000;
 const MAX_BACKOFF_US: u64 = 400_000;
+/// With an exhausted retry budget, a request that was refused for overload waits this much longer.
+const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
 
 pub(super) struct Exchange<'a, E: Environment, P> {
     pub client: &'a RecordClient<E>,
@@ -150,10 +152,15 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     }
 
     /// Returns a time for the next attempt after `failure_count` failures, with jitter.
+    /// An overload refusal is charged to the retry budget.
     pub fn compute_retry_time(&self, failure_count: u32, answer: &Answer) -> Timestamp {
         let backoff = (MIN_BACKOFF_US << failure_count.min(16)).min(MAX_BACKOFF_US) / 2;
         let hint = match answer {
-            Answer::Refused(Refusal::Overloaded { retry_after_ms }) => u64::from(*retry_after_ms) * 1000,
+            Answer::Refused(Refusal::Overloaded { retry_after_ms }) => {
+                let delay =
+                    if self.client.shared.retry_budget.try_spend() { 0 } else { UNBUDGETED_RETRY_DELAY_US };
+                u64::from(*retry_after_ms) * 1000 + delay
+            }
             _ => 0,
         };
         self.now + backoff.max(hint) + self.client.environment().generate_random() % backoff

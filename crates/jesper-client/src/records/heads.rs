@@ -1,15 +1,17 @@
 //! Verifies each certified head once per process, and the signatures of concurrent operations together.
 
 use std::{
-    cell::RefCell,
+    borrow::Borrow,
     collections::VecDeque,
     ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    thread::{self, ThreadId},
 };
 
+use foldhash::HashMap;
 use jesper_types::{CertifiedHead, Claim, Hash, Head, VerifyError};
 use parking_lot::Mutex;
 
@@ -20,11 +22,10 @@ const CACHED_HEADS_PER_SHARD: usize = 8;
 /// Larger batches gain little per signature and delay their operations.
 const MAX_BATCH_CLAIMS: usize = 64;
 
-thread_local! {
-    /// The claims of the operations that have yielded on this thread. Verifying them only fills the verifier's
-    /// cache, so an operation that resumes on another thread loses time, but skips no check.
-    static PENDING_CLAIMS: RefCell<Vec<Claim>> = const { RefCell::new(Vec::new()) };
-}
+/// Per thread, the claims of the operations that have yielded. Verifying them only fills the verifier's cache,
+/// so an operation that resumes on another thread loses time, but skips no check.
+#[derive(Default)]
+pub(super) struct PendingClaims(Mutex<HashMap<ThreadId, Vec<Claim>>>);
 
 /// A certified head that was received for one shard.
 pub(super) struct CachedHead {
@@ -43,19 +44,21 @@ pub(super) struct HeadCache {
 }
 
 impl<E: Environment> RecordClient<E> {
-    /// Verifies that `certified` is the base or a certified head of the route's shard.
+    /// Verifies that `received` is the base or a certified head of the route's shard.
     pub(super) async fn verify_head(
         &self,
         route: &Route,
-        certified: &CertifiedHead,
+        received: &(impl Borrow<CertifiedHead> + Clone + Into<Arc<CertifiedHead>>),
     ) -> Result<Arc<CachedHead>, VerifyError> {
-        let entry = route.heads.find_or_insert(certified);
+        let certified = received.borrow();
+        let entry = route.heads.find_or_insert(certified, || received.clone().into());
         if entry.is_verified.load(Ordering::Acquire) {
             return Ok(entry);
         }
         let (membership, verifier) = (self.get_membership(), self.verifier());
         let is_valid = if entry.is_claimed.swap(true, Ordering::Relaxed) {
-            self.verify_pending_claims().await;
+            self.environment().yield_now().await;
+            self.verify_pending_claims();
             entry.is_verified.load(Ordering::Acquire)
         } else {
             match route.shard.list_head_claims(certified, &membership, verifier) {
@@ -76,17 +79,26 @@ impl<E: Environment> RecordClient<E> {
         if claims.is_empty() {
             return true;
         }
-        if PENDING_CLAIMS.with_borrow(Vec::len) + claims.len() > MAX_BATCH_CLAIMS {
-            self.verifier().verify_batch(PENDING_CLAIMS.take());
+        if self.view().pending_claims.add_claims(&claims) < MAX_BATCH_CLAIMS {
+            self.environment().yield_now().await;
         }
-        PENDING_CLAIMS.with_borrow_mut(|pending| pending.extend_from_slice(&claims));
-        self.verify_pending_claims().await;
+        self.verify_pending_claims();
         self.verifier().verify_batch(claims)
     }
 
-    async fn verify_pending_claims(&self) {
-        self.environment().yield_now().await;
-        self.verifier().verify_batch(PENDING_CLAIMS.take());
+    fn verify_pending_claims(&self) {
+        let claims = self.view().pending_claims.0.lock().remove(&thread::current().id());
+        self.verifier().verify_batch(claims.unwrap_or_default());
+    }
+}
+
+impl PendingClaims {
+    /// Returns the number of claims that are now pending on this thread.
+    fn add_claims(&self, claims: &[Claim]) -> usize {
+        let mut threads = self.0.lock();
+        let pending = threads.entry(thread::current().id()).or_default();
+        pending.extend_from_slice(claims);
+        pending.len()
     }
 }
 
@@ -96,7 +108,11 @@ impl HeadCache {
         self.latest_verified.lock().clone()
     }
 
-    fn find_or_insert(&self, certified: &CertifiedHead) -> Arc<CachedHead> {
+    fn find_or_insert(
+        &self,
+        certified: &CertifiedHead,
+        share: impl FnOnce() -> Arc<CertifiedHead>,
+    ) -> Arc<CachedHead> {
         let (mut recent, sequence) = (self.recent.lock(), certified.head.counter.sequence);
         if let Some((_, entry)) =
             recent.iter().find(|entry| entry.0 == sequence && *entry.1.certified == *certified)
@@ -104,7 +120,7 @@ impl HeadCache {
             return entry.clone();
         }
         let entry = Arc::new(CachedHead {
-            certified: Arc::new(certified.clone()),
+            certified: share(),
             hash: certified.head.compute_hash(),
             is_claimed: AtomicBool::new(false),
             is_verified: AtomicBool::new(false),

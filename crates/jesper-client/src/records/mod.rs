@@ -80,10 +80,15 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Returns a client of `lab` with the connections of `environment` and its own empty watermarks. It shares
-    /// this client's membership, routes and verification caches, so that one process verifies each of them once.
-    /// Both environments must have the same clock.
+    /// this client's membership and verified lineages. If `lab` is this client's, it also shares the caches of
+    /// signatures, heads and latencies, and both environments must have the same clock.
     pub fn new_identity(&self, environment: E, lab: LabId) -> Self {
-        Self::from_view(environment, lab, self.shared.view.clone()).with_timeout(self.timeout)
+        let view = if lab == self.lab() {
+            self.shared.view.clone()
+        } else {
+            Arc::new(self.view().with_empty_caches())
+        };
+        Self::from_view(environment, lab, view).with_timeout(self.timeout)
     }
 
     /// Returns a logical client with its own empty in-memory watermarks. It shares this client's

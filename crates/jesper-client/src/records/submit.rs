@@ -28,8 +28,6 @@ const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// Per earlier failure, a value is sent again at most at this rate.
 const RESEND_BYTES_PER_US: u64 = 4;
-/// With an exhausted retry budget, a write that was refused for overload waits this much longer.
-const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
 /// A write that waits for a permit checks this often whether its shard has successors.
 const SEAL_POLL_INTERVAL_US: u64 = 500_000;
 const MIN_POLLS_PER_WAIT: u64 = 5;
@@ -325,9 +323,6 @@ impl<'a, E: Environment> Submission<'a, E> {
             Answer::Refused(Refusal::Overloaded { .. }) => {
                 self.is_refused_for_overload = true;
                 self.exchange.route.write_window.record_overload();
-                if !self.exchange.client.shared.retry_budget.try_spend() {
-                    self.resend_at = self.resend_at.max(retry_at + UNBUDGETED_RETRY_DELAY_US);
-                }
                 if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());
                 }

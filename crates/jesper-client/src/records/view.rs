@@ -11,7 +11,7 @@ use jesper_types::{
 use parking_lot::{Mutex, RwLock};
 
 use super::{
-    heads::HeadCache,
+    heads::{HeadCache, PendingClaims},
     health::{LatencyEstimate, NodeHealth, RequestBudget},
     write_window::WriteWindow,
 };
@@ -21,13 +21,20 @@ const DISTANT_ROUND_TRIP_US: u64 = 20_000;
 
 pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
+    pub pending_claims: PendingClaims,
     pub hedge_budget: RequestBudget,
     /// How much longer than a vote a page takes: for point reads, ranges and chunks.
     pub page_delays: [LatencyEstimate; 3],
+    topology: Arc<Topology>,
+    routes: RwLock<Routes>,
+}
+
+/// The part of a view that is the same for every lab.
+struct Topology {
     membership: RwLock<Arc<Membership>>,
     /// Serializes changes of `membership`, so that readers never wait for verification.
     membership_update_lock: Mutex<()>,
-    routes: RwLock<Routes>,
+    directory: RwLock<Directory>,
 }
 
 /// A shard with what this process has learned about it.
@@ -43,45 +50,47 @@ pub(super) struct Route {
     pub write_window: WriteWindow,
 }
 
+#[derive(Default)]
 struct Routes {
-    directory: Directory,
     by_shard: HashMap<ShardId, Arc<Route>>,
     health: HashMap<NodeId, Arc<NodeHealth>>,
 }
 
 impl PoolView {
     pub fn new(membership: Membership, verifier: Arc<Verifier>) -> Self {
-        let (by_shard, health) = Default::default();
-        Self {
-            verifier,
-            hedge_budget: RequestBudget::default(),
-            page_delays: Default::default(),
-            routes: RwLock::new(Routes { directory: Directory::new(&membership), by_shard, health }),
+        let topology = Topology {
+            directory: RwLock::new(Directory::new(&membership)),
             membership: RwLock::new(Arc::new(membership)),
             membership_update_lock: Mutex::new(()),
-        }
+        };
+        Self::from_topology(Arc::new(topology), verifier)
+    }
+
+    /// Returns a view that shares only the membership and the lineages with this one.
+    pub fn with_empty_caches(&self) -> Self {
+        Self::from_topology(self.topology.clone(), Arc::new(Verifier::new(*self.verifier.pool())))
     }
 
     pub fn get_membership(&self) -> Arc<Membership> {
-        self.membership.read().clone()
+        self.topology.membership.read().clone()
     }
 
     /// Applies the valid ones among `updates` and ignores the others. Returns whether any was new.
     pub fn apply_membership_updates(&self, updates: &[MembershipUpdate]) -> bool {
-        let _guard = self.membership_update_lock.lock();
+        let _guard = self.topology.membership_update_lock.lock();
         let mut membership = Membership::clone(&self.get_membership());
         let generation = membership.generation();
         let _ = membership.apply_updates(updates, &self.verifier);
         if membership.generation() == generation {
             return false;
         }
-        self.routes.write().directory.add_first_shards(&membership);
-        *self.membership.write() = Arc::new(membership);
+        self.topology.directory.write().add_first_shards(&membership);
+        *self.topology.membership.write() = Arc::new(membership);
         true
     }
 
     pub fn read_directory<T>(&self, read: impl FnOnce(&Directory) -> T) -> T {
-        read(&self.routes.read().directory)
+        read(&self.topology.directory.read())
     }
 
     pub fn get_shard(&self, id: &ShardId) -> Option<Arc<Shard>> {
@@ -110,19 +119,20 @@ impl PoolView {
     }
 
     pub fn add_trusted_succession(&self, succession: &Arc<Succession>) {
-        self.routes.write().directory.add_trusted_succession(succession);
+        self.topology.directory.write().add_trusted_succession(succession);
     }
 
     /// Returns the route to the newest known shard of `owner` that holds `key`.
     pub fn find_route(&self, owner: &LabId, key: &[u8]) -> Option<Arc<Route>> {
-        let routes = self.routes.read();
-        let shard = routes.directory.find_shard(owner, key)?;
-        if let Some(route) = routes.by_shard.get(&shard.id) {
-            return Some(route.clone());
-        }
-        let shard = shard.clone();
-        drop(routes);
-        Some(self.routes.write().create_route(shard))
+        let directory = self.topology.directory.read();
+        let shard = directory.find_shard(owner, key)?;
+        let known = self.routes.read().by_shard.get(&shard.id).cloned();
+        Some(known.unwrap_or_else(|| self.routes.write().create_route(shard.clone(), &directory)))
+    }
+
+    fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {
+        let (pending_claims, hedge_budget, page_delays, routes) = Default::default();
+        Self { verifier, pending_claims, hedge_budget, page_delays, topology, routes }
     }
 }
 
@@ -135,9 +145,9 @@ impl Route {
 }
 
 impl Routes {
-    fn create_route(&mut self, shard: Arc<Shard>) -> Arc<Route> {
-        let ancestors = self.directory.get_lineage(&shard.id).into_iter().rev().map(|link| link.parent());
-        let lineage_ids: Vec<_> = std::iter::once(shard.id).chain(ancestors).collect();
+    fn create_route(&mut self, shard: Arc<Shard>, directory: &Directory) -> Arc<Route> {
+        let get_parent = |id: &ShardId| Some(directory.get_shard(id)?.descriptor.origin?.parent);
+        let lineage_ids: Vec<_> = std::iter::successors(Some(shard.id), get_parent).collect();
         let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
         let route = Route {
             write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),

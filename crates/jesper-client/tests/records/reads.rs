@@ -277,3 +277,23 @@ fn prefetched_page_is_cut_at_the_limit() {
     assert_eq!(list_names(&client.export_page(&pages[1]).excess_records), ["c"]);
     assert_eq!(pages[1].next_start.as_deref(), Some(create_key("c").as_bytes()));
 }
+
+#[test]
+fn a_new_identity_shares_lineages_and_only_within_its_lab_heads() {
+    let mut pool = FakePool::new();
+    pool.split("b");
+    let client = create_client(&pool);
+    read_value(&client, "a", ReadOptions::default(), |_, request| pool.respond(request)).unwrap();
+    for lab in [pool.owner(), FakePool::for_lab(1).owner()] {
+        let other = client.new_identity(client.environment().clone(), lab);
+        let key = create_key("a");
+        let react = |_, request: &Request| {
+            if let Request::Read(read) = request {
+                assert_ne!(read.shard, pool.shards[0].descriptor.compute_id());
+                assert_eq!((read.known_head.is_some(), read.watermark_sequence), (lab == client.lab(), None));
+            }
+            pool.respond(request)
+        };
+        run_operation(&other, other.get(client.lab(), &key, ReadOptions::default()), react).unwrap();
+    }
+}

@@ -31,6 +31,7 @@ impl<E: Environment> RecordClient<E> {
         deadline: Timestamp,
     ) -> Result<Option<ProvedPage>> {
         self.view().hedge_budget.record_operation();
+        self.shared.retry_budget.record_operation();
         let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
         let result = fetch.run().await;
         fetch.record_overdue_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
