@@ -156,7 +156,8 @@ impl FrameSink for Dispatcher {
         if self.has_hello { MAX_FRAME_BYTES } else { MAX_HELLO_BYTES }
     }
 
-    fn handle_frame(&mut self, Frame { kind, request_id, payload }: Frame<'_>) -> Result<(), NetError> {
+    fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
+        let (kind, request_id, payload) = (frame.kind, frame.request_id, frame.payload());
         self.guard.shared.counters.received_frames.fetch_add(1, Relaxed);
         let link = &self.guard.link;
         match (kind, &mut self.session) {
@@ -165,7 +166,9 @@ impl FrameSink for Dispatcher {
             (Kind::Request, Some(session)) => {
                 session.handle_request(payload, Responder::new(link.clone(), request_id))?;
             }
-            (Kind::Response, _) if self.has_hello => link.complete_request(request_id, Ok(payload)),
+            (Kind::Response, _) if self.has_hello => {
+                link.complete_request(request_id, Ok(frame.into_payload()))
+            }
             (Kind::Dropped, _) if self.has_hello => link.complete_request(request_id, Err(NetError::Dropped)),
             (Kind::Reject, _) => return Err(NetError::Rejected(decode_payload(payload)?)),
             (Kind::IdleClose, _) => return Err(NetError::Idle),

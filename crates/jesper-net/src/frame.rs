@@ -1,6 +1,9 @@
 //! The frame format: payload length (u32), kind (u8), request id (u32), payload. Integers are little-endian.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::{NetError, Rejection};
 
@@ -62,7 +65,22 @@ impl Hello {
 pub(crate) struct Frame<'a> {
     pub kind: Kind,
     pub request_id: u32,
-    pub payload: &'a [u8],
+    /// The header and the payload.
+    bytes: Cow<'a, [u8]>,
+}
+
+impl Frame<'_> {
+    pub fn payload(&self) -> &[u8] {
+        &self.bytes[HEADER_BYTES..]
+    }
+
+    /// A frame that spanned several inputs keeps its buffer.
+    pub fn into_payload(self) -> Bytes {
+        match self.bytes {
+            Cow::Borrowed(_) => Bytes::copy_from_slice(self.payload()),
+            Cow::Owned(bytes) => Bytes::from(bytes).slice(HEADER_BYTES..),
+        }
+    }
 }
 
 /// The consumer of a [`FrameDecoder`].
@@ -85,7 +103,7 @@ impl FrameDecoder {
             if self.partial.is_empty()
                 && let Some((frame, rest)) = input.split_at_checked(get_required_length(input, limit)?)
             {
-                sink.handle_frame(parse_frame(frame)?)?;
+                sink.handle_frame(parse_frame(frame.into())?)?;
                 input = rest;
                 continue;
             }
@@ -95,7 +113,7 @@ impl FrameDecoder {
             self.partial.extend_from_slice(part);
             input = rest;
             if self.partial.len() == get_required_length(&self.partial, limit)? {
-                sink.handle_frame(parse_frame(&std::mem::take(&mut self.partial))?)?;
+                sink.handle_frame(parse_frame(std::mem::take(&mut self.partial).into())?)?;
             }
         }
         Ok(())
@@ -136,10 +154,9 @@ fn get_required_length(prefix: &[u8], limit: usize) -> Result<usize, Rejection> 
     Ok(HEADER_BYTES + size)
 }
 
-fn parse_frame(bytes: &[u8]) -> Result<Frame<'_>, Rejection> {
-    let (header, payload) = bytes.split_at(HEADER_BYTES);
-    let (_, kind, request_id) = decode_payload::<(u32, Kind, u32)>(header)?;
-    Ok(Frame { kind, request_id, payload })
+fn parse_frame(bytes: Cow<'_, [u8]>) -> Result<Frame<'_>, Rejection> {
+    let (_, kind, request_id) = decode_payload::<(u32, Kind, u32)>(&bytes[..HEADER_BYTES])?;
+    Ok(Frame { kind, request_id, bytes })
 }
 
 #[cfg(test)]
@@ -152,7 +169,7 @@ mod tests {
         }
 
         fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), NetError> {
-            self.push((frame.request_id, frame.payload.to_vec()));
+            self.push((frame.request_id, frame.into_payload().to_vec()));
             Ok(())
         }
     }

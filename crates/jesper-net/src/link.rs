@@ -141,10 +141,10 @@ impl Link {
         Ok(PendingResponse { receiver, registration: Some((self, request_id)) })
     }
 
-    pub fn complete_request(&self, request_id: u32, result: Result<&[u8], NetError>) {
+    pub fn complete_request(&self, request_id: u32, result: Result<Bytes, NetError>) {
         let sender = self.state.lock().pending_requests.remove(&request_id);
         if let Some(sender) = sender {
-            let _ = sender.send(result.map(Bytes::copy_from_slice));
+            let _ = sender.send(result);
         }
     }
 
