@@ -95,6 +95,7 @@ pub struct CertificateNotice {
 pub struct Report {
     pub incarnation: u64,
     pub promised_term: Term,
+    pub is_disk_full: bool,
     pub last_head: Option<Signed<Head>>,
     /// The sender's receipt for `last_head`, with which replicas certify it without the writer.
     pub last_receipt: Option<Receipt>,

@@ -3,10 +3,10 @@
 //! Crashes, pauses and network faults are unlimited. Faults that destroy synced data stay within the
 //! trust model: together with the lying lab they affect at most [`MAX_FAULTY_LABS`] labs, except with mass loss.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_store::{Disk, MemoryDisk};
+use jesper_store::MemoryDisk;
 use jesper_types::{NodeEntry, NodeList, NodeState, SecretKey, wire::Request};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -63,11 +63,8 @@ impl Simulation {
         if self.rng.random_bool(0.3) {
             self.heal_network();
         }
-        // A busy node delegates its writers. This adds to the other faults instead of displacing one.
-        let (index, cpu_percent) =
-            (self.choose_node(|lab| lab == 0), choose_value(&mut self.rng, [0, 0, 100]));
-        if let Some(process) = self.nodes[index].process.as_mut().filter(|_| !self.config.faults.is_empty()) {
-            process.core.set_cpu_percent(cpu_percent);
+        if !self.config.faults.is_empty() {
+            self.vary_node_load();
         }
         match self.config.threat {
             Threat::OldDisks(lab) if self.rng.random_bool(0.4) => {
@@ -124,7 +121,10 @@ impl Simulation {
             Fault::FullDisk => {
                 node.disk.set_capacity(node.disk.get_used_bytes() + choose_value(rng, [0, 20_000, 1 << 40]))
             }
-            Fault::BitFlip => self.flip_disk_bit(index),
+            Fault::BitFlip => {
+                (node.has_flipped_bits, node.has_lost_data) = (true, true);
+                node.disk.flip_random_bit();
+            }
             Fault::EmptyDisk => {
                 let disk = MemoryDisk::new(rng.random());
                 self.replace_disk(index, disk, duration);
@@ -233,6 +233,14 @@ impl Simulation {
         Ok(())
     }
 
+    /// Makes a node of lab 0 busy or idle. A busy one delays its commits and delegates its writers.
+    fn vary_node_load(&mut self) {
+        let index = self.choose_node(|lab| lab == 0);
+        let Some(process) = &mut self.nodes[index].process else { return };
+        process.core.set_cpu_percent(choose_value(&mut self.rng, [0, 0, 100]));
+        process.core.set_commit_interval(Duration::from_millis(choose_value(&mut self.rng, [0, 0, 10, 100])));
+    }
+
     fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {
         self.crash_node(index, is_power_loss);
         self.schedule_restart(index, max_delay);
@@ -246,23 +254,6 @@ impl Simulation {
         self.run_for(50 * MILLISECOND)?;
         self.restart_node(index, false, max_delay);
         Ok(())
-    }
-
-    /// A flip in the last batch passes for a torn write if a power loss also drops the unsynced marker
-    /// after it. That is an undetected rollback, so only the lab that counts as the liar may suffer it.
-    fn flip_disk_bit(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
-        if self.config.threat != Threat::OldDisks(node.lab) {
-            if node.process.is_none() || node.has_failing_disk {
-                return;
-            }
-            let sync_files = || {
-                node.disk.list_files()?.iter().try_for_each(|file| node.disk.open_file(&file.name)?.sync())
-            };
-            sync_files().expect("the disk is not failing");
-        }
-        (node.has_flipped_bits, node.has_lost_data) = (true, true);
-        node.disk.flip_random_bit();
     }
 
     fn replace_disk(&mut self, index: usize, disk: MemoryDisk, max_delay: u64) {

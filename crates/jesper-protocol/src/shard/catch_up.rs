@@ -192,7 +192,11 @@ impl LocalShard {
                     self.discard_copy(context);
                     return self.send_fetch(context, from);
                 }
+                // Other replicas with space would have certified a commit that this log lacks.
+                self.disk_space.may_use_reserve =
+                    certified.as_ref().is_some_and(|certified| self.has_head(context, &certified.head));
                 let result = self.replay_tail(context, gossip, &commits, anchor.as_deref());
+                self.disk_space.may_use_reserve = false;
                 certified.inspect(|certified| self.accept_certificate(context, certified));
                 result.map_err(|error| error.to_string())
             }

@@ -162,13 +162,10 @@ impl LocalShard {
         let last_counter = self.get_last_counter(context);
         // A node of the owner votes with what it has; a forked log cannot catch up before the next term.
         let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
-        // The owner's index outlives the last copy of the values.
-        let may_be_lost = |node: &NodeId| {
-            self.may_have_lost_values(context)
-                && self.list_remaining_replicas(context).all(|member| member.node != *node)
-        };
-        let is_caught_up =
-            is_exempt || recovery.iter().all(|(node, counter)| *counter <= last_counter || may_be_lost(node));
+        // If every copy of a certified head may be gone, a forced seal adopts the latest remaining one.
+        let is_caught_up = is_exempt
+            || recovery.values().all(|counter| *counter <= last_counter)
+            || self.may_have_lost_values(context);
         let lab_count = recovery
             .keys()
             .map(|node| node.lab)
@@ -282,6 +279,7 @@ impl LocalShard {
         Arc::new(Report {
             incarnation: context.me.incarnation,
             promised_term: self.vote.term(),
+            is_disk_full: self.disk_space.is_full(context),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
             certified: self.get_certified(context).filter(|_| is_durable).cloned(),

@@ -97,8 +97,8 @@ impl LocalShard {
                 && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION)))
         {
             self.stop_writer(context, "a replica has promised a later term");
-        } else if self.find_fork(writer.term).is_some() {
-            self.stop_writer(context, "the term that continued from the seal has forked");
+        } else if self.find_fork_since(Some(Counter { term: writer.term, sequence: 0 })).is_some() {
+            self.stop_writer(context, "a fork stops the term that continued from the seal");
         } else if self.list_remaining_replicas(context).count() + 1 < writer.get_required_count() {
             self.stop_writer(context, "too few members remain, so the shard needs a forced seal");
         } else if self.has_unreplayable_log(context) {

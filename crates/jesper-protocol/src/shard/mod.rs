@@ -9,6 +9,7 @@ mod export;
 mod failover;
 mod forced_seal;
 mod forks;
+mod full_disk;
 mod leadership;
 mod pacing;
 mod placement;
@@ -48,6 +49,7 @@ pub(crate) struct LocalShard {
     tail: Tail,
     comparison: Comparison,
     catch_up: CatchUp,
+    disk_space: full_disk::DiskSpace,
     exports: Exports,
     waiting_reads: Vec<WaitingRead>,
     history_cursors: Vec<reads::HistoryCursor>,
@@ -76,6 +78,7 @@ impl LocalShard {
             tail: Tail::default(),
             comparison: Comparison::new(context.now),
             catch_up: CatchUp::default(),
+            disk_space: Default::default(),
             exports: Exports::default(),
             waiting_reads: Vec::new(),
             history_cursors: Vec::new(),

@@ -144,7 +144,7 @@ impl LocalShard {
             return Err(Rejection::Forked);
         }
         let byte_count = count_value_bytes(commit);
-        if byte_count > 0 && !context.ledger.has_space(byte_count as u64) {
+        if !self.disk_space.admit_commit(context, byte_count as u64) {
             return Err(Rejection::DiskFull);
         }
         // An honest writer stops at the quota. The tolerance covers the differences between nodes' views.

@@ -14,8 +14,8 @@ use crate::context::Context;
 pub(super) struct Adoption<'a> {
     adopted: Option<&'a Head>,
     promises: Vec<&'a Signed<Promise>>,
-    /// The number of promises that report an ancestor of `adopted`, or a head of a lower term.
-    support_count: usize,
+    /// The replicas that report an ancestor of `adopted`, or a head of a lower term.
+    supporters: Vec<Member>,
 }
 
 impl<'a> Adoption<'a> {
@@ -32,7 +32,7 @@ impl<'a> Adoption<'a> {
                 .as_ref()
                 .is_none_or(|head| Some(head.counter.term) < adopted_term || is_ancestor(*index, head))
         });
-        Self { adopted, support_count: supporters.count(), promises }
+        Self { adopted, supporters: supporters.map(|(_, promise)| promise.member).collect(), promises }
     }
 }
 
@@ -72,12 +72,9 @@ impl LocalShard {
         (adopted, promises.iter().map(cite_promise).collect())
     }
 
-    pub(super) fn permits_term_start(
-        &self,
-        Adoption { adopted, promises, support_count }: &Adoption,
-    ) -> bool {
+    pub(super) fn permits_term_start(&self, Adoption { adopted, promises, supporters }: &Adoption) -> bool {
         !self.is_below_base(adopted.map(|head| head.counter))
-            && (*support_count >= REPLICA_MAJORITY
+            && (supporters.len() >= REPLICA_MAJORITY
                 || promises.len() == REPLICA_COUNT && is_resumable_head(*adopted, promises))
     }
 
@@ -85,15 +82,16 @@ impl LocalShard {
     pub(super) fn permits_forced_seal(
         &self,
         context: &Context,
-        Adoption { adopted, promises, support_count }: &Adoption,
+        Adoption { adopted, promises, supporters }: &Adoption,
     ) -> bool {
         let is_below_base = self.is_below_base(adopted.map(|head| head.counter));
-        let extends_all = *support_count == promises.len() && (promises.len() < QUORUM_SIZE || is_below_base);
+        let extends_all =
+            supporters.len() == promises.len() && (promises.len() < QUORUM_SIZE || is_below_base);
         (!is_below_base || self.are_base_holders_gone(context))
             && (extends_all || promises.len() < REPLICA_COUNT && is_resumable_head(*adopted, promises))
     }
 
-    /// Checks the promises of a term start or forced seal. It needs nothing from this node's log.
+    /// Checks the promises of a term start or forced seal. The log need not reach its adopted head.
     pub(super) fn validate_term_opening(
         &self,
         context: &Context,
@@ -120,6 +118,9 @@ impl LocalShard {
         let is_ancestor =
             |index: usize, reported: &Head| head.verify_ancestor(reported, &cited[index].path).is_ok();
         let adoption = Adoption::new(adopted.map(|adopted| &*adopted.head), promises, is_ancestor);
+        if self.is_superseded_adoption(context, &adoption) {
+            return Err(VerifyError::InvalidTermStart("only replicas that a forced seal omits support it"));
+        }
         let is_permitted = match commit.body.get_forced_start() {
             None => self.permits_term_start(&adoption),
             Some(forced) => {
@@ -136,6 +137,21 @@ impl LocalShard {
         (is_permitted && indexes.len() == cited.len())
             .then_some(())
             .ok_or(VerifyError::InvalidTermStart("too few promises support the adopted head"))
+    }
+
+    /// Returns whether the log holds a forced seal that shares no replica with the supporters of `adoption`.
+    /// Those promised before they were gone, so they cannot show that the seal is uncertified.
+    fn is_superseded_adoption(&self, context: &Context, adoption: &Adoption) -> bool {
+        let is_disjoint = |forced: &ForcedStart| {
+            !forced.promises.is_empty()
+                && forced.promises.iter().all(|cited| !adoption.supporters.contains(&cited.promise.member))
+        };
+        self.is_sealed(context)
+            && self
+                .list_tail_commits(context)
+                .iter()
+                .filter_map(|commit| commit.body.get_forced_start())
+                .any(is_disjoint)
     }
 
     /// Returns the index of the replica that signed `promise` for the term of `head`.

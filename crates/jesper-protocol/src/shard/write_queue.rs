@@ -94,6 +94,9 @@ impl LocalShard {
         if byte_count > 0 && !context.ledger.has_space((context.pending_write_bytes + byte_count) as u64) {
             return Err(Refusal::DiskFull);
         }
+        if byte_count > 0 {
+            self.check_replica_space(context)?;
+        }
         if self.exceeds_quota(context, gossip, &mutation, 0) {
             let owner = self.descriptor().owner;
             let (usage, quota, tier) =
@@ -185,8 +188,7 @@ impl LocalShard {
 
     /// Returns how long a write may stay queued, and how long it may stay uncertified.
     pub(super) fn get_write_timeout(&self, context: &Context) -> u64 {
-        let reachable = self.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node));
-        if self.writer.is_some() && reachable.count() + 1 >= QUORUM_SIZE {
+        if self.writer.is_some() && self.count_writable_replicas(context) + 1 >= QUORUM_SIZE {
             SLOW_WRITE_TIMEOUT
         } else {
             NO_QUORUM_TIMEOUT
@@ -195,8 +197,12 @@ impl LocalShard {
 
     pub(super) fn describe_missing_quorum(&self, context: &Context) -> String {
         let states = self.descriptor().replicas.map(|replica| {
-            let state = if context.is_down(&replica.node) { "unreachable" } else { "reachable" };
-            format!("{} is {state}", context.membership.get_node_name(&replica.node))
+            let state = match (context.is_down(&replica.node), self.has_full_disk(&replica)) {
+                (true, _) => "is unreachable",
+                (false, true) => "has a full disk",
+                (false, false) => "is reachable",
+            };
+            format!("{} {state}", context.membership.get_node_name(&replica.node))
         });
         format!("the shard has no quorum: {}", states.join(", "))
     }

@@ -16,7 +16,7 @@ impl Simulation {
         {
             let shard =
                 directory.get_shard(&succession.parent()).expect("a directory holds each sealed shard");
-            abandoned.extend(self.check_forced_seal(shard, succession)?);
+            abandoned.extend(self.check_forced_seal(directory, shard, succession)?);
         }
         for index in abandoned {
             self.statistics.add_count(
@@ -29,7 +29,12 @@ impl Simulation {
     }
 
     /// Returns the indexes of the calls whose results the forced seal of `shard` may have abandoned.
-    fn check_forced_seal(&self, shard: &Shard, succession: &Succession) -> CheckResult<Vec<usize>> {
+    fn check_forced_seal(
+        &self,
+        directory: &Directory,
+        shard: &Shard,
+        succession: &Succession,
+    ) -> CheckResult<Vec<usize>> {
         let adopted = succession.seal.forced.as_ref().and_then(|forced| forced.get_adopted_counter());
         let sealed = Some(succession.certificate.head().counter);
         let calls = self.history.iter().enumerate().filter(|(_, call)| {
@@ -40,10 +45,17 @@ impl Simulation {
         let conflicts =
             calls.clone().filter(|(_, call)| matches!(call.get_error(), Some(Error::Conflict { .. })));
         let mut abandoned = Vec::from_iter(conflicts.map(|(index, _)| index));
-        for (index, call) in
-            calls.clone().filter(|(_, call)| adopted < get_counter(call) && get_counter(call) < sealed)
-        {
-            for (new_index, new) in calls.clone().filter(|(_, new)| get_counter(new) >= sealed) {
+        // If every node forgets a seal, a forced seal replaces it, and only clients know its successors.
+        let is_abandoned = |call: &Call| {
+            let shard =
+                call.get_saved_write().map(|saved| &saved.shard).or(call.get_page().map(|page| &page.shard));
+            let is_forgotten = shard.is_some_and(|shard| directory.get_shard(&shard.id).is_none());
+            adopted < get_counter(call) && (get_counter(call) < sealed || is_forgotten)
+        };
+        for (index, call) in calls.clone().filter(|(_, call)| is_abandoned(call)) {
+            for (new_index, new) in
+                calls.clone().filter(|(_, new)| get_counter(new) >= sealed && !is_abandoned(new))
+            {
                 ensure!(
                     new.end_index > index || call.is_labelled_stale(),
                     Linearizability,
@@ -52,7 +64,7 @@ impl Simulation {
                 ensure!(
                     new.session != call.session || (new.end_index > index && call.end_index > new_index),
                     MonotonicReads,
-                    "one session saw an abandoned state in call {index} and its replacement in call {new_index}"
+                    "one session saw an abandoned state in call {index} and its replacement {sealed:?} in call {new_index}"
                 );
             }
             call.get_saved_write().map_or(Ok(()), |saved| self.check_holders_lost(shard, saved))?;

@@ -6,7 +6,7 @@ use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{Commit, Counter, Head, Member, ShardId, Term};
 
 use super::{CheckResult, ensure};
-use crate::{config::Threat, simulation::Simulation};
+use crate::simulation::Simulation;
 
 #[derive(Default)]
 pub struct Statements {
@@ -47,10 +47,8 @@ impl Simulation {
             _ => return Ok(()),
         };
         let promised = self.statements.promised_terms.insert((*shard, member), term);
-        let node = &self.nodes[index];
-        let may_forget = node.has_old_disk || self.config.threat == Threat::OldDisks(node.lab);
         ensure!(
-            promised <= Some(term) || may_forget,
+            promised <= Some(term) || self.nodes[index].has_old_disk,
             PromiseKeeping,
             "Node({index}) voted in {term:?} of {shard:?} after {promised:?}"
         );

@@ -1,8 +1,12 @@
-//! Scenarios for members that return with an intact, old or empty disk.
+//! Scenarios for members that return with an intact, old or empty disk, and for full disks.
 
 use super::Roles;
 use crate::{
-    checkers::CheckResult, config::Threat, faults::Fault, scheduler::SECOND, simulation::Simulation,
+    checkers::{CheckResult, ensure},
+    config::Threat,
+    faults::Fault,
+    scheduler::SECOND,
+    simulation::Simulation,
 };
 
 /// A replica that forgot its receipt must not copy an old state from its peers and then vote with them.
@@ -54,7 +58,7 @@ pub fn run_two_copies_of_writer(simulation: &mut Simulation, Roles { writers, ..
     let (original, copy) = (writers[0], simulation.nodes.len());
     simulation.config.threat = Threat::OldDisks(0);
     // Each copy's disk lacks what the other one writes.
-    simulation.nodes[original].has_lost_data = true;
+    (simulation.nodes[original].has_lost_data, simulation.nodes[original].has_old_disk) = (true, true);
     simulation.add_node(0, original)?;
     simulation.nodes[copy].backup = Some(simulation.nodes[original].disk.copy_disk());
     simulation.restore_or_create_backup(copy);
@@ -82,6 +86,44 @@ pub fn lose_all_owner_disks(simulation: &mut Simulation, roles: Roles) -> CheckR
         .writers
         .into_iter()
         .try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.finish_run()
+}
+
+/// The writer and two replicas accept a commit that the three full replicas reject at first.
+pub fn fill_replica_disks(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    fill_disks(simulation, &replicas[..3]);
+    simulation.run_for(2 * SECOND)?;
+    require_only_reads(simulation)
+}
+
+pub fn fill_all_disks_under_load(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    (simulation.config.mean_call_interval, simulation.config.fault_phase_duration) =
+        (SECOND / 1000, SECOND / 10);
+    simulation.run_fault_phase()?;
+    fill_disks(simulation, &Vec::from_iter(0..simulation.nodes.len()));
+    simulation.run_fault_phase()?;
+    require_only_reads(simulation)
+}
+
+fn fill_disks(simulation: &Simulation, indexes: &[usize]) {
+    for disk in indexes.iter().map(|&index| &simulation.nodes[index].disk) {
+        disk.set_capacity(disk.get_used_bytes());
+    }
+}
+
+/// Requires that puts fail with an error that names a full disk, and that the first attempt at a get succeeds.
+fn require_only_reads(simulation: &mut Simulation) -> CheckResult {
+    simulation.wait_until(SECOND / 2, 3 * SECOND, |simulation| {
+        Ok(simulation.try_put()?.get_saved_write().map(|_| "full disks still save writes"))
+    })?;
+    let error = simulation.try_put()?.get_error().map(ToString::to_string);
+    ensure!(
+        error.as_ref().is_some_and(|error| error.contains("full")),
+        Convergence,
+        "a put returned {error:?}"
+    );
+    let error = simulation.try_get()?.get_error();
+    ensure!(error.is_none(), Convergence, "a get on full disks failed: {error:?}");
     simulation.finish_run()
 }
 

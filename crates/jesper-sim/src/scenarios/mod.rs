@@ -58,6 +58,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     disks::restore_writer_from_backup,
     disks::run_two_copies_of_writer,
     disks::restart_whole_pool,
+    disks::fill_replica_disks,
+    disks::fill_all_disks_under_load,
     disks::lose_all_owner_disks,
     seals::fail_over_after_uncertified_seal,
     seals::restart_signer_in_successor,

@@ -1,0 +1,57 @@
+//! Full disks refuse writes and keep serving reads. A commit that only some members hold blocks the reads
+//! of its keys, so the writer stops admitting values, and full replicas complete its commits from their reserves.
+
+use jesper_types::*;
+
+use super::{LocalShard, validation::REPLICA_MAJORITY};
+use crate::{MILLISECOND, context::Context};
+
+const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct DiskSpace {
+    /// The value bytes of the last commit that this replica tried to replay.
+    needed_bytes: u64,
+    /// True while this replica replays commits that the shard cannot certify without it.
+    pub may_use_reserve: bool,
+    probed_at: Timestamp,
+}
+
+impl DiskSpace {
+    /// Returns whether a commit with `byte_count` value bytes may be replayed.
+    pub fn admit_commit(&mut self, context: &Context, byte_count: u64) -> bool {
+        if byte_count == 0 {
+            return true;
+        }
+        self.needed_bytes = byte_count;
+        !self.is_full(context) || self.may_use_reserve && context.ledger.has_reserve_space(byte_count)
+    }
+
+    pub fn is_full(&self, context: &Context) -> bool {
+        !context.ledger.has_space(self.needed_bytes)
+    }
+}
+
+impl LocalShard {
+    /// Fails if full disks leave too few replicas for a value. It then requests new reports.
+    pub(super) fn check_replica_space(&mut self, context: &mut Context) -> Result<(), wire::Refusal> {
+        if !self.comparison.reports.values().any(|(report, _)| report.is_disk_full)
+            || self.count_writable_replicas(context) >= REPLICA_MAJORITY
+        {
+            return Ok(());
+        }
+        if context.poll_interval(&mut self.disk_space.probed_at, PROBE_INTERVAL) {
+            self.probe_members(context);
+        }
+        Err(wire::Refusal::Unavailable(self.describe_missing_quorum(context)))
+    }
+
+    pub(super) fn count_writable_replicas(&self, context: &Context) -> usize {
+        let replicas = self.descriptor().replicas.iter();
+        replicas.filter(|replica| !context.is_down(&replica.node) && !self.has_full_disk(replica)).count()
+    }
+
+    pub(super) fn has_full_disk(&self, replica: &Member) -> bool {
+        self.get_report(replica).is_some_and(|report| report.is_disk_full)
+    }
+}
