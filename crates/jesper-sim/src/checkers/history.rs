@@ -67,7 +67,7 @@ pub fn check_history(
         check_order(history, key, &observations, threat != Threat::AllReplicasLie)?;
     }
     history.iter().enumerate().try_for_each(|(index, call)| {
-        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, chains))
+        call.get_page().map_or(Ok(()), |page| check_page(index, call, page, chains, threat))
     })
 }
 
@@ -182,9 +182,11 @@ fn check_order(
     Ok(())
 }
 
-fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains) -> CheckResult {
+fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains, threat: Threat) -> CheckResult {
     let Action::Read(read, options) = &call.action else { return Ok(()) };
-    let may_be_stale = options.consistency != Consistency::Fresh;
+    // The history of a forked shard stays readable, without a quorum.
+    let may_be_stale = options.consistency != Consistency::Fresh
+        || matches!((read, threat), (Read::History(_), Threat::LyingOwner));
     ensure!(may_be_stale || !page.is_stale, Linearizability, "call {index} returned a page without a quorum");
     let (is_covered, includes_deleted) = match read {
         Read::Get(key) | Read::History(key) => (page.covered.contains(key.as_bytes()), true),
