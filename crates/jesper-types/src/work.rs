@@ -212,7 +212,9 @@ impl Signable for Acceptance {
 
 impl fmt::Display for JobId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
+        let mut digits = [0; 2 * size_of::<Hash>()];
+        hex::encode_to_slice(self.0, &mut digits).expect("each byte has two digits");
+        formatter.pad(str::from_utf8(&digits).expect("hexadecimal digits are ASCII"))
     }
 }
 

@@ -37,6 +37,8 @@ pub(super) struct Scanner {
     pub state: Mutex<TallyState>,
     /// Replaces `client` for each requester whose tally was reset.
     sessions: Mutex<BTreeMap<LabId, RecordClient>>,
+    /// Whether a pass fetches each requester's shards and reads them concurrently.
+    lists_shards: bool,
     thread_count: usize,
     threads: Arc<Semaphore>,
 }
@@ -44,8 +46,7 @@ pub(super) struct Scanner {
 /// Reads every lab's receipts with proofs and verifies both signatures of each, on all cores.
 pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     client.refresh_membership().await?;
-    let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let scanner = Scanner::new(client.clone(), TallyState::default(), thread_count);
+    let scanner = Scanner { lists_shards: true, ..Scanner::new(client.clone(), TallyState::default()) };
     scanner.scan_pool(Duration::ZERO).await;
     Ok(scanner.state.into_inner().create_report())
 }
@@ -113,9 +114,17 @@ impl TallyState {
 }
 
 impl Scanner {
-    pub fn new(client: RecordClient, state: TallyState, thread_count: usize) -> Self {
+    pub fn new(client: RecordClient, state: TallyState) -> Self {
+        let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = Arc::new(Semaphore::new(thread_count));
-        Self { client, state: Mutex::new(state), sessions: Mutex::default(), thread_count, threads }
+        Self {
+            client,
+            state: Mutex::new(state),
+            sessions: Mutex::default(),
+            lists_shards: false,
+            thread_count,
+            threads,
+        }
     }
 
     /// Starts the labs' scans at even intervals over `duration`.
@@ -156,7 +165,8 @@ impl Scanner {
     /// Returns ranges that tile the namespace: one per shard if several threads can use them.
     async fn partition_receipts(&self, owner: LabId) -> Vec<KeyRange> {
         let range = Key::get_namespace_range(RECEIPTS_NAMESPACE);
-        if self.thread_count > 1
+        if self.lists_shards
+            && self.thread_count > 1
             && let Ok(shards) = self.client.list_shards(owner, &range).await
         {
             return shards.iter().map(|shard| shard.descriptor.range.intersect(&range)).collect();

@@ -26,10 +26,9 @@ use crate::{
     protocol::{ServiceRequest, call_any_node},
 };
 
-/// A poll starts a scan if the last one started longer ago than this.
-const SCAN_INTERVAL: Duration = Duration::from_secs(12);
-/// A scan that nobody waits for is spread over this time per lab, up to [`SCAN_INTERVAL`].
-const SCAN_TIME_PER_LAB: Duration = Duration::from_millis(500);
+/// The interval between two scans that nobody waits for, each of which is spread over that interval.
+const SCAN_INTERVAL_PER_LAB: Duration = Duration::from_secs(1);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
 /// A directory node that nobody polls still scans this often, which bounds its work after a failover.
 const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 /// An unavailable shard delays a scan by this much.
@@ -66,7 +65,7 @@ impl TallyService {
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
-            scanner: Scanner::new(client.new_session(), state, 1),
+            scanner: Scanner::new(client.new_session(), state),
             report_requested: Arc::default(),
             client,
             node,
@@ -83,6 +82,7 @@ impl TallyService {
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
         if nodes.contains(&self.node) {
             self.start_scan_if_older(STANDBY_SCAN_INTERVAL);
+            self.publish_counts().await;
         }
         if let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await {
             self.raise_tiers(tiers).await;
@@ -91,7 +91,7 @@ impl TallyService {
 
     /// Answers a poll without waiting for the scan that it may start.
     pub fn handle_poll(self: &Arc<Self>) -> Tiers {
-        self.start_scan_if_older(SCAN_INTERVAL);
+        self.start_scan_if_older(self.compute_scan_interval());
         self.earned_tiers.lock().clone()
     }
 
@@ -136,15 +136,19 @@ impl TallyService {
         Ok(self.penalties.lock().insert((labs, Instant::now())).0.contains(&lab))
     }
 
+    fn compute_scan_interval(&self) -> Duration {
+        MAX_SCAN_INTERVAL
+            .min(SCAN_INTERVAL_PER_LAB * self.client.get_membership().list_all_labs().count() as u32)
+    }
+
     fn start_scan_if_older(self: &Arc<Self>, max_age: Duration) {
         if let Ok(mut last_scan_start) = self.last_scan_start.clone().try_lock_owned()
             && last_scan_start.elapsed() > max_age
         {
             *last_scan_start = Instant::now();
             let (service, report_requested) = (self.clone(), self.report_requested.clone().notified_owned());
-            let lab_count = self.client.get_membership().list_all_labs().count() as u32;
             tokio::spawn(async move {
-                let pass = service.scanner.scan_pool(SCAN_INTERVAL.min(SCAN_TIME_PER_LAB * lab_count));
+                let pass = service.scanner.scan_pool(service.compute_scan_interval());
                 service.scan_receipts(select(pin!(pass), pin!(report_requested)).map(drop)).await;
                 drop(last_scan_start);
             });
@@ -155,12 +159,17 @@ impl TallyService {
     async fn scan_receipts(&self, pass: impl Future<Output = ()>) {
         let previous_counts = self.scanner.state.lock().create_report().counts;
         pass.await;
-        let report = self.scanner.state.lock().create_report();
-        self.raise_tiers(report.compute_tiers(self.client.get_membership().tier_table())).await;
-        if report.counts != previous_counts {
+        if self.publish_counts().await.counts != previous_counts {
             let state = self.scanner.state.lock().clone();
             save_cache(self.state_directory.join(STATE_FILE_NAME), state).await;
         }
+    }
+
+    /// Raises the tiers to those of the scanner's current counts, which it returns.
+    async fn publish_counts(&self) -> TallyReport {
+        let report = self.scanner.state.lock().create_report();
+        self.raise_tiers(report.compute_tiers(self.client.get_membership().tier_table())).await;
+        report
     }
 
     /// Earned tiers never fall, so a directory node that is still catching up cannot lower them.

@@ -177,8 +177,10 @@ impl Worker {
     async fn check_receipt(self: Arc<Self>, task: TaskId) {
         let options =
             ReadOptions { consistency: Consistency::AllowStale, headers_only: true, ..Default::default() };
+        // A watermark adds nothing to a proof of existence, and a forced seal can abandon its head.
         if self
             .client
+            .new_session()
             .get(task.requester, &task.get_receipt_key(), options)
             .await
             .is_ok_and(|page| page.get_live().is_some())

@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
+use jesper_jobs::{ExcludedLab, JobClient, JobState, JobStatus, TaskArray};
+use jesper_types::WorkReceipt;
 use serde_json::json;
 
 use super::status::list_exclusions;
@@ -36,7 +37,7 @@ pub struct ResultArguments {
     /// Write each output to DIRECTORY/INDEX.out
     #[arg(long = "output", short, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
-    /// Succeed even if some tasks have no accepted result
+    /// Skip the tasks that have no result, or an unconfirmed one from a lab that returned a wrong output
     #[arg(long)]
     partial: bool,
 }
@@ -48,18 +49,20 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     if status.state == JobState::Deleted {
         return Err(ExitCode::Absent.with_message("the job was deleted"));
     }
-    if !partial {
-        require_all_results(jobs, &status, &selection).await?;
-    }
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
+    }
+    let excluded_labs = jobs.list_excluded_labs(id).await?;
+    if !partial {
+        require_all_results(jobs, &status, &selection, &excluded_labs).await?;
     }
     if let Some(directory) = &output_directory {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
-    let receipts =
-        jobs.list_receipts(id).try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
+    let receipts = jobs.list_receipts(id).try_filter(|receipt| {
+        ready(selection.contains(receipt.result().task.index) && !is_suspect(receipt, &excluded_labs))
+    });
     let reads = receipts.map_ok(|receipt| async move { Ok((jobs.open_output(&receipt).await?, receipt)) });
     let mut outputs = reads.try_buffered(MAX_CONCURRENT_READS);
     while let Some((mut pieces, receipt)) = outputs.try_next().await? {
@@ -116,13 +119,32 @@ impl TaskSelection {
     }
 }
 
+fn is_suspect(receipt: &WorkReceipt, excluded_labs: &[ExcludedLab]) -> bool {
+    !receipt.acceptance.is_confirmed
+        && excluded_labs.iter().any(|excluded| excluded.lab == receipt.result().worker.lab)
+}
+
 /// Fails before any output is written, so that a pipeline never takes a part for the whole.
-async fn require_all_results(jobs: &JobClient, status: &JobStatus, selection: &TaskSelection) -> Result<()> {
+async fn require_all_results(
+    jobs: &JobClient,
+    status: &JobStatus,
+    selection: &TaskSelection,
+    excluded_labs: &[ExcludedLab],
+) -> Result<()> {
     let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
-    let selected = jobs
+    let mut receipts = jobs
         .list_receipts(status.id)
-        .map_ok(|receipt| u64::from(selection.contains(receipt.result().task.index)));
-    let accepted_count = selected.try_fold(0, |count, increment| ready(Ok(count + increment))).await?;
+        .try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
+    let mut accepted_count = 0;
+    while let Some(receipt) = receipts.try_next().await? {
+        if is_suspect(&receipt, excluded_labs) {
+            return Err(ExitCode::VerificationFailed.with_message(format!(
+                "task {} has an unconfirmed result from an excluded lab; pass --partial to skip all such results",
+                receipt.result().task.index
+            )));
+        }
+        accepted_count += 1;
+    }
     if accepted_count == expected_count {
         return Ok(());
     }

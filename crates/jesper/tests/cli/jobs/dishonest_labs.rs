@@ -1,6 +1,9 @@
 //! Forged receipts, a worker that returns garbage, and a requester that never countersigns.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicI32, Ordering},
+};
 
 use bytes::Bytes;
 use jesper_client::RecordClient;
@@ -61,7 +64,7 @@ fn forged_and_repeated_receipts_count_nothing_extra() {
 #[test]
 fn worker_that_returns_garbage_is_outvoted_and_earns_nothing() {
     let pool = JobPool::start(|_| {});
-    let _endpoint = replace_with_garbage_worker(&pool, 3, pool.node_configs[3].secret_key.clone());
+    let _endpoint = replace_with_garbage_worker(&pool, 3, pool.node_configs[3].secret_key.clone(), 0);
     pool.write_file("index.sh", "echo $JESPER_TASK_INDEX");
     let status = pool.run_line("job submit index.sh -a 0-59 --wait --json").parse_json();
     assert_eq!(status["excluded_labs"], serde_json::json!([{ "lab": "lab-03", "unconfirmed_count": 0 }]));
@@ -74,9 +77,21 @@ fn worker_that_returns_garbage_is_outvoted_and_earns_nothing() {
 }
 
 #[test]
+fn results_omit_the_unconfirmed_outputs_of_a_worker_that_was_caught_late() {
+    let pool = JobPool::start(|_| {});
+    let _endpoint = replace_with_garbage_worker(&pool, 3, pool.node_configs[3].secret_key.clone(), 16);
+    pool.write_file("index.sh", "echo $JESPER_TASK_INDEX");
+    let status = pool.run_line("job submit index.sh -a 0-299%8 --verify 25% --wait --json").parse_json();
+    pool.run_line("job results index.sh").assert_failure(6, "unconfirmed result from an excluded lab");
+    let text = pool.run_line("job results index.sh --partial").into_text();
+    assert!(!text.contains("garbage"));
+    assert_eq!(status["excluded_labs"][0]["unconfirmed_count"], 300 - text.lines().count());
+}
+
+#[test]
 fn result_with_a_wrong_signature_does_not_occupy_the_receipt_key() {
     let pool = JobPool::start(|_| {});
-    let _endpoint = replace_with_garbage_worker(&pool, 3, SecretKey::generate());
+    let _endpoint = replace_with_garbage_worker(&pool, 3, SecretKey::generate(), 0);
     let run_on_lab = |lab_index: usize| {
         pool.runtime.block_on(run_attempt(
             &pool.clients[0],
@@ -135,9 +150,16 @@ struct GarbageWorker {
     node: NodeId,
     requester: LabId,
     signing_key: SecretKey,
+    /// This many more outputs are the task's index, which is correct.
+    correct_output_count: Arc<AtomicI32>,
 }
 
-fn replace_with_garbage_worker(pool: &JobPool, lab_index: usize, signing_key: SecretKey) -> Endpoint {
+fn replace_with_garbage_worker(
+    pool: &JobPool,
+    lab_index: usize,
+    signing_key: SecretKey,
+    correct_output_count: i32,
+) -> Endpoint {
     pool.list_lab_nodes(lab_index).for_each(|node| node.kill().unwrap());
     let config = &pool.node_configs[lab_index];
     let worker = GarbageWorker {
@@ -145,6 +167,7 @@ fn replace_with_garbage_worker(pool: &JobPool, lab_index: usize, signing_key: Se
         node: config.get_node_id(),
         requester: pool.clients[0].lab(),
         signing_key,
+        correct_output_count: Arc::new(correct_output_count.into()),
     };
     let _runtime = pool.runtime.enter();
     let endpoint = Endpoint::new_node(
@@ -159,7 +182,10 @@ impl GarbageWorker {
     fn answer_lease(&self, payload: &[u8]) -> Option<Response> {
         let Request::Service { payload, .. } = decode(payload).ok()? else { return None };
         let ServiceRequest::StartLease(lease) = decode(&payload).ok()? else { return None };
-        let output = Bytes::from("garbage");
+        let output = Bytes::from(match self.correct_output_count.fetch_sub(1, Ordering::Relaxed) {
+            1.. => format!("{}\n", lease.index),
+            _ => "garbage".into(),
+        });
         let output_digest = lease.job.create_output_hasher(lease.index).update(&output).finalize().into();
         let result = WorkResult {
             task: lease.get_task_id(self.requester),
