@@ -31,7 +31,7 @@ pub struct PoolOptions {
     /// The time after which an operation is refused
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
-    /// Threads that run the clients [default: a third of the cores]
+    /// Threads that run the clients [default: two fifths of the cores]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroU8>,
 }
@@ -196,7 +196,7 @@ impl Pool {
         let configs = lab_indexes.map(|index| ClientConfig::load(&dev_pool.get_client_config_path(index)));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         let core_count = std::thread::available_parallelism()?.get();
-        let thread_count = options.threads.map_or(core_count / 3, |count| count.get().into());
+        let thread_count = options.threads.map_or(core_count * 2 / 5, |count| count.get().into());
         let first = RecordClient::new(membership, configs[0].lab, &configs[0].secret_key)
             .with_timeout(options.timeout);
         let create_client = |config| Client::new(create_identity(&first, config), config.data_keys.clone());

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::threads::{ThreadAssignment, extend_pacing};
+use crate::threads::{ThreadAssignment, extend_pacing, record_latency};
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
@@ -124,5 +124,7 @@ pub async fn run_closed_loop(
 async fn record_operation(executor: &impl Executor, trace: TraceLine) -> HistoryLine {
     let started_us = get_time_us();
     let outcome = executor.execute_line(&trace).await;
-    HistoryLine { trace, started_us, finished_us: get_time_us(), outcome }
+    let finished_us = get_time_us();
+    record_latency(finished_us - started_us);
+    HistoryLine { trace, started_us, finished_us, outcome }
 }

@@ -20,10 +20,15 @@ const READ_COST: f64 = 3.0;
 const SAMPLE_LINE_COUNT: usize = 20_000;
 /// A lab gets one more thread, with more connections, once it exceeds its threads' shares by this much of one share.
 const TOLERATED_IMBALANCE: f64 = 0.25;
-/// Above this many operations per second on each thread, the threads wake once per `POLL_INTERVAL`, and not once
+/// Above this many operations per second on each thread, the threads wake once per poll interval, and not once
 /// per reply. The delay counts towards the measured latencies.
 const MIN_PACED_RATE: f64 = 1000.0;
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The poll interval is this fraction of the operations' mean latency, within the bounds.
+const POLLS_PER_LATENCY: u64 = 16;
+const MIN_POLL_INTERVAL_US: u64 = 1000;
+const MAX_POLL_INTERVAL_US: u64 = 8000;
+/// The mean latency follows about this many recent operations.
+const AVERAGED_OPERATION_COUNT: u64 = 256;
 /// How long one call of [`extend_pacing`] stays in effect.
 const PACING_DURATION: Duration = Duration::from_millis(20);
 /// At equal priority, 120 busy nodes leave ten client threads too little CPU time to keep the schedule.
@@ -31,6 +36,8 @@ const PACED_NICE_VALUE: i32 = -15;
 
 thread_local! {
     static THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+    static MEAN_LATENCY_US: Cell<u64> = const { Cell::new(0) };
+    static WOKE_AT: Cell<Instant> = Cell::new(Instant::now());
     static PACED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -56,12 +63,19 @@ pub fn get_thread_index() -> Option<usize> {
     THREAD_INDEX.get()
 }
 
-/// Makes the calling thread sleep for `POLL_INTERVAL` whenever it runs out of work, so that replies accumulate.
+/// Makes the calling thread sleep out its poll interval whenever it runs out of work, so that replies accumulate.
 pub fn extend_pacing() {
     if PACED_UNTIL.replace(Some(Instant::now() + PACING_DURATION)).is_none() {
         // On Linux this changes the calling thread only. Without the privilege, the priority stays.
         let _ = rustix::process::setpriority_process(None, PACED_NICE_VALUE);
     }
+}
+
+/// Adapts the calling thread's poll interval to an operation that took `latency_us`.
+pub fn record_latency(latency_us: u64) {
+    let sample = latency_us.min(POLLS_PER_LATENCY * MAX_POLL_INTERVAL_US);
+    MEAN_LATENCY_US
+        .set((MEAN_LATENCY_US.get() * (AVERAGED_OPERATION_COUNT - 1) + sample) / AVERAGED_OPERATION_COUNT);
 }
 
 impl ClientThreads {
@@ -130,7 +144,10 @@ impl ThreadAssignment {
 
 fn sleep_if_paced() {
     if PACED_UNTIL.get().is_some_and(|deadline| Instant::now() < deadline) {
-        std::thread::sleep(POLL_INTERVAL);
+        let interval =
+            Duration::from_micros((MEAN_LATENCY_US.get() / POLLS_PER_LATENCY).max(MIN_POLL_INTERVAL_US));
+        std::thread::sleep(interval.saturating_sub(WOKE_AT.get().elapsed()));
+        WOKE_AT.set(Instant::now());
     }
 }
 
