@@ -67,7 +67,7 @@ struct Phase {
 enum Step {
     /// Create the namespaces and split the key spaces
     Split,
-    /// Write the --preload records in a closed loop
+    /// Create the namespaces and write the --preload records in a closed loop
     Preload,
     /// Fetch all routes and connect to every node
     Connect,
@@ -135,10 +135,15 @@ async fn run_phase(
     let (pool, workload) = (&executor.pool, &phase.workload);
     tokio::time::sleep(Duration::from_micros(start_us.saturating_sub(get_time_us()))).await;
     let (mut history, mut shard_count) = (Vec::new(), 0);
+    if matches!(phase.step, Step::Split | Step::Preload) {
+        let namespaces = workload.list_writing_labs().map(|lab| (lab, &*workload.namespace));
+        if let Err(error) = executor.create_namespaces(namespaces.collect()).await {
+            // Another part or phase may create it. If none does, the report shows the refused puts.
+            eprintln!("warning: {error:#}");
+        }
+    }
     match phase.step {
         Step::Split => {
-            let namespaces = workload.list_writing_labs().map(|lab| (lab, &*workload.namespace));
-            executor.create_namespaces(namespaces.collect()).await?;
             split_key_spaces(pool, workload, phase.shards).await?;
         }
         Step::Preload => {

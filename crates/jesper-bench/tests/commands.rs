@@ -137,7 +137,7 @@ fn overlapping_runs_report_no_violation_and_their_joint_history_is_complete() {
 fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     let directory = TempDir::new().unwrap();
     let _pool = start_pool(&directory);
-    let plan = "load 0 preload uniform --preload 60\n\na 0 run peak --rate 50 --duration 1s\n";
+    let plan = "load 0 preload uniform --preload 60\n\na 2 run peak --rate 50 --duration 1s\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let command = format!("phases plan --dir pool --output reports --start-at {start_at}");
