@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::resources::{UsageSamples, fetch_sent_bytes};
+use crate::resources::{SENT_BYTES_COUNTER, UsageSamples, fetch_counters};
 use crate::threads::{ClientThreads, ThreadAssignment, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
@@ -180,7 +180,8 @@ impl Pool {
         let endpoints = clients.map(|client| client.records().environment().endpoint());
         let mut clients = UsageSamples::default();
         clients.sample_process(std::process::id(), || {
-            Some(endpoints.map(|endpoint| endpoint.read_statistics().sent_bytes).sum())
+            let sent_bytes = endpoints.map(|endpoint| endpoint.read_statistics().sent_bytes).sum();
+            Some([(SENT_BYTES_COUNTER.into(), sent_bytes)].into())
         });
         [self.sample_nodes(self.dev_pool.nodes()), clients]
     }
@@ -216,7 +217,7 @@ impl Pool {
         let mut samples = self.node_usage.lock();
         for node in nodes {
             if let Some(pid) = node.find_pid() {
-                samples.sample_process(pid, || fetch_sent_bytes(node.metrics_address?));
+                samples.sample_process(pid, || fetch_counters(node.metrics_address?));
             }
         }
         samples.clone()

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::check::Violation;
 use crate::trace::{Action, HistoryLine, Status};
 
+/// The metrics that show which background work ran during a measurement.
+pub const BACKGROUND_COUNTERS: [&str; 5] =
+    ["certified_seals", "started_terms", "transferred_bytes", "checkpoints", "compactions"];
+
 const MAX_REPORTED_VIOLATIONS: usize = 100;
 const MAX_ERROR_EXAMPLES: usize = 3;
 /// Latencies are rounded up to this many significant bits, an error below 1.6%.
@@ -58,7 +62,7 @@ pub struct TaskCounts {
     pub unread_shards: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ResourceUsage {
     pub cpu_seconds: f64,
     /// The sum of each process's peak resident size.
@@ -66,6 +70,8 @@ pub struct ResourceUsage {
     pub disk_read_bytes: u64,
     pub disk_written_bytes: u64,
     pub network_sent_bytes: u64,
+    /// The increase of each of the nodes' [`BACKGROUND_COUNTERS`].
+    pub background: BTreeMap<String, u64>,
 }
 
 /// Adds the figures of another part of the same run.
@@ -192,6 +198,7 @@ impl Merge for ResourceUsage {
         self.disk_read_bytes += other.disk_read_bytes;
         self.disk_written_bytes += other.disk_written_bytes;
         self.network_sent_bytes += other.network_sent_bytes;
+        self.background.merge_part(other.background);
     }
 }
 
@@ -242,7 +249,7 @@ impl fmt::Display for Report {
             "{:.1} s, {} shards, {saved_rate:.1} MB/s of values saved",
             self.duration_seconds, self.shard_count
         )?;
-        for (name, usage) in [("nodes", self.nodes), ("clients", self.clients)] {
+        for (name, usage) in [("nodes", &self.nodes), ("clients", &self.clients)] {
             let [memory, disk, network] =
                 [usage.peak_memory_bytes, usage.disk_written_bytes, usage.network_sent_bytes]
                     .map(|bytes| bytes / 1_000_000);
@@ -252,6 +259,8 @@ impl fmt::Display for Report {
                 usage.cpu_seconds
             )?;
         }
+        let counts = self.nodes.background.iter().map(|(name, count)| format!("{count} {name}"));
+        writeln!(formatter, "background: {}", Vec::from_iter(counts).join(", "))?;
         if let Some(TaskCounts { accepted, recounted, unread_shards }) = self.tasks {
             writeln!(
                 formatter,

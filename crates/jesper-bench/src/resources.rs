@@ -5,10 +5,13 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use crate::report::{Merge, ResourceUsage};
+use crate::report::{BACKGROUND_COUNTERS, Merge, ResourceUsage};
 
 const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
-const SENT_BYTES_METRIC: &str = "jesper_network_sent_bytes_total ";
+pub const SENT_BYTES_COUNTER: &str = "network_sent_bytes";
+
+/// Counter values by their metric's name, without its prefix and suffix.
+pub type Counters = BTreeMap<String, u64>;
 
 /// Totals since each process started, by process id.
 #[derive(Clone, Default)]
@@ -22,7 +25,7 @@ impl UsageSamples {
     }
 
     /// A process that has ended keeps its last sample.
-    pub fn sample_process(&mut self, pid: u32, read_sent_bytes: impl FnOnce() -> Option<u64>) {
+    pub fn sample_process(&mut self, pid: u32, read_counters: impl FnOnce() -> Option<Counters>) {
         let Ok(process) = procfs::process::Process::new(pid as i32) else { return };
         let (Ok(stat), Ok(status)) = (process.stat(), process.status()) else { return };
         let usage = self.0.entry(pid).or_default();
@@ -32,8 +35,10 @@ impl UsageSamples {
             (usage.disk_read_bytes, usage.disk_written_bytes) = (io.read_bytes, io.write_bytes);
         }
         let is_paused = stat.state == 'T';
-        if !is_paused && let Some(sent_bytes) = read_sent_bytes() {
-            usage.network_sent_bytes = sent_bytes;
+        if !is_paused && let Some(mut counters) = read_counters() {
+            usage.network_sent_bytes = counters[SENT_BYTES_COUNTER];
+            counters.retain(|name, _| BACKGROUND_COUNTERS.contains(&name.as_str()));
+            usage.background = counters;
         }
     }
 
@@ -41,25 +46,34 @@ impl UsageSamples {
     pub fn compute_usage_since(&self, earlier: &Self) -> ResourceUsage {
         let mut total = ResourceUsage::default();
         for (pid, latest) in &self.0 {
-            let first = earlier.0.get(pid).copied().unwrap_or_default();
+            let first = earlier.0.get(pid).cloned().unwrap_or_default();
+            let compute_increase = |(name, count): (&String, &u64)| {
+                (name.clone(), count.saturating_sub(*first.background.get(name).unwrap_or(&0)))
+            };
             total.merge_part(ResourceUsage {
                 cpu_seconds: latest.cpu_seconds - first.cpu_seconds,
                 peak_memory_bytes: latest.peak_memory_bytes,
                 disk_read_bytes: latest.disk_read_bytes.saturating_sub(first.disk_read_bytes),
                 disk_written_bytes: latest.disk_written_bytes.saturating_sub(first.disk_written_bytes),
                 network_sent_bytes: latest.network_sent_bytes.saturating_sub(first.network_sent_bytes),
+                background: latest.background.iter().map(compute_increase).collect(),
             });
         }
         total
     }
 }
 
-/// Reads the bytes that a node has sent from its metrics.
-pub fn fetch_sent_bytes(metrics_address: SocketAddr) -> Option<u64> {
+/// Reads a node's counters from its metrics.
+pub fn fetch_counters(metrics_address: SocketAddr) -> Option<Counters> {
     let mut socket = TcpStream::connect_timeout(&metrics_address, METRICS_TIMEOUT).ok()?;
     socket.set_read_timeout(Some(METRICS_TIMEOUT)).ok()?;
     socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
     let mut response = String::new();
     socket.read_to_string(&mut response).ok()?;
-    response.lines().find_map(|line| line.strip_prefix(SENT_BYTES_METRIC)?.parse().ok())
+    let parse_counter = |line: &str| {
+        let (name, value) = line.strip_prefix("jesper_")?.split_once("_total ")?;
+        Some((name.to_owned(), value.parse().ok()?))
+    };
+    let counters: Counters = response.lines().filter_map(parse_counter).collect();
+    counters.contains_key(SENT_BYTES_COUNTER).then_some(counters)
 }

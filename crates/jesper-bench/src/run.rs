@@ -149,10 +149,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     report.burst = summarize_burst(&measured, &burst_history, arguments.pool.timeout.as_micros() as u64);
     history.extend(measured.into_iter().chain(burst_history));
     if is_whole {
-        let ranges = (0..lab_count).map(|owner| {
-            let namespace = workload.namespace.clone();
-            Range { owner, namespace, start: String::new(), end: None, limit: None, values: false }
-        });
+        let ranges = list_shard_ranges(&workload, arguments.shards.unwrap_or(1));
         report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);
     }
     let partial = !is_whole || arguments.output.is_partial(&detector)?;
@@ -218,6 +215,19 @@ async fn preload_records(
         eprintln!("preloaded {} records in {:.1?}", history.len(), started_at.elapsed());
     }
     Ok(history)
+}
+
+/// Divides each lab's namespace like its initial shards, so that a large one is listed in parallel.
+fn list_shard_ranges(workload: &Workload, shard_count: u64) -> Vec<Range> {
+    let (mut ranges, mut start) = (Vec::new(), String::new());
+    for end in workload.list_shard_boundaries(shard_count).skip(1).map(Some).chain([None]) {
+        ranges.extend((0..workload.get_lab_count()).map(|owner| {
+            let namespace = workload.namespace.clone();
+            Range { owner, namespace, start: start.clone(), end: end.clone(), limit: None, values: false }
+        }));
+        start = end.unwrap_or_default();
+    }
+    ranges
 }
 
 /// Adds a complete listing of each range to `history`, where the checker compares it with every write.

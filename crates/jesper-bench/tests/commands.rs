@@ -69,6 +69,7 @@ fn replay_runs_every_operation_and_check_detects_a_changed_answer() {
     assert_eq!(report["tasks"], json!({"accepted": 1, "recounted": 1, "unread_shards": 0}));
     assert_eq!(report["evidence"]["all_labs"]["counts"], json!({"ok": 1}));
     assert!(report["nodes"]["network_sent_bytes"].as_u64().unwrap() > 3 * 3_000_000);
+    assert!(report["nodes"]["background"]["checkpoints"].is_u64());
     let history = fs::read_to_string(directory.path().join("history")).unwrap();
     assert_eq!(history.lines().count(), steps.len());
     for (line, (_, expected)) in history.lines().zip(&steps) {

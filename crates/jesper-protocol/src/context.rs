@@ -58,6 +58,8 @@ pub(crate) struct Context {
     pub penalized_labs: std::collections::BTreeSet<LabId>,
     /// The bytes that state transfers may still send in this tick.
     pub transfer_budget: i64,
+    /// The items of state transfers that the current flush has exported.
+    pub exported_item_count: usize,
     /// The value bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
     /// The CPU utilization of this node's machine.
@@ -96,6 +98,7 @@ impl Context {
             withheld_transfers: BTreeMap::new(),
             penalized_labs: Default::default(),
             transfer_budget: 0,
+            exported_item_count: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,
             commit_interval: 0,

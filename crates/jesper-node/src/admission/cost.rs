@@ -1,6 +1,7 @@
 //! Estimates what input costs the core's thread. Only the ratios matter for fairness; the scale sets the length of
 //! a busy round.
 
+use jesper_protocol::message::FetchReply;
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Request, Response};
 
@@ -14,6 +15,7 @@ const COMMIT_US: u64 = 30;
 const MUTATION_US: u64 = 8;
 const PROOF_US: u64 = 10;
 const SERVED_RECORD_US: u64 = 2;
+const IMPORTED_RECORD_US: u64 = 3;
 /// Routes, status, evidence and the other requests that scan state or check signatures.
 const CONTROL_REQUEST_US: u64 = 100;
 
@@ -55,6 +57,9 @@ fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
     match message {
         PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
             (Class::Replication, COMMIT_US + MUTATION_US * commit.body.mutations().len() as u64, true)
+        }
+        PeerMessage::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { page, .. }, .. }) => {
+            (Class::Replication, IMPORTED_RECORD_US * page.items.len() as u64, false)
         }
         PeerMessage::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::RequestCertificate { .. })
         | PeerMessage::Gossip(_)

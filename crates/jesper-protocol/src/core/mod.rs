@@ -46,7 +46,8 @@ pub struct Core {
     dirty: BTreeSet<ShardId>,
     ticked_at: Timestamp,
     settled_at: Timestamp,
-    commit_deadline: Option<Timestamp>,
+    /// When the first of the `dirty` shards can commit or export again.
+    shard_deadline: Option<Timestamp>,
     has_background_work: bool,
 }
 
@@ -75,7 +76,7 @@ impl Core {
             dirty: BTreeSet::new(),
             ticked_at: 0,
             settled_at: 0,
-            commit_deadline: None,
+            shard_deadline: None,
             has_background_work: false,
         };
         core.open_stored_shards();
@@ -94,7 +95,7 @@ impl Core {
 
     /// Processes all input, timers and finished writes. Call it before polling for output.
     pub fn flush(&mut self, now: Timestamp) {
-        self.context.now = now;
+        (self.context.now, self.context.exported_item_count) = (now, 0);
         self.process_inbox();
         let is_tick = self.context.poll_interval(&mut self.ticked_at, TICK_INTERVAL);
         if is_tick {
@@ -108,10 +109,16 @@ impl Core {
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
-        self.commit_deadline = None;
+        self.shard_deadline = None;
         self.dirty.retain(|id| {
-            let deadline = self.shards.get(id).and_then(|local| local.get_commit_deadline(&self.context));
-            self.commit_deadline = self.commit_deadline.into_iter().chain(deadline).min();
+            let deadline = self.shards.get(id).and_then(|local| {
+                if local.has_pending_page(&self.context) {
+                    Some(now)
+                } else {
+                    local.get_commit_deadline(&self.context)
+                }
+            });
+            self.shard_deadline = self.shard_deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
         if is_tick || self.has_background_work {
@@ -133,7 +140,7 @@ impl Core {
     /// Returns the time at which [`Self::flush`] must run even without input.
     pub fn next_timeout(&self) -> Timestamp {
         let deadline = if self.has_background_work { Some(self.context.now + MILLISECOND) } else { None };
-        deadline.into_iter().chain(self.commit_deadline).fold(self.ticked_at + TICK_INTERVAL, u64::min)
+        deadline.into_iter().chain(self.shard_deadline).fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
 
     pub fn ledger(&self) -> &Ledger {

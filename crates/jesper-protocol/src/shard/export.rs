@@ -1,8 +1,9 @@
-//! The source's side of catching up. State transfers share the node's repair bandwidth budget.
+//! The source's side of catching up. State transfers share the node's repair bandwidth budget, and one flush
+//! exports about one page, so that commits and reads never wait for more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use jesper_store::Export;
+use jesper_store::{Export, MAX_ITEMS_PER_PAGE};
 use jesper_types::*;
 
 use super::{LocalShard, validation::opens_term};
@@ -14,8 +15,11 @@ use crate::{
 
 const MAX_EXPORT_COUNT: usize = 12;
 const EXPORT_TIMEOUT: u64 = 15 * SECOND;
-/// Pages that may be in transit, so that a long round trip does not limit the transfer rate.
-const PAGE_WINDOW: u64 = 4;
+/// What one transfer may have in transit, so that a long round trip does not limit its rate.
+const WINDOW_PAGES: usize = 16;
+const WINDOW_BYTES: usize = 4 << 20;
+/// After this time a transfer sends a page even if other shards' transfers fill every flush.
+const MAX_PAGE_DELAY: u64 = SECOND / 10;
 const MAX_TAIL_REPLY_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
@@ -26,7 +30,8 @@ struct Transfer {
     export: Export,
     target: TransferTarget,
     next_index: u64,
-    acknowledged_count: u64,
+    /// The sizes of the pages in transit, oldest first.
+    unacknowledged_bytes: VecDeque<usize>,
     active_at: Timestamp,
     /// A writer's index is needed for failover and is not throttled.
     is_throttled: bool,
@@ -46,7 +51,32 @@ impl Exports {
     }
 }
 
+impl Transfer {
+    fn can_send_page(&self, context: &Context) -> bool {
+        self.unacknowledged_bytes.len() < WINDOW_PAGES
+            && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
+            && (context.transfer_budget > 0 || !self.is_throttled || self.next_index == 0)
+    }
+}
+
 impl LocalShard {
+    /// Returns whether a page waits for nothing but the next flush.
+    pub fn has_pending_page(&self, context: &Context) -> bool {
+        self.exports.0.values().any(|transfer| transfer.can_send_page(context))
+    }
+
+    pub(super) fn advance_exports(&mut self, context: &mut Context) {
+        let mut nodes =
+            Vec::from_iter(self.exports.0.iter().map(|(node, transfer)| (transfer.active_at, *node)));
+        nodes.sort_unstable();
+        for (active_at, node) in nodes {
+            if context.has_elapsed(active_at, EXPORT_TIMEOUT) {
+                self.exports.cancel(context, &node);
+            }
+            self.send_pages(context, node);
+        }
+    }
+
     pub(super) fn handle_fetch(&mut self, context: &mut Context, from: NodeId, request: FetchRequest) {
         self.exports.cancel(context, &from);
         let state = self.get_state(context);
@@ -75,7 +105,7 @@ impl LocalShard {
                     export,
                     target,
                     next_index: 0,
-                    acknowledged_count: 0,
+                    unacknowledged_bytes: VecDeque::new(),
                     active_at: context.now,
                     is_throttled: request.with_values,
                 };
@@ -96,19 +126,11 @@ impl LocalShard {
         page_index: u64,
     ) {
         if let Some(transfer) = self.exports.0.get_mut(&from).filter(|transfer| transfer.id == id) {
-            transfer.acknowledged_count = page_index.clamp(transfer.acknowledged_count, transfer.next_index);
-            self.send_pages(context, from);
-        }
-    }
-
-    pub(super) fn tick_exports(&mut self, context: &mut Context) {
-        for (node, active_at) in
-            self.exports.0.iter().map(|(node, transfer)| (*node, transfer.active_at)).collect::<Vec<_>>()
-        {
-            if context.has_elapsed(active_at, EXPORT_TIMEOUT) {
-                self.exports.cancel(context, &node);
+            while transfer.unacknowledged_bytes.len() as u64 > transfer.next_index.saturating_sub(page_index)
+            {
+                transfer.unacknowledged_bytes.pop_front();
             }
-            self.send_pages(context, node);
+            self.send_pages(context, from);
         }
     }
 
@@ -121,15 +143,18 @@ impl LocalShard {
 
     fn send_pages(&mut self, context: &mut Context, to: NodeId) {
         while let Some(transfer) = self.exports.0.get_mut(&to)
-            && transfer.next_index < transfer.acknowledged_count + PAGE_WINDOW
-            && (context.transfer_budget > 0 || !transfer.is_throttled || transfer.next_index == 0)
+            && transfer.can_send_page(context)
+            && (context.exported_item_count < MAX_ITEMS_PER_PAGE
+                || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
             let (id, index) = (transfer.id, transfer.next_index);
             (transfer.next_index, transfer.active_at) = (index + 1, context.now);
             let (reply, is_last) = match context.ledger.export_page(&mut transfer.export) {
                 Ok(page) => {
-                    context.transfer_budget -=
-                        if transfer.is_throttled { page.byte_count() as i64 } else { 0 };
+                    let byte_count = page.byte_count();
+                    transfer.unacknowledged_bytes.push_back(byte_count);
+                    context.exported_item_count += page.items.len();
+                    context.transfer_budget -= if transfer.is_throttled { byte_count as i64 } else { 0 };
                     let is_last = page.is_last;
                     (
                         FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) },

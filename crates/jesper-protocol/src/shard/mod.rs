@@ -154,13 +154,13 @@ impl LocalShard {
         self.start_fetch(context);
         self.route_writes(context);
         self.serve_waiting_reads(context);
+        self.advance_exports(context);
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
         self.tick_comparison(context);
         self.tick_catch_up(context);
         self.tick_forks(context, gossip);
-        self.tick_exports(context);
         self.tick_tail(context, gossip);
         self.tick_reads(context);
         self.tick_queue(context);

@@ -15,6 +15,8 @@ use super::{Ledger, RecordLocation};
 use crate::ReadError;
 
 const MAX_ENTRIES_PER_PROOF: u32 = 1024;
+/// A page of small records then takes each side about 2 ms, during which its commits wait.
+pub const MAX_ITEMS_PER_PAGE: usize = 512;
 
 /// Untrusted until [`Ledger::import_page`] has verified it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -126,7 +128,7 @@ impl Ledger {
 
         let mut byte_count = head_hashes.len() * size_of::<Hash>();
         let mut page = TransferPage { head_hashes, ..TransferPage::default() };
-        while byte_count < max_bytes {
+        while byte_count < max_bytes && page.items.len() < MAX_ITEMS_PER_PAGE {
             let Some(item) = self.export_item(shard_id, export)? else {
                 page.term_heads = std::mem::take(&mut export.term_heads);
                 page.is_last = true;

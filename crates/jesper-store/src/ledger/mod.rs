@@ -30,7 +30,7 @@ use std::ops::Bound;
 
 pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use export::{Export, TransferItem, TransferPage};
+pub use export::{Export, MAX_ITEMS_PER_PAGE, TransferItem, TransferPage};
 use jesper_tree::Forest;
 use jesper_types::ShardId;
 pub use page_reader::PageReader;
