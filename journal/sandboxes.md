@@ -23,8 +23,23 @@ Assumptions that do not hold, found by reading the library. The first version ma
 - **"Read-only mounts are harmless."** The resource table allows a million entries by default, and each open file is a descriptor of the
   node. It is now 64.
 
-Compilation cannot be interrupted and is outside the limits. It is serialized, and modules are capped at 64 MiB. A child process would fix
-it properly; that is not built.
+### Compilation
+
+The first version compiled in the node, one module at a time, with a 64 MiB cap on modules. The cap bounds nothing: a function with
+`n` variables that are live in `n` nested loops costs the compiler at least `n^2`. With `n` = 2,000 (34 KB) it runs for more than 5 s,
+and with 8,000 (136 KB) it passes 512 MiB within a second.
+
+| Option | Outcome |
+|---|---|
+| Limits on function size and nesting | Not built. They would need a model of every compiler pass |
+| A single-pass compiler (Winch) | Not built. Every task would run slower |
+| Run the whole task in a child process | Not built. A process per task, where the compiler needs one per module and node |
+| Compile in a child process of the same binary, which returns the machine code | Chosen |
+
+The child sets `RLIMIT_DATA` and executes itself again, because mimalloc maps a large arena before `main` and the limit applies
+only to later mappings. The node kills it at the timeout, and `RLIMIT_CPU` ends it if the node dies first. Compilation has a budget
+of its own and does not use up the run's: otherwise a task would fail on a cold worker and pass on a warm one. With both modules
+above submitted to a 14-node pool, no node's peak memory exceeded 33 MB.
 
 ## Native
 

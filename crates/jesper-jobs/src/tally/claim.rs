@@ -2,23 +2,29 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    iter::repeat,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{
-    ChangeCursor, Consistency, Error, PageProof, ProofClaim, ProofFile, ProofVerifier, ReadOptions,
-    RecordClient, Violation,
+    ChangeCursor, Consistency, Error, PageProof, ProofClaim, ProofFile, ProofVerifier, ProvedPage,
+    ReadOptions, RecordClient, Violation,
 };
-use jesper_types::{Key, LabId, RECEIPTS_NAMESPACE, ShardId, Succession, WorkReceipt, decode, encode};
+use jesper_types::{
+    CertifiedHead, Key, LabId, Proof, Query, RECEIPTS_NAMESPACE, ShardId, Succession, WorkReceipt, decode,
+    encode, wire::Record,
+};
 
 use super::{TallyReport, scan::read_receipt_page, verify_receipt_records};
-use crate::Result;
+use crate::{JobError, Result};
 
 /// The `kind` of a [`ProofClaim::Extension`] that holds a tier claim.
 pub const TIER_CLAIM_KIND: &str = "tier-claim";
 const MAX_CONCURRENT_READS: usize = 64;
+/// The encoding of a length has 32 bits.
+const MAX_CLAIM_BYTES: usize = u32::MAX as usize;
 
 /// What a tier claim proves. It says nothing about a fork penalty.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,32 +40,57 @@ pub struct VerifiedTierClaim {
 pub async fn export_tier_claim(client: &RecordClient, report: &TallyReport, lab: LabId) -> Result<ProofFile> {
     let membership = client.get_membership();
     let table = membership.tier_table();
-    let cap = table.get_requester_cap(table.compute_tier(&report.list_requester_counts(lab)).max(1));
-    let mut claim = TierClaim { lab, lineages: BTreeMap::new(), receipts: Vec::new() };
+    let tier = table.compute_tier(&report.list_requester_counts(lab)).max(1);
+    let mut claim = TierClaim { lab, lineages: BTreeMap::new(), groups: Vec::new() };
+    let mut exported_counts = Vec::new();
     // The scan has raised the session's watermarks, so a stale read cannot miss these receipts.
     let options = ReadOptions { consistency: Consistency::AllowStale, ..Default::default() };
     for (&requester, &count) in report.counts.get(&lab).into_iter().flatten() {
-        let keys = find_receipt_keys(client, requester, lab, count.min(cap) as usize).await?;
+        let limit =
+            count.min(table.get_requester_cap(tier)).min(table.count_missing_results(tier, &exported_counts));
+        let keys = find_receipt_keys(client, requester, lab, limit as usize).await?;
+        exported_counts.push(keys.len() as u64);
         let reads = stream::iter(keys).map(|key| async move { client.get(requester, &key, options).await });
         let mut pages = reads.buffered(MAX_CONCURRENT_READS);
         while let Some(page) = pages.try_next().await? {
-            let mut proof = client.export_page(&page);
-            claim.lineages.insert(proof.shard, std::mem::take(&mut proof.lineage));
-            claim.receipts.push(proof);
+            let ProvedPage { shard, head, proof, records, .. } = page.into_inner();
+            claim.lineages.entry(shard.id).or_insert_with(|| client.get_lineage(&shard.id));
+            let receipts = records.into_iter().zip([proof]);
+            match claim.groups.last_mut() {
+                Some(group) if (group.shard, &group.head.head) == (shard.id, &head.head) => {
+                    group.receipts.extend(receipts)
+                }
+                _ => claim.groups.push(ReceiptGroup { shard: shard.id, head, receipts: receipts.collect() }),
+            }
         }
     }
-    Ok(client
-        .create_proof_file(ProofClaim::Extension { kind: TIER_CLAIM_KIND.into(), payload: encode(&claim) }))
+    let payload = encode(&claim);
+    if payload.len() > MAX_CLAIM_BYTES {
+        return Err(JobError::Invalid(format!(
+            "the tier claim has {} bytes, but a proof file holds at most {MAX_CLAIM_BYTES}",
+            payload.len()
+        )));
+    }
+    Ok(client.create_proof_file(ProofClaim::Extension { kind: TIER_CLAIM_KIND.into(), payload }))
 }
 
 /// Verifies the payload of a tier claim offline, and computes the tier from its receipts.
 pub fn verify_tier_claim(verifier: &ProofVerifier, payload: &[u8]) -> Result<VerifiedTierClaim, Error> {
     let reject = |cause: &dyn std::fmt::Display| Violation::Malformed(format!("invalid tier claim: {cause}"));
-    let TierClaim { lab, lineages, receipts } = decode(payload).map_err(|error| reject(&error))?;
+    let TierClaim { lab, lineages, groups } = decode(payload).map_err(|error| reject(&error))?;
     let (mut tasks, mut counts) = (HashSet::new(), BTreeMap::<LabId, u64>::new());
-    for mut proof in receipts {
-        proof.lineage = lineages.get(&proof.shard).ok_or_else(|| reject(&"a shard has no lineage"))?.clone();
-        let page = verifier.verify_record(proof)?;
+    let receipts = groups.into_iter().flat_map(|group| repeat((group.shard, group.head)).zip(group.receipts));
+    for ((shard, head), (record, proof)) in receipts {
+        let page = verifier.verify_record(PageProof {
+            lineage: lineages.get(&shard).ok_or_else(|| reject(&"a shard has no lineage"))?.clone(),
+            shard,
+            head,
+            query: Query::point(record.header.key.as_bytes()),
+            proof,
+            records: vec![record],
+            excess_records: Vec::new(),
+            min_version: None,
+        })?;
         let receipt =
             verify_receipt_records(page.owner(), &page.records, verifier.membership(), verifier.verifier())
                 .pop();
@@ -80,9 +111,16 @@ pub fn verify_tier_claim(verifier: &ProofVerifier, payload: &[u8]) -> Result<Ver
 #[derive(BorshSerialize, BorshDeserialize)]
 struct TierClaim {
     lab: LabId,
-    /// Stored once per shard; the `lineage` of each receipt's proof is empty.
     lineages: BTreeMap<ShardId, Vec<Arc<Succession>>>,
-    receipts: Vec<PageProof>,
+    groups: Vec<ReceiptGroup>,
+}
+
+/// Receipts with their point proofs under one head.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ReceiptGroup {
+    shard: ShardId,
+    head: Arc<CertifiedHead>,
+    receipts: Vec<(Record, Proof)>,
 }
 
 /// Returns the keys of the first `limit` receipts of `requester` that credit `lab`.

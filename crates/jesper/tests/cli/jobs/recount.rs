@@ -8,7 +8,7 @@ use jesper_jobs::{fetch_tally, recount_receipts};
 use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
 
 use super::{JobPool, read_size};
-use crate::harness::{EXECUTABLE, run_command, wait_until};
+use crate::harness::{EXECUTABLE, Output, run_command, wait_until};
 
 #[test]
 fn tally_stays_exact_across_pages_splits_and_restarts() {
@@ -83,23 +83,30 @@ fn measure_recount() {
         }
     });
     for core_count in [1, 2, 4, 8].repeat(read_size("ROUND_COUNT", 3)) {
-        let mut command = Command::new("taskset");
-        command.args([
-            "-c",
-            &format!("0-{}", core_count - 1),
-            "/usr/bin/time",
-            "-f",
-            "%U s user, %S s system, %M KB",
-            EXECUTABLE,
-        ]);
-        command.args(["tier", "--recount", "--json", "--config"]).arg(pool.get_client_config_path(0));
-        let started_at = Instant::now();
-        let output = run_command(&mut command, &[]);
-        let rate = receipt_count as f64 / started_at.elapsed().as_secs_f64();
-        println!("{core_count} cores: {rate:.0} receipts/s; {}", output.stderr.trim());
+        let (output, seconds) = time_command(pool, core_count, "tier --recount --json");
+        println!(
+            "{core_count} cores: {:.0} receipts/s; {}",
+            receipt_count as f64 / seconds,
+            output.stderr.trim()
+        );
         let counts = output.parse_json_lines().into_iter().map(|row| row["accepted_count"].as_u64().unwrap());
         assert_eq!(counts.sum::<u64>(), receipt_count as u64);
     }
+    for command_line in ["tier", "tier --export claim", "verify claim --pool pool/pool.toml"] {
+        let (output, seconds) = time_command(pool, 1, command_line);
+        println!("{command_line}: {seconds:.1} s; {}", output.stderr.trim());
+    }
+    println!("the claim has {} bytes", pool.get_path("claim").metadata().unwrap().len());
+}
+
+/// Runs `command_line` as lab 0 on `core_count` cores. Returns its output and its wall time in seconds.
+fn time_command(pool: &JobPool, core_count: usize, command_line: &str) -> (Output, f64) {
+    let mut command = Command::new("taskset");
+    command.args(["-c", &format!("0-{}", core_count - 1)]);
+    command.args(["/usr/bin/time", "-f", "%U + %S CPU s, %M KB", EXECUTABLE]).args(command_line.split(' '));
+    command.current_dir(pool.get_path("")).env("JESPER_CONFIG", pool.get_client_config_path(0));
+    let started_at = Instant::now();
+    (run_command(&mut command, &[]).assert_success(), started_at.elapsed().as_secs_f64())
 }
 
 /// Saves receipts of one requester that credit the other five labs in turn.

@@ -176,7 +176,8 @@ async fn measure_write_latency(client: RecordClient, duration: Duration) -> [Dur
         });
     }
     let mut latencies = writes.join_all().await;
-    let maxima = latencies.chunks(latencies.len().div_ceil(20)).map(|chunk| chunk.iter().max().unwrap().as_millis());
+    let maxima =
+        latencies.chunks(latencies.len().div_ceil(20)).map(|chunk| chunk.iter().max().unwrap().as_millis());
     println!("slowest write per twentieth of the time, in ms: {:?}", Vec::from_iter(maxima));
     latencies.sort();
     [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100])

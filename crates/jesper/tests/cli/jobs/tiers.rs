@@ -1,14 +1,17 @@
 //! Earning a tier, its enforcement, and tier claims.
 
-use jesper_client::{PageProof, ProofClaim, ProofFile};
+use jesper_client::{ProofClaim, ProofFile};
 use jesper_jobs::{Attempt, run_attempt};
-use jesper_types::{LabId, ShardId, Succession, Tier, TierTable, decode, encode};
+use jesper_types::{
+    CertifiedHead, LabId, Proof, ShardId, Succession, Tier, TierTable, decode, encode, wire::Record,
+};
 
 use super::JobPool;
 use crate::harness::wait_until;
 
 /// The payload of a tier claim.
-type ClaimPayload = (LabId, Vec<(ShardId, Vec<Succession>)>, Vec<PageProof>);
+type ClaimPayload = (LabId, Vec<(ShardId, Vec<Succession>)>, Vec<ReceiptGroup>);
+type ReceiptGroup = (ShardId, CertifiedHead, Vec<(Record, Proof)>);
 
 /// Tier 1 needs 12 results, at most 4 from one requester.
 fn start_pool() -> JobPool {
@@ -74,7 +77,8 @@ fn two_labs_that_accept_each_other_earn_no_tier() {
 #[test]
 fn tier_claim_verifies_offline_unless_it_is_altered() {
     let pool = start_pool();
-    for requester_index in 1..=3 {
+    // The fourth requester's receipts exceed the threshold, so the claim omits them.
+    for requester_index in 1..=4 {
         accept_tasks(&pool, requester_index, 5, 2);
         accept_tasks(&pool, requester_index, 0, 5);
     }
@@ -101,5 +105,5 @@ fn tier_claim_verifies_offline_unless_it_is_altered() {
     };
     assert_rejected(&|claim| claim.0 = pool.clients[5].lab(), "credits another lab");
     assert_rejected(&|claim| claim.2.push(claim.2[0].clone()), "repeated");
-    assert_rejected(&|claim| std::sync::Arc::make_mut(&mut claim.2[0].head).receipts.truncate(2), "receipts");
+    assert_rejected(&|claim| claim.2[0].1.receipts.truncate(2), "receipts");
 }
