@@ -2,15 +2,18 @@
 //!
 //! These values only order and time requests. Concurrent updates may overwrite each other.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use jesper_types::Timestamp;
+use jesper_types::{REPLICA_COUNT, Timestamp};
 
 /// An estimate this old is ignored once, so that one request measures the node again.
 const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
 /// A node is avoided for this time after a failure. It doubles with each consecutive failure.
 const BASE_AVOIDANCE_US: u64 = 100_000;
 const MAX_FAILURE_COUNT: u64 = 7;
+/// Replicas whose round trips differ by much less than this serve equal shares of a download.
+const CHUNK_TRANSFER_US: u64 = 20_000;
 /// One extra request is allowed per this many operations.
 const OPERATIONS_PER_EXTRA_REQUEST: u64 = 10;
 const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
@@ -39,15 +42,36 @@ pub(super) struct RequestBudget {
     debt: AtomicU64,
 }
 
+/// Returns the indexes of `replicas` in the order in which to ask them. `random` spreads load over similar nodes.
+pub(super) fn order_replicas(
+    replicas: &[Arc<NodeHealth>; REPLICA_COUNT],
+    is_chunk: bool,
+    now: Timestamp,
+    random: u64,
+) -> [usize; REPLICA_COUNT] {
+    let costs = replicas.each_ref().map(|health| health.estimate_cost(now));
+    let max_latency = costs.iter().fold(0, |highest, &(_, latency)| latency.max(highest));
+    let mut ranks: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
+        let (failure_count, mut latency) = costs[index];
+        if is_chunk {
+            // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
+            latency = CHUNK_TRANSFER_US + if latency == 0 { max_latency } else { latency };
+        }
+        (failure_count, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
+    });
+    ranks.sort_unstable();
+    ranks.map(|(_, _, index)| index)
+}
+
 impl NodeHealth {
-    /// Returns a sort key; the lowest is asked first. `random` spreads load over similar nodes.
-    pub fn compute_rank(&self, now: Timestamp, random: u8) -> (u64, u64) {
+    /// Returns the count of recent failures, and the round trip or 0 if it is unknown.
+    fn estimate_cost(&self, now: Timestamp) -> (u64, u64) {
         let idle_time = now.saturating_sub(self.used_at.load(Relaxed));
         let failure_count = self.failure_count.load(Relaxed);
         let is_avoided = idle_time < BASE_AVOIDANCE_US << failure_count;
         let latency =
             if idle_time < ESTIMATE_LIFETIME_US { self.round_trip.latency.load(Relaxed) } else { 0 };
-        (if is_avoided { failure_count } else { 0 }, (latency + 1) * (256 + u64::from(random)))
+        (if is_avoided { failure_count } else { 0 }, latency)
     }
 
     pub fn record_request(&self, now: Timestamp) {
@@ -113,6 +137,23 @@ impl RequestBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn chunks_are_spread_over_the_near_replicas() {
+        let list_used_replicas = |latencies: [u64; REPLICA_COUNT]| {
+            let replicas = latencies.map(|latency| {
+                let round_trip = LatencyEstimate { latency: latency.into(), ..Default::default() };
+                Arc::new(NodeHealth { round_trip, ..Default::default() })
+            });
+            let mut counts = [0; REPLICA_COUNT];
+            for seed in 0..1000u64 {
+                counts[order_replicas(&replicas, true, 0, seed.wrapping_mul(0x9e37_79b9_7f4a_7c15))[0]] += 1;
+            }
+            counts.map(|count| count > 100)
+        };
+        assert_eq!(list_used_replicas([0, 100, 300, 900, 2000]), [true; 5]);
+        assert_eq!(list_used_replicas([0, 100, 900, 80_000, 80_000]), [false, true, true, false, false]);
+    }
 
     #[test]
     fn exhausted_budget_allows_one_extra_request_per_ten_operations() {

@@ -18,6 +18,7 @@ use super::{
     Environment, ProvedPage, RecordClient,
     exchange::{Event, Exchange},
     heads::CachedHead,
+    health::order_replicas,
     view::Route,
 };
 use crate::{Answer, Error, Result};
@@ -92,11 +93,8 @@ impl<'a, E: Environment> Fetch<'a, E> {
         request.needs_quorum &= is_enforced(Rule::ReadQuorum);
         request.min_counter =
             request.min_counter.max(request.watermark.map(|head| head.counter).unwrap_or_default());
-        let random = exchange.client.environment().generate_random().to_le_bytes();
-        let mut ranks: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
-            (route.replica_health[index].compute_rank(exchange.now, random[index]), index)
-        });
-        ranks.sort_unstable();
+        let random = exchange.client.environment().generate_random();
+        let order = order_replicas(&route.replica_health, request.is_chunk(), exchange.now, random);
         let mut reply_times =
             route.replica_health.each_ref().map(|health| health.round_trip.get_upper_bound());
         reply_times.sort_unstable();
@@ -106,7 +104,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
         Self {
             request,
             voters: route.shard.descriptor.replicas.map(Voter::new).into(),
-            order: ranks.map(|(_, index)| index),
+            order,
             // The slowest replica does not set the delay, so it is hedged even if it is always slow.
             hedge_delay: reply_times
                 .into_iter()

@@ -32,14 +32,16 @@ impl PageRequest<'_> {
         }
     }
 
+    pub(super) fn is_chunk(&self) -> bool {
+        self.query.limit == 1 && self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
+    }
+
     /// Returns the estimate of how much longer than a vote this page takes, and a lower limit for it.
     pub(super) fn get_page_delay<'a>(&self, view: &'a PoolView) -> (&'a LatencyEstimate, u64) {
         let [point, range, chunk] = &view.page_delays;
         match self.query.limit {
             2.. => (range, u64::from(self.query.limit) * TIME_PER_ENTRY_US),
-            _ if self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes()) => {
-                (chunk, TIME_PER_CHUNK_US)
-            }
+            _ if self.is_chunk() => (chunk, TIME_PER_CHUNK_US),
             _ => (point, 0),
         }
     }
