@@ -35,6 +35,10 @@ inclusion proof are evidence against any other head of the term at any earlier s
 - Two conflicting commits can both arrive ahead of the log, where nothing compares them. The reorder buffer now does.
 - After a split, the parent no longer exists on any node. Successors inherit the parent's log, so a late head of the
   parent is compared with every local shard that overlaps it.
+- Two replicas can each get one head that neither can replay, because its counter is far ahead or its root is wrong. Both
+  forgot them, so P5 failed. The timed injector hid this by reusing a certified counter. A replica now keeps such a head
+  for 30 s, and sends it to the others after 0.5 s. It keeps at most 32, so an owner can still hide heads behind a flood
+  of other invalid ones; none of them can ever be saved or served.
 
 ## No false evidence
 

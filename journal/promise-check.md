@@ -65,7 +65,7 @@ receipts). Another lab forked every 4 s. The checker allowed 100 ms of clock ske
 
 Every measured fork had evidence at every lab that the observer could reach within 40 ms. Labs behind a partition were
 not timed, and some forks repeated a term that already had evidence. With all disks full, up to 5% of gets were refused,
-because their keys were in commits that could not be synced. That is not fixed.
+because their keys were in commits that could not be synced. `forced-seals.md` has the later fix.
 
 On 14 machines, following only `docs/operations.md`, six labs founded a pool, a seventh joined and received a replica of
 all six other shards, one node was drained, and every node was restarted in turn. None of the 11,519 concurrent commands

@@ -27,7 +27,7 @@ and two honest replicas hold the sealed data.
 
 No run found a violation. **No complete run with two failovers finished**: `move-one --failovers 2 --puts 0` exhausted a
 25 GB limit breadth first, and timed out after 15 minutes depth first. The simulator covers several failovers per seal, but
-not exhaustively. Also not modelled: a third generation, forced seals, a lying owner and progress.
+not exhaustively. Also not modelled: a third generation. `forced-seals.md` has a second model, with forced seals, a fork and progress.
 
 Each mutation causes a violation (`move-one`, 1 failover, 1 put; the search is parallel, so trace lengths vary):
 

@@ -69,18 +69,15 @@ A fix changes the random stream, so a passing replay is weak evidence by itself.
 The first run of 100,000 seeds had six failures; the last had none. The next 40,000 seeds then found one more bug
 (124945), so rarer ones probably remain.
 
-## Failures that were not fixed
+## Failures that were first excluded
 
-These lie outside the trust model, and the simulator's fault limits now exclude them. Each is a documented limit.
+These three were at first removed from the fault schedule or the convergence check, which was a mistake: each had a fix.
+`forced-seals.md` has the fixes, and the simulator has none of the exclusions any more.
 
 - **Seed 93396.** A power loss dropped the unsynced marker after the last batch, and a bit flip in that batch then passed
-  for a torn write, so a node forgot a promise. Telling them apart needs a second fsync per commit. It is an undetected
-  rollback, so now only the lab that counts as the liar gets such a flip.
-- **Seed 21647.** All three holders of a seal lost their disks before the other replicas copied the sealed state. Those
-  replicas hold an older state, but a successor cannot start from it, so the range stays unavailable.
-- **Seeds 477, 992.** A fork split the replicas two against two, and the fifth was gone. Either branch may be saved.
-
-The first two changes were reviewed separately by another model.
+  for a torn write. I thought that telling them apart needed a second fsync; recovery now repairs the bit from the checksum.
+- **Seed 21647.** All three holders of a seal lost their disks before the other replicas copied the sealed state.
+- **Seeds 477, 992.** A fork split the replicas two against two, and the fifth was gone.
 
 ## Wrong guesses
 

@@ -1,7 +1,9 @@
 //! An exhaustive model of one shard's reconfiguration, with an honest owner and one liar per descriptor.
 //!
 //! The parent and its successors run together: each node learns of the seal at its own time, and failovers,
-//! puts and state transfers interleave freely in all of them.
+//! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas.
+
+pub mod forced_seals;
 
 mod actions;
 mod config;
@@ -10,41 +12,65 @@ mod quorum;
 mod state;
 mod transitions;
 
+use std::{fmt::Debug, hash::Hash, process::ExitCode};
+
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 pub use crate::actions::Action;
 pub use crate::config::{Config, Mutation, Reconfiguration};
 use crate::state::State;
 
-const OVERLAP_PROPERTY: &str = "parent and successor overlap";
+const COVERAGE_PROPERTY: &str = "the run is not vacuous";
 const MAX_THREADS: usize = 8;
 
 /// The result of one run.
 #[derive(Debug)]
-pub struct Outcome {
+pub struct Outcome<A> {
     pub state_count: usize,
-    /// Whether a successor saved a put while the parent still had a voting replica.
-    pub has_overlap: bool,
+    /// Whether the run reached the situation that its model exists for.
+    pub has_coverage: bool,
     /// The violated invariant, and the actions that lead to it.
-    pub violation: Option<(&'static str, Vec<Action>)>,
+    pub violation: Option<(&'static str, Vec<A>)>,
 }
 
-/// Explores every state within `config`'s bounds, and stops at the first violation.
-pub fn check_model(config: Config) -> Outcome {
-    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREADS));
-    let builder = config.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
-    // Breadth-first search gives short traces, but its queue outgrows memory in a complete run.
-    match config.mutation {
-        Some(_) => collect_outcome(builder.spawn_bfs().join()),
-        None => collect_outcome(builder.spawn_dfs().join()),
+impl<A: Debug> Outcome<A> {
+    pub fn print_result(self) -> ExitCode {
+        let Some((invariant, actions)) = self.violation else {
+            println!("no violation in {} states", self.state_count);
+            return ExitCode::SUCCESS;
+        };
+        println!("violated after {} states: {invariant}", self.state_count);
+        actions.iter().for_each(|action| println!("  {action:?}"));
+        ExitCode::FAILURE
     }
 }
 
-fn collect_outcome(checker: impl Checker<Config>) -> Outcome {
+/// Explores every state of `model`, and stops at the first violation.
+pub fn check_model<M>(model: M, expects_violation: bool) -> Outcome<M::Action>
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREADS));
+    let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+    // Breadth-first search gives short traces, but its queue outgrows memory in a complete run.
+    if expects_violation {
+        collect_outcome(builder.spawn_bfs().join())
+    } else {
+        collect_outcome(builder.spawn_dfs().join())
+    }
+}
+
+fn collect_outcome<M>(checker: impl Checker<M>) -> Outcome<M::Action>
+where
+    M: Model<State: Clone + PartialEq, Action: Clone + PartialEq>,
+{
     let mut discoveries = checker.discoveries();
     Outcome {
         state_count: checker.unique_state_count(),
-        has_overlap: discoveries.remove(OVERLAP_PROPERTY).is_some(),
+        has_coverage: discoveries.remove(COVERAGE_PROPERTY).is_some(),
         violation: discoveries.into_iter().next().map(|(name, path)| (name, path.into_actions())),
     }
 }
@@ -72,7 +98,7 @@ impl Model for Config {
             Property::always("no saved write is lost", properties::check_saved_writes),
             Property::always("reads are fresh", properties::check_read_freshness),
             Property::always("two honest replicas hold the data", properties::check_copy_count),
-            Property::sometimes(OVERLAP_PROPERTY, properties::has_overlapping_generations),
+            Property::sometimes(COVERAGE_PROPERTY, properties::has_overlapping_generations),
         ]
     }
 }

@@ -6,14 +6,6 @@ use clap::Parser;
 use jesper_model::{Config, check_model};
 
 fn main() -> ExitCode {
-    let outcome = check_model(Config::parse());
-    let Some((invariant, actions)) = outcome.violation else {
-        println!("no violation in {} states", outcome.state_count);
-        return ExitCode::SUCCESS;
-    };
-    println!("violated after {} states: {invariant}", outcome.state_count);
-    for action in actions {
-        println!("  {action:?}");
-    }
-    ExitCode::FAILURE
+    let config = Config::parse();
+    check_model(config, config.mutation.is_some()).print_result()
 }

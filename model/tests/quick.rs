@@ -1,15 +1,16 @@
 //! The bounds that are small enough for CI. `journal/reconfiguration-model.md` lists the larger runs.
 
 use clap::ValueEnum;
-use jesper_model::{Config, Mutation, Reconfiguration, check_model};
+use jesper_model::{Config, Mutation, Reconfiguration, check_model, forced_seals};
 
 #[test]
 fn rules_hold_in_every_state() {
     for &reconfiguration in Reconfiguration::value_variants() {
         let failovers = u8::from(reconfiguration == Reconfiguration::MoveOne);
-        let outcome = check_model(Config { reconfiguration, failovers, puts: 2 - failovers, mutation: None });
+        let outcome =
+            check_model(Config { reconfiguration, failovers, puts: 2 - failovers, mutation: None }, false);
         assert_eq!(outcome.violation, None, "{reconfiguration:?}");
-        assert!(outcome.has_overlap, "{reconfiguration:?} never ran a parent and a successor together");
+        assert!(outcome.has_coverage, "{reconfiguration:?} never ran a parent and a successor together");
     }
 }
 
@@ -24,7 +25,7 @@ fn mutations_cause_violations_with_one_failover() {
             puts: 1,
             mutation: Some(mutation),
         };
-        assert!(check_model(config).violation.is_some(), "{mutation:?} was not detected");
+        assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
     }
 }
 
@@ -33,5 +34,26 @@ fn mutations_cause_violations_with_one_failover() {
 fn counting_receipts_across_terms_causes_a_violation_with_two_failovers() {
     let mutation = Some(Mutation::CountReceiptsAcrossTerms);
     let config = Config { reconfiguration: Reconfiguration::Split, failovers: 2, puts: 0, mutation };
-    assert!(check_model(config).violation.is_some());
+    assert!(check_model(config, true).violation.is_some());
+}
+
+#[test]
+fn forced_seal_rules_hold_in_every_state() {
+    for (has_fork, accepts_loss) in [(false, false), (true, false), (true, true)] {
+        let config = forced_seals::Config { failovers: 1, has_fork, accepts_loss, mutation: None };
+        let outcome = check_model(config, false);
+        assert_eq!(outcome.violation, None, "{config:?}");
+        assert!(outcome.has_coverage, "{config:?} never abandoned a certified head");
+    }
+}
+
+#[test]
+fn forced_seal_mutations_cause_violations() {
+    for &mutation in forced_seals::Mutation::value_variants() {
+        let needs_two_terms = matches!(mutation, forced_seals::Mutation::AcceptTermOfGoneReplicas | forced_seals::Mutation::SkipRemainingReceipt);
+        let (failovers, has_fork) = if needs_two_terms { (2, false) } else { (1, true) };
+        let config =
+            forced_seals::Config { failovers, has_fork, accepts_loss: false, mutation: Some(mutation) };
+        assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+    }
 }

@@ -111,14 +111,16 @@ def resume_forked_shards(pool_directory: Path) -> None:
         CommandClient(pool_directory, parse_lab(evidence["offender"])).run_command("evidence", "resume", evidence["id"])
 
 
-def replay_trace(pool_directory: Path, trace: list[Operation], *options: str) -> list[Operation]:
+def replay_trace(
+    pool_directory: Path, trace: list[Operation], *options: str, start_seconds: int = 0, thread_count: int = 2
+) -> list[Operation]:
     """Returns the history with Unix times. Ignores the verdict of `jesper-bench`, which sees only its own writes."""
     with tempfile.TemporaryDirectory() as directory:
         trace_path, history_path = Path(directory, "trace"), Path(directory, "history")
         write_operations(trace_path, sorted(trace, key=lambda line: line["at_us"]))
-        start_seconds = int(time.time()) + 1
+        start_seconds = start_seconds or int(time.time()) + 1
         arguments = [f"--dir={pool_directory}", f"--history={history_path}", f"--start-at={start_seconds}", *options]
-        command = [str(find_binary("jesper-bench")), "replay", "--threads=2", str(trace_path), *arguments]
+        command = [str(find_binary("jesper-bench")), "replay", f"--threads={thread_count}", str(trace_path), *arguments]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         history = read_operations(history_path) if history_path.exists() else []
     if len(history) != len(trace):

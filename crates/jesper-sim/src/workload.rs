@@ -11,6 +11,7 @@ use rand::{Rng, seq::IndexedRandom};
 use crate::{
     checkers::CheckResult,
     client::{Action, Call, Read, Write},
+    config::Threat,
     simulation::Simulation,
 };
 
@@ -97,8 +98,12 @@ impl Simulation {
     }
 
     fn generate_read(&mut self, owner: LabId) -> Action {
-        let consistency =
-            if self.rng.random_bool(0.2) { Consistency::AllowStale } else { Consistency::Fresh };
+        let consistency = match self.rng.random_range(0..5) {
+            0 => Consistency::AllowStale,
+            // It differs from `Fresh` only on a forked shard.
+            1 if self.config.threat == Threat::LyingOwner => Consistency::Saved,
+            _ => Consistency::Fresh,
+        };
         let options = ReadOptions {
             consistency,
             headers_only: self.rng.random_bool(0.2),

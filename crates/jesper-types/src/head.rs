@@ -88,6 +88,11 @@ impl Head {
         matches!(self.kind, HeadKind::Seal | HeadKind::TermStartAfterSeal)
     }
 
+    /// Returns whether this head is earlier in the term of `later`, which then extends it unless the owner forked.
+    pub fn precedes_in_term(&self, later: &Head) -> bool {
+        self.counter.term == later.counter.term && self.counter.sequence < later.counter.sequence
+    }
+
     /// Verifies that this head's log holds `head_hash` at `sequence`.
     pub fn verify_log_entry(
         &self,

@@ -36,7 +36,7 @@ impl LocalShard {
         context: &Context,
         TransferTarget { certified, split_proofs }: &TransferTarget,
     ) -> Result<Hash, VerifyError> {
-        let (mut shard, mut splits) = (&self.shard, Vec::new());
+        let (mut shard, mut splits, mut precedes_seal) = (&self.shard, Vec::new(), false);
         while shard.id != certified.head.shard && shard.base() != Some(&certified.head) {
             let creation = shard.creation.as_ref().ok_or(VerifyError::WrongShard)?;
             if creation.seal.may_abandon(certified.head.counter) {
@@ -45,15 +45,30 @@ impl LocalShard {
             if let [_, right] = creation.seal.successors.as_slice() {
                 splits.push((&right.range.start, usize::from(shard.descriptor == *right)));
             }
+            precedes_seal = certified.head.precedes_in_term(creation.certificate.head());
             shard = context.directory.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
         }
-        let mut tree_root = shard.verify_head(certified, &context.membership, &context.verifier)?;
+        if precedes_seal {
+            certified.head.verify_signer(self.descriptor(), &context.membership, &context.verifier)?;
+        } else {
+            shard.verify_head(certified, &context.membership, &context.verifier)?;
+        }
+        let mut tree_root = shard.get_tree_root(&certified.head);
         let mut proofs = split_proofs.iter().filter(|_| split_proofs.len() == splits.len());
         for (key, half_index) in splits.iter().rev() {
             let halves = proofs.next().and_then(|proof| proof.verify_halves(&tree_root, key).ok());
             tree_root = halves.ok_or(VerifyError::RootMismatch("split proof"))?[*half_index];
         }
         Ok(tree_root)
+    }
+
+    /// Returns whether this copy holds an ancestor's head of the forked `term` that has no certificate of its own.
+    pub(super) fn may_hold_forked_ancestor(&self, context: &Context, term: Term) -> bool {
+        !self.has_base(context)
+            && !self.is_sealed(context)
+            && self.get_transfer_target(context).is_some_and(|target| {
+                target.certified.receipts.len() < QUORUM_SIZE && target.certified.head.counter.term == term
+            })
     }
 
     /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.

@@ -205,6 +205,13 @@ impl LocalShard {
         self.cancel_fetch(context);
         if progress == (self.get_last_counter(context), self.get_settled_length(context)) {
             tracing::debug!(shard = ?self.shard.id, source = ?from, ?result, "a fetch made no progress");
+            // An ancestor's head that the base does not extend is one side of a fork.
+            if was_transfer
+                && let Some(head) =
+                    self.get_state(context).last_head().filter(|_| !self.has_base(context)).cloned()
+            {
+                self.forward_head(context, &head);
+            }
             self.catch_up.failed_at = context.now;
         } else if was_transfer {
             self.send_fetch(context, from);

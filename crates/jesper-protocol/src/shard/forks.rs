@@ -34,12 +34,13 @@ struct UnloggedHead {
 pub(super) enum HeadSource {
     /// Its sender also informs the other replicas.
     Report,
+    /// Another replica may know the signer.
+    UnknownSigner,
     Commit,
     Tail,
 }
 
 impl UnloggedHeads {
-    /// The signature of `head` must be verified.
     pub(super) fn add_head(&mut self, head: &Signed<Head>, source: HeadSource, now: Timestamp) {
         if let Some(known) = self.0.iter_mut().find(|known| known.head == *head) {
             known.source = known.source.max(source);
@@ -109,6 +110,9 @@ impl LocalShard {
             return;
         }
         self.forks.push(evidence.clone());
+        if self.may_hold_forked_ancestor(context, fork.term()) {
+            self.discard_copy(context);
+        }
         if let Some(refusal) = self.get_stop_refusal(context) {
             self.stop_writer(context, "the shard forked");
             self.refuse_waiting_requests(context, &refusal);
@@ -162,7 +166,7 @@ impl LocalShard {
         self.unlogged_heads.0 = entries;
     }
 
-    fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
+    pub(super) fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
         // After a move, the other side of the fork may be known only to another replaced replica.
         let replicas =
             context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);

@@ -55,7 +55,11 @@ impl LocalShard {
         gossip: &mut Gossip,
         commit: Arc<Commit>,
     ) -> Result<(), Rejection> {
-        self.verify_head_signer(context, gossip, &commit.head)?;
+        let result = self.verify_head_signer(context, gossip, &commit.head);
+        if let Err(VerifyError::UnknownSigner(_)) = result {
+            self.unlogged_heads.add_head(&commit.head, HeadSource::UnknownSigner, context.now);
+        }
+        result?;
         self.compare_head(context, gossip, &commit.head);
         if self.has_head(context, &commit.head) {
             self.receipt_last_head(context);
@@ -342,10 +346,10 @@ impl LocalShard {
         {
             self.discard_copy(context);
         }
-        if self.has_head(context, head) && head.counter.sequence >= self.get_settled_length(context) {
-            context
-                .ledger
-                .settle(&self.shard.id, Arc::new(CertifiedHead { head: head.clone(), receipts: Vec::new() }));
+        // The seal certifies every earlier head of its term, so a log that lacks the seal still keeps those.
+        let last = self.get_state(context).last_head().filter(|last| last.precedes_in_term(head));
+        if let Some(head) = Some(head).filter(|head| self.has_head(context, head)).or(last).cloned() {
+            context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head, receipts: Vec::new() }));
         }
     }
 

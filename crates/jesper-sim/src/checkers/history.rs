@@ -185,8 +185,11 @@ fn check_order(
 fn check_page(index: usize, call: &Call, page: &ProvedPage, chains: &Chains, threat: Threat) -> CheckResult {
     let Action::Read(read, options) = &call.action else { return Ok(()) };
     // The history of a forked shard stays readable, without a quorum.
-    let may_be_stale = options.consistency != Consistency::Fresh
-        || matches!((read, threat), (Read::History(_), Threat::LyingOwner));
+    let may_be_stale = options.consistency == Consistency::AllowStale
+        || matches!(
+            (read, options.consistency, threat),
+            (Read::History(_), Consistency::Fresh, Threat::LyingOwner)
+        );
     ensure!(may_be_stale || !page.is_stale, Linearizability, "call {index} returned a page without a quorum");
     let (is_covered, includes_deleted) = match read {
         Read::Get(key) | Read::History(key) => (page.covered.contains(key.as_bytes()), true),

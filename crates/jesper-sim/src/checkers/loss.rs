@@ -73,13 +73,12 @@ impl Simulation {
         Ok(abandoned)
     }
 
-    /// Checks that no intact replica kept `saved`. One that missed the parent's seal keeps only certified commits.
+    /// Checks that no intact replica kept `saved`. One that missed the parent's seal keeps the commits of that term.
     fn check_holders_lost(&self, shard: &Shard, saved: &SavedWrite) -> CheckResult {
-        let is_from_parent = shard.descriptor.origin.is_some_and(|origin| origin.parent == saved.shard.id);
         let counter = saved.header.counter;
+        let origin = shard.descriptor.origin.map(|origin| (origin.parent, origin.counter.term));
+        let is_kept = saved.shard.id == shard.id || origin == Some((saved.shard.id, counter.commit.term));
         for index in saved.list_receipt_replicas().iter().map(|holder| self.node_indexes[&holder.node]) {
-            let certified = self.statements.certified_counters.get(&(saved.shard.id, index));
-            let is_kept = saved.shard.id == shard.id || is_from_parent && certified >= Some(&counter.commit);
             ensure!(
                 !is_kept || self.nodes[index].has_lost_data,
                 Durability,

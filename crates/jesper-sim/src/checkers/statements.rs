@@ -14,8 +14,6 @@ pub struct Statements {
     pub commits: BTreeMap<(Counter, ShardId), Arc<Commit>>,
     /// The heads that the simulator itself has signed.
     pub injected_heads: Vec<Head>,
-    /// The last certified counter that each node has reported.
-    pub certified_counters: BTreeMap<(ShardId, usize), Counter>,
     promised_terms: BTreeMap<(ShardId, Member), Term>,
 }
 
@@ -35,11 +33,6 @@ impl Simulation {
                     NoFalseConviction,
                     "Node({index}) signed a second head for {counter:?}"
                 );
-                return Ok(());
-            }
-            ShardMessage::Probe(report) | ShardMessage::Report(report) => {
-                let counter = report.certified.as_ref().map(|certified| certified.head.counter);
-                self.statements.certified_counters.extend(counter.map(|counter| ((*shard, index), counter)));
                 return Ok(());
             }
             ShardMessage::Receipt { counter, .. } => counter.term,

@@ -87,7 +87,7 @@ impl ProblemKind {
     fn get_next_step(self) -> &'static str {
         match self {
             Self::PossibleLoss => {
-                "The owner compares the range with its source or receipts and writes what is missing, for example with `jesper sync`."
+                "The owner compares the range with its source or receipts and writes what is missing, for example with `jesper sync`. A client that saw a lost write refuses the range until its state_directory is deleted."
             }
             Self::DivergentShard => {
                 "Two members lied or lost saved data. Keep all members' data directories, which hold both branches, and tell the pool's sponsors."
@@ -203,7 +203,7 @@ impl ProblemFinder<'_> {
             let time = format_timestamp(succession.certificate.head().timestamp);
             for successor in &succession.seal.successors {
                 let description = format!(
-                    "may have lost writes saved before {time}, when it continued with fewer than {QUORUM_SIZE} members"
+                    "may have lost writes saved before {time}, when it continued without replicas that were gone"
                 );
                 self.add_range_problem(ProblemKind::PossibleLoss, successor, description);
             }

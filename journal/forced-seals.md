@@ -1,0 +1,73 @@
+# Repair after replicas are gone for good
+
+## Problem
+
+The simulator found three states that I had excluded instead of fixed (`simulator.md`), and fault runs on real machines a fourth:
+
+1. A fork splits the replicas two against two, and the fifth is gone. The shard never resumes.
+2. The three replicas that certified a seal are destroyed. The other two hold an older state, but the successor cannot start.
+3. A flipped bit in the last batch passes for a torn write. Recovery now repairs it (`storage.md`).
+4. With all disks full, up to 5% of gets were refused, and about 30% of refused puts reported a timeout.
+
+## A fork with a gone replica
+
+No automatic rule is safe. If the gone replica held branch A, then A is saved; if it held B, then B is; and the other four
+cannot tell these runs apart.
+
+| Option | Result |
+|---|---|
+| Stay stopped | Safe, but permanent |
+| Take the longer or the better-held branch | Loses a saved write: `--disable resume-without-loss`, and the model's `guess-branch` |
+| Replay the other branch as new commits | Changes counters, so clients that saw it still refuse. Not built |
+| **Count each gone replica as a holder of every branch. Resume if one branch remains; otherwise require `--force`** | Chosen. A certificate on any member decides it. `--force` passes the client's watermark, so it keeps what the owner saw saved |
+
+Reading this code also showed that an ordinary forced seal took the highest counter even on a forked shard, and that
+replicas truncated their logs before they checked its adopted head. A forced seal now cites that head, as a term start does.
+
+## A lost base
+
+| Option | Result |
+|---|---|
+| Extend the base's log, with an older tree | A client's watermark would verify while its counters go back, which violates P2 |
+| Keep the parent's state until the successor's is copied | A replica that lags one commit at a split copies the whole shard again |
+| Trust the replica's root of its half of the tree | One liar could make the owner sign forged records |
+| **Branch the log at the older head, and keep a split proof per missed split** | Chosen. It costs one path of the tree, only on nodes that miss a seal. Clients that saw the lost head refuse |
+
+I then added `--mass-loss`, which destroys any number of disks. It found more than the known case:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 266 | All five replicas lost their disks in turn and had copied the shard again, but none had a vote | All nodes of the owner promise instead |
+| 337 | A certificate with only the writer's receipt never formed | Certify also when no signature needs checking |
+| 2 | Nobody remembered the old terms, so a new one was lower than terms that clients had seen | Skip 1,000 term numbers |
+| 839 | All holders of a seal were destroyed, and the owner sealed the shard again before gossip reached it | Ask the directory nodes first. A partition can still hide the seal; that is a documented limit |
+| 149 | A recovering replica waited for a certified head that no longer existed | Do not wait if values may be lost |
+| 674, 191 | A replica that missed a seal dropped saved commits, because their certificate had not reached it | The seal certifies the earlier heads of its term. Uncertified commits of earlier terms are still dropped |
+
+Wrong guess: after seed 674 I narrowed the new checker to commits that the replica knew to be certified. Seed 191 then lost
+a whole shard in the same way, so I fixed the system and removed that condition.
+
+## Model
+
+`model/src/forced_seals/` has five honest replicas, of which up to four are destroyed. It omits liars, the owner's index,
+and the case with no remaining replica.
+
+MODEL_RESULTS
+
+With two failovers it found a hole in the old rule that 100,000 seeds had missed: three replicas promise a high term and are
+destroyed, the others certify a forced seal in a lower term, and the delayed term start then replaces that seal. A replica
+now rejects a term whose supporters are all missing from its forced seal.
+
+Two of the first violations were mistakes in the model. It ordered losses by term instead of by time. And its progress
+check let gone replicas promise, which showed only because the mutation `resume-only-with-five` went undetected.
+
+## Full disks
+
+Members reached their limits at different commits. A commit with three holders can neither be certified nor ruled out,
+because a liar may be the fourth, so reads of its keys were refused.
+
+| Option | Result |
+|---|---|
+| Leave unsynced commits out of read votes | Safe, but does not help a commit that three members synced. Not built |
+| Full replicas always use their reserve | The writer keeps saving until the reserves are gone too |
+| **Replicas report full disks, the writer stops admitting values, and only uncertified commits use the reserve** | Chosen |

@@ -1,0 +1,244 @@
+"""Times the reaction to each kind of fault on a new pool under load, and checks the history. Prints JSON Lines."""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from command_client import find_binary
+from dev_pool import DevPool
+from history import Operation
+from recorder import NAMESPACE, replay_trace, resume_forked_shards
+
+WARMUP_SECONDS = 5
+WINDOW_SECONDS = 3
+NO_SPLITS = {"split_updates_per_second": 10**9, "split_record_count": 10**9}
+FORK_CASES = ("never read", "overwritten", "old counter", "during a split", "during an outage")
+FORKS_PER_CASE = 10
+LARGE_POOL_LAB_COUNT = 60
+DESTROYED_NODE_COUNT = 12
+MAX_FILLED_BYTES = 4 << 30
+
+
+def measure_slow_replica(arguments: argparse.Namespace) -> None:
+    """Compares the p99 during each fault of one replica with that of the fault-free window before it."""
+    with run_pool(8, **NO_SPLITS) as pool:
+        replica, windows = pool.locate_shard()["replicas"][0], {}
+        process_id = pool.get_process_ids()[replica]
+        with run_in_background(pool, generate_load(pool, arguments.rate, 9 * WINDOW_SECONDS, "--owners=1")):
+            for fault, stopped_seconds in (("slow", 0.09), ("paused", WINDOW_SECONDS), ("killed", WINDOW_SECONDS)):
+                time.sleep(WINDOW_SECONDS)
+                windows[fault] = time.time()
+                while time.time() < windows[fault] + WINDOW_SECONDS:
+                    os.kill(process_id, signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
+                    time.sleep(stopped_seconds)
+                    if fault != "killed":
+                        os.kill(process_id, signal.SIGCONT)
+                    time.sleep(0.01)
+                time.sleep(WINDOW_SECONDS)
+        for fault, start in windows.items():
+            starts = (start - WINDOW_SECONDS, start)
+            print_result(
+                fault=fault,
+                **{f"{name}_p99_ms": [get_p99_ms(pool, name, at) for at in starts] for name in ("put", "get")},
+            )
+
+
+def measure_failover(arguments: argparse.Namespace) -> None:
+    """Times the first save of a put that starts after the writer is paused or killed."""
+    with run_pool(8, **NO_SPLITS) as pool:
+        # These records are in another namespace of the same shard.
+        run_bench(
+            "run",
+            "uniform",
+            f"--dir={pool.directory}",
+            "--owners=1",
+            "--duration=1s",
+            "--rate=10",
+            "--tasks-per-update=0",
+            "--value-size=64",
+            f"--preload={arguments.records}",
+        )
+        for fault in (signal.SIGSTOP, signal.SIGKILL):
+            with run_in_background(pool, generate_load(pool, arguments.rate, 4, "--owners=1")):
+                writer = pool.locate_shard()["writer"]
+                process_id = pool.get_process_ids()[writer]
+                os.kill(process_id, fault)
+                fault_us = time.time() * 1e6
+            puts = (put for put in pool.history if put["op"] == "put" and put["status"] == "ok")
+            saved_us = min(put["finished_us"] for put in puts if put["started_us"] > fault_us + 10_000)
+            print_result(fault=fault.name, first_save_seconds=round((saved_us - fault_us) / 1e6, 2))
+            if fault == signal.SIGKILL:
+                pool.start_nodes(writer)
+            else:
+                os.kill(process_id, signal.SIGCONT)
+
+
+def measure_forks(arguments: argparse.Namespace) -> None:
+    """Each fork is in another lab. All but those at old counters give one head to each of two replicas."""
+    with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000) as pool:
+        trace, cases = generate_load(pool, arguments.rate, len(FORK_CASES) * WINDOW_SECONDS), {}
+        preload: list[Operation] = []
+        for index in range(len(FORK_CASES) * FORKS_PER_CASE):
+            lab, case = LARGE_POOL_LAB_COUNT - 1 - index, FORK_CASES[index // FORKS_PER_CASE]
+            window_start = WARMUP_SECONDS + index // FORKS_PER_CASE * WINDOW_SECONDS
+            at_us, cases[lab] = window_start * 1_000_000 + index % FORKS_PER_CASE * 150_000, case
+            put = {"op": "put", "lab": lab, "namespace": NAMESPACE, "key": "forked", "size": 16, "seed": 2}
+            trace.append(put | {"op": "equivocate", "at_us": at_us, "seed": 3 if case == "old counter" else 4})
+            if case == "overwritten":
+                trace.append(put | {"at_us": at_us + 1000})
+            elif case == "old counter":
+                preload.append(put | {"at_us": 0})
+            elif case == "during a split":
+                # The writer splits within one second of the last of these puts.
+                trace += [put | {"key": f"new-{row}", "at_us": at_us - row * 500} for row in range(2001)]
+        pool.run_trace(preload)
+        stopped = random.sample(sorted(pool.get_process_ids()), DESTROYED_NODE_COUNT)
+        with run_in_background(pool, trace):
+            time.sleep(FORK_CASES.index("during an outage") * WINDOW_SECONDS - 0.5)
+            pool.kill_nodes(*stopped)
+        pool.start_nodes(*stopped)
+        for case in FORK_CASES:
+            forks = [fork for fork in pool.history if fork["op"] == "equivocate" and cases[fork["lab"]] == case]
+            caught = [fork for fork in forks if fork.get("evidence", {}).get("all_labs_us")]
+            delays = {
+                f"max_{name}_ms": max(fork["evidence"][f"{name}_us"] - fork["started_us"] for fork in caught) // 1000
+                for name in ("first_node", "all_labs")
+            }
+            print_result(case=case, missed=[fork for fork in forks if fork not in caught], **delays)
+        resume_forked_shards(pool.directory)
+
+
+def measure_repair(arguments: argparse.Namespace) -> None:
+    """Destroys three replicas of the busiest owner's shard and nine random nodes, and retires them."""
+    with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000) as pool:
+        run_bench(
+            "run",
+            "peak",
+            f"--dir={pool.directory}",
+            f"--labs={pool.lab_count}",
+            "--duration=1s",
+            "--rate=10",
+            "--tasks-per-update=0",
+            "--value-size=1024",
+            f"--preload={arguments.records}",
+        )
+        with run_in_background(pool, generate_load(pool, arguments.rate, 15)):
+            destroyed = pool.get_client().run_command("locate", f"lab-00:{NAMESPACE}/data/0")[0]["replicas"][:3]
+            others = sorted(pool.get_process_ids().keys() - set(destroyed))
+            destroyed += random.sample(others, DESTROYED_NODE_COUNT - len(destroyed))
+            pool.kill_nodes(*destroyed)
+            destroyed_at = time.time()
+            pool.retire_nodes(*destroyed)
+            pool.wait_for_five_copies()
+            seconds = round(time.time() - destroyed_at, 1)
+        losses = pool.list_problems("possible_loss")
+        print_result(
+            five_copies_seconds=seconds, shards=pool.get_status()["copy_counts"], reported_range_count=len(losses)
+        )
+
+
+def measure_full_disk(arguments: argparse.Namespace) -> None:
+    """Fills the file system of all nodes under load. TMPDIR must be a small file system of its own."""
+    if shutil.disk_usage(tempfile.gettempdir()).total > MAX_FILLED_BYTES:
+        raise SystemExit(f"TMPDIR must be on a file system of at most {MAX_FILLED_BYTES} bytes")
+    with run_pool(8) as pool:
+        filler = pool.directory / "filler"
+        with run_in_background(pool, generate_load(pool, arguments.rate, 15)):
+            with filler.open("wb", buffering=0) as file, suppress(OSError):
+                while True:
+                    file.write(bytes(1 << 20))
+            time.sleep(13)
+            filler.unlink()
+        for name in ("put", "get"):
+            errors = [row["error"] for row in pool.history if row["op"] == name and row["status"] == "refused"]
+            print_result(op=name, refused_count=len(errors), naming_full_disk=sum("full" in error for error in errors))
+
+
+@contextmanager
+def run_pool(lab_count: int, **limits: int) -> Iterator[DevPool]:
+    """Yields a new pool, and then checks its history."""
+    with tempfile.TemporaryDirectory() as directory:
+        pool = DevPool(Path(directory, "pool"), lab_count)
+        try:
+            pool.start_pool(**limits)
+            yield pool
+            violations = Counter(violation.check for violation in pool.list_violations())
+            print_result(statuses=Counter(operation["status"] for operation in pool.history), violations=violations)
+        finally:
+            pool.stop_pool()
+    if violations:
+        raise SystemExit(1)
+
+
+@contextmanager
+def run_in_background(pool: DevPool, trace: list[Operation]) -> Iterator[None]:
+    """Replays `trace`, and yields after its warm-up."""
+    start_seconds = int(time.time()) + 3
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(replay_trace, pool.directory, trace, start_seconds=start_seconds, thread_count=8)
+        time.sleep(start_seconds + WARMUP_SECONDS - time.time())
+        yield
+        pool.history += load.result()
+
+
+def generate_load(pool: DevPool, rate: int, seconds: int, *options: str) -> list[Operation]:
+    """Returns the record operations of the `peak` workload, for the warm-up and `seconds` more."""
+    sizes = [f"--labs={pool.lab_count}", f"--rate={rate}", f"--duration={WARMUP_SECONDS + seconds}s"]
+    lines = run_bench(
+        "generate",
+        "peak",
+        *sizes,
+        "--value-size=1024",
+        "--tasks-per-update=0",
+        f"--seed={random.getrandbits(32)}",
+        *options,
+    )
+    return [json.loads(line) | {"namespace": NAMESPACE} for line in lines.splitlines()]
+
+
+def run_bench(*arguments: str) -> str:
+    return subprocess.run(
+        [find_binary("jesper-bench"), *arguments], stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
+
+
+def get_p99_ms(pool: DevPool, name: str, start: float) -> float:
+    """Latencies count from the scheduled start."""
+    operations = (row for row in pool.history if row["op"] == name and 0 <= row["at_us"] / 1e6 - start < WINDOW_SECONDS)
+    latencies: list[int] = sorted(operation["finished_us"] - operation["at_us"] for operation in operations)
+    return round(latencies[len(latencies) * 99 // 100] / 1000, 1)
+
+
+def print_result(**fields: object) -> None:
+    print(json.dumps(fields), flush=True)
+
+
+def main() -> None:
+    cases: dict[str, Callable[[argparse.Namespace], None]] = {
+        "slow-replica": measure_slow_replica,
+        "failover": measure_failover,
+        "forks": measure_forks,
+        "repair": measure_repair,
+        "full-disk": measure_full_disk,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=cases)
+    parser.add_argument("--rate", type=int, default=2000, help="updates per second; reads add half as many")
+    parser.add_argument("--records", type=int, default=200_000, help="records preloaded for failover and repair")
+    arguments = parser.parse_args()
+    cases[arguments.case](arguments)
+
+
+if __name__ == "__main__":
+    main()
