@@ -1,7 +1,7 @@
 //! `phases`: one machine's part of a long run. Every phase starts at a fixed time, so that the machines need no
 //! coordination, and all phases share one set of clients and one checked history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,10 +19,11 @@ use crate::report::{Report, TaskCounts};
 use crate::run::{read_back_ranges, run_until_answered};
 use crate::scheduler::{get_time_us, run_open_loop};
 use crate::threads::ThreadAssignment;
-use crate::trace::{Action, HistoryLine, Range, write_lines};
+use crate::trace::{Action, HistoryLine, Put, Range, write_lines};
 use crate::workload::Workload;
 
 const RETRY_CONCURRENCY: usize = 256;
+const KEYS_PER_READ_BACK_RANGE: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -200,15 +201,21 @@ fn list_accepted_tasks(history: &[HistoryLine]) -> BTreeSet<&String> {
         .collect()
 }
 
-/// Returns a range for each prefix, up to the last slash, of the keys that `history` puts.
+/// Returns ranges that cover the keys that `history` puts. None spans two prefixes up to the last slash.
 fn list_written_ranges(history: &[HistoryLine]) -> Vec<Range> {
-    let prefixes = BTreeSet::from_iter(history.iter().filter_map(|entry| {
-        let Action::Put(put) = &entry.trace.action else { return None };
-        Some((entry.trace.lab, &put.namespace, put.key.rsplit_once('/')?.0))
-    }));
-    Vec::from_iter(prefixes.into_iter().map(|(owner, namespace, prefix)| {
-        // '0' is the byte after '/'.
-        let (start, end) = (format!("{prefix}/"), Some(format!("{prefix}0")));
-        Range { owner, namespace: namespace.clone(), start, end, limit: None, values: false }
-    }))
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for entry in history {
+        if let Action::Put(Put { namespace, key, .. }) = &entry.trace.action {
+            let prefix = key.rsplit_once('/').map(|(prefix, _)| prefix);
+            groups.entry((entry.trace.lab, namespace, prefix)).or_default().insert(key);
+        }
+    }
+    let mut ranges = Vec::new();
+    for ((owner, namespace, _), keys) in groups {
+        ranges.extend(Vec::from_iter(keys).chunks(KEYS_PER_READ_BACK_RANGE).map(|keys| {
+            let (start, end) = (keys[0].clone(), Some(format!("{}\0", keys[keys.len() - 1])));
+            Range { owner, namespace: namespace.clone(), start, end, limit: None, values: false }
+        }));
+    }
+    ranges
 }

@@ -49,7 +49,7 @@ impl Balancer {
         }
         self.select_offers(context, shards);
         self.may_delegate_writer =
-            context.cpu_percent >= BUSY_CPU_PERCENT && select_delegated_shard(shards).is_some();
+            context.cpu_percent >= BUSY_CPU_PERCENT && select_delegated_shard(context, shards).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
         if self.may_delegate_writer {
             let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
@@ -76,7 +76,7 @@ impl Balancer {
         if self.may_delegate_writer
             && context.cpu_percent.saturating_sub(load.cpu_percent) >= MIN_CPU_PERCENT_DIFFERENCE
             && !is_on_same_host(context, &from)
-            && let Some(local) = select_delegated_shard(shards).and_then(|id| shards.get_mut(&id))
+            && let Some(local) = select_delegated_shard(context, shards).and_then(|id| shards.get_mut(&id))
         {
             self.may_delegate_writer = false;
             local.delegate_writer(context, from);
@@ -107,12 +107,13 @@ pub(crate) fn measure_load(context: &Context, shards: &Shards) -> NodeLoad {
     NodeLoad { cpu_percent: context.cpu_percent, replica_count: replicas.count() as u32 }
 }
 
-/// Returns the busiest shard that has at most half of this node's updates. Delegating a shard that has more would
-/// only move the overload, so the others leave instead.
-fn select_delegated_shard(shards: &Shards) -> Option<ShardId> {
+/// Returns the busiest shard that is not hot and has at most half of this node's updates. Delegating a busier one
+/// would only move the overload, so the others leave instead.
+fn select_delegated_shard(context: &Context, shards: &Shards) -> Option<ShardId> {
     let rates = shards.iter().map(|(id, local)| (local.get_update_rate(), *id));
     let total_rate: u64 = rates.clone().map(|(rate, _)| rate).sum();
-    rates.filter(|(rate, _)| (1..=total_rate / 2).contains(rate)).max().map(|(_, id)| id)
+    let max_rate = context.membership.limits().split_updates_per_second.min(total_rate / 2);
+    rates.filter(|(rate, _)| (1..=max_rate).contains(rate)).max().map(|(_, id)| id)
 }
 
 fn is_on_same_host(context: &Context, node: &NodeId) -> bool {

@@ -3,11 +3,12 @@
 
 use foldhash::{HashMap, HashSet};
 use jesper_store::{ReadError, StoredRecord};
-use jesper_types::{Key, RequestId, Timestamp};
+use jesper_types::{Key, RecordCounter, RequestId, Timestamp};
 
 use crate::{SECOND, context::Context};
 
 const RECENT_REQUEST_INTERVAL: u64 = 5 * SECOND;
+const MAX_CURSOR_LINKS: usize = 1 << 20;
 
 /// The ids that a writer applied recently. They save a walk of the version chain for new requests.
 pub(super) struct RecentRequests {
@@ -16,20 +17,24 @@ pub(super) struct RecentRequests {
     /// Every applied request that is not in `generations` was created at or before this time.
     horizon: Timestamp,
     rotated_at: Timestamp,
+    pub chain_search: ChainSearch,
 }
 
-/// The chain links that were read for one commit. A backlog of writes to one key reads each link once.
+/// The request ids in the version chains that were read recently. A backlog of writes to one key reads each link once.
 #[derive(Default)]
 pub(super) struct ChainSearch(HashMap<Key, ChainCursor>);
 
 struct ChainCursor {
+    /// The versions that the links from `latest_counter` back to, but not including, `next` wrote.
     versions: HashMap<RequestId, u64>,
+    latest_counter: RecordCounter,
     next: Option<StoredRecord>,
+    is_used: bool,
 }
 
 impl RecentRequests {
     pub fn new(horizon: Timestamp) -> Self {
-        Self { generations: Default::default(), horizon, rotated_at: 0 }
+        Self { generations: Default::default(), horizon, rotated_at: 0, chain_search: ChainSearch::default() }
     }
 
     pub fn handle_tick(&mut self, context: &Context) {
@@ -37,6 +42,9 @@ impl RecentRequests {
             let expired = std::mem::take(&mut self.generations[1]);
             self.horizon = expired.iter().map(|id| id.created_at).fold(self.horizon, u64::max);
             self.generations.swap(0, 1);
+            self.chain_search.0.retain(|_, cursor| {
+                std::mem::take(&mut cursor.is_used) && cursor.versions.len() < MAX_CURSOR_LINKS
+            });
         }
     }
 
@@ -59,13 +67,27 @@ impl ChainSearch {
         id: RequestId,
     ) -> Result<Option<u64>, ReadError> {
         let Some(latest) = latest else { return Ok(None) };
-        let entry = self.0.entry(latest.header.key.clone());
-        let cursor = entry.or_insert(ChainCursor { versions: HashMap::default(), next: Some(latest) });
+        let latest_counter = latest.header.counter;
+        let cursor = self.0.entry(latest.header.key.clone()).or_insert_with(|| ChainCursor {
+            versions: HashMap::default(),
+            latest_counter,
+            next: Some(latest.clone()),
+            is_used: true,
+        });
+        let read_previous = |stored: &StoredRecord| {
+            stored.previous.map(|location| context.ledger.read_record(location)).transpose()
+        };
+        let mut link = Some(latest);
+        while let Some(stored) = link.filter(|stored| stored.header.counter > cursor.latest_counter) {
+            cursor.versions.insert(stored.header.request_id, stored.header.version);
+            link = read_previous(&stored)?;
+        }
+        (cursor.latest_counter, cursor.is_used) = (latest_counter, true);
         while let Some(stored) =
             cursor.next.as_ref().filter(|stored| stored.header.timestamp >= id.created_at)
         {
             cursor.versions.entry(stored.header.request_id).or_insert(stored.header.version);
-            cursor.next = stored.previous.map(|location| context.ledger.read_record(location)).transpose()?;
+            cursor.next = read_previous(stored)?;
         }
         Ok(cursor.versions.get(&id).copied())
     }

@@ -118,7 +118,11 @@ impl LocalShard {
         let mut byte_count = 0;
         let mut key_hashes = HashSet::with_capacity(self.queue.0.len().min(MAX_COMMIT_MUTATIONS));
         let mut request_ids = HashSet::with_capacity(key_hashes.capacity());
-        let mut search = ChainSearch::default();
+        let mut search = self
+            .writer
+            .as_mut()
+            .map(|writer| std::mem::take(&mut writer.recent_requests.chain_search))
+            .unwrap_or_default();
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
         while mutations.len() < MAX_COMMIT_MUTATIONS
             && byte_count < MAX_COMMIT_BYTES
@@ -166,6 +170,9 @@ impl LocalShard {
             byte_count += mutation.value().len();
             tokens.push(write.token);
             mutations.push(write.mutation);
+        }
+        if let Some(writer) = &mut self.writer {
+            writer.recent_requests.chain_search = search;
         }
         for write in deferred.into_iter().rev() {
             context.pending_write_bytes += write.mutation.value().len();
