@@ -39,6 +39,7 @@ def main() -> None:
     parser.add_argument("plan", type=Path)
     parser.add_argument("--servers", type=int, required=True, help="the machines with the lowest indexes")
     parser.add_argument("--clients", type=int, required=True)
+    parser.add_argument("--machines", type=int, required=True, help="the factor for each N/machine in the plan")
     parser.add_argument("--index", type=int, required=True, help="of this machine, counted from 0")
     parser.add_argument("--host-pattern", required=True, help="host name, with {} for the index")
     parser.add_argument("--start-at", type=int, required=True, help="Unix time from which the plan counts")
@@ -52,7 +53,7 @@ def main() -> None:
 class Machine:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
-        self.phases = parse_plan(arguments.plan.read_text(), arguments.servers + arguments.clients)
+        self.phases = parse_plan(arguments.plan.read_text(), arguments.machines)
         self.part: int = arguments.index - arguments.servers
         self.is_server = self.part < 0
         self.nodes: list[Json] = []
@@ -72,11 +73,15 @@ class Machine:
         for node in self.nodes:
             shutil.copy(node["log"], self.arguments.output / f"{node['node']}.log")
         if bench is not None:
+            self.copy_reports()
             bench.wait()
-            for path in (self.arguments.directory / "reports").iterdir():
-                self.write_result(f"report-{path.stem}", json.loads(path.read_text()))
+            self.copy_reports()
         for future in futures:
             future.result()
+
+    def copy_reports(self) -> None:
+        for path in (self.arguments.directory / "reports").iterdir():
+            (self.arguments.output / f"report-{path.name}.xz").write_bytes(lzma.compress(path.read_bytes(), preset=4))
 
     def create_pool(self) -> None:
         hosts = [self.arguments.host_pattern.format(index) for index in range(self.arguments.servers)]

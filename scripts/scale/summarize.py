@@ -1,4 +1,4 @@
-"""Prints the figures of a run from the output directories of `run_machine.py`, and plots its latency."""
+"""Prints the figures of a run from the output directories of `run_machine.py`."""
 
 import argparse
 import json

@@ -68,7 +68,7 @@ struct Phase {
 enum Step {
     /// Create the namespaces and split the key spaces
     Split,
-    /// Create the namespaces and write the --preload records in a closed loop
+    /// Create the namespaces and write the --preload records in a closed loop, for at most --duration
     Preload,
     /// Fetch all routes and connect to every node
     Connect,
@@ -150,6 +150,8 @@ async fn run_phase(
         Step::Preload => {
             let (lines, concurrency) =
                 (workload.generate_preload(phase.shards), phase.concurrency.get().into());
+            let deadline_us = start_us + workload.duration.as_micros() as u64;
+            let lines = lines.take_while(move |_| get_time_us() < deadline_us);
             (history, _) = run_until_answered(executor, lines, concurrency).await;
         }
         Step::Connect => {
