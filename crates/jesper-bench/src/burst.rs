@@ -48,6 +48,8 @@ impl Burst {
 
     /// `start_us` is the start of the base workload.
     pub async fn run(&self, start_us: u64) -> Vec<HistoryLine> {
+        // A failure here shows again in the burst's own operations.
+        let _ = self.executor.create_namespaces([(BURST_LAB, &*self.workload.namespace)].into()).await;
         self.executor.pool.fetch_routes().await;
         let start_us = start_us + self.workload.duration.as_micros() as u64;
         run_open_loop(&self.executor, &self.assignment, self.workload.generate_trace(), start_us).await

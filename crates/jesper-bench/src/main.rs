@@ -79,6 +79,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // With RUST_BACKTRACE set, each refused operation would capture a backtrace under one global lock.
+    // SAFETY: no other thread exists yet.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
     jesper_jobs::sandbox::run_compiler_if_requested();
     let Err(error) = run_until_signal(CommandLine::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref::<std::io::Error>().is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::threads::{ThreadAssignment, extend_pacing, record_latency};
+use crate::threads::{ThreadAssignment, extend_pacing, raise_thread_priority, record_latency};
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
@@ -46,8 +46,12 @@ pub async fn run_open_loop(
 ) -> Vec<HistoryLine> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let (executor, runtimes, assignment) = (executor.clone(), executor.list_runtimes(), assignment.clone());
+    let main_runtime = Handle::current();
     // A thread of its own keeps the schedule while the runtime is busy, and sleeps more precisely.
-    let dispatcher = tokio::task::spawn_blocking(move || {
+    let dispatcher = std::thread::spawn(move || {
+        if assignment.is_paced {
+            raise_thread_priority();
+        }
         let permits = Arc::new(Semaphore::new(MAX_OPEN_OPERATIONS));
         let mut last_fault: Option<JoinHandle<()>> = None;
         let lines = trace.map(|line| TraceLine { at_us: line.at_us.saturating_add(start_us), ..line });
@@ -70,7 +74,7 @@ pub async fn run_open_loop(
                     drop(permit);
                 };
                 if is_fault {
-                    last_fault = Some(tokio::spawn(operation));
+                    last_fault = Some(main_runtime.spawn(operation));
                 } else {
                     batches[thread_index].push(operation);
                 }
@@ -88,12 +92,12 @@ pub async fn run_open_loop(
             std::thread::sleep(Duration::from_micros(delay_us).min(CANCELLATION_POLL_INTERVAL));
         }
     });
-    dispatcher.await.expect("the dispatcher does not panic");
     let mut history = Vec::new();
     while let Some((index, entry)) = receiver.recv().await {
         history.resize_with(history.len().max(index + 1), || None);
         history[index] = Some(entry);
     }
+    dispatcher.join().expect("the dispatcher does not panic");
     history.into_iter().map(|entry| entry.expect("every operation reports an outcome")).collect()
 }
 

@@ -66,9 +66,13 @@ pub fn get_thread_index() -> Option<usize> {
 /// Makes the calling thread sleep out its poll interval whenever it runs out of work, so that replies accumulate.
 pub fn extend_pacing() {
     if PACED_UNTIL.replace(Some(Instant::now() + PACING_DURATION)).is_none() {
-        // On Linux this changes the calling thread only. Without the privilege, the priority stays.
-        let _ = rustix::process::setpriority_process(None, PACED_NICE_VALUE);
+        raise_thread_priority();
     }
+}
+
+/// Without the privilege, the calling thread's priority stays as it is.
+pub fn raise_thread_priority() {
+    let _ = rustix::process::setpriority_process(None, PACED_NICE_VALUE);
 }
 
 /// Adapts the calling thread's poll interval to an operation that took `latency_us`.
