@@ -65,8 +65,9 @@ class NullHandler(BaseHTTPRequestHandler):
             remaining_bytes -= byte_count
 
     def send_listing(self, prefix: str) -> None:
-        sizes = {prefix + path.name: path.stat().st_size for path in self.server.input_directory.iterdir()}
-        self.send_result("".join(f"<Contents><Key>{key}</Key><Size>{sizes[key]}</Size></Contents>" for key in sizes))
+        entry = "<Contents><Key>{}</Key><Size>{}</Size><LastModified>1970-01-01T00:00:00Z</LastModified></Contents>"
+        paths = self.server.input_directory.iterdir()
+        self.send_result("".join(entry.format(prefix + path.name, path.stat().st_size) for path in paths))
 
     def send_result(self, xml: str) -> None:
         body = f"<Result>{xml}</Result>".encode()

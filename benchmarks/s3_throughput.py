@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -24,7 +25,8 @@ import boto3
 from null_server import start_null_server
 from pool import ACCESS_KEY, SECRET_KEY, Command, Pool, start_pool, write_random_file
 
-S3_CLIENTS = ["curl", "rclone", "boto3"]
+# "boto3" is upload_file and download_file, which use parts and ranges. "botocore" is put_object and get_object.
+S3_CLIENTS = ["curl", "rclone", "boto3", "botocore"]
 OPERATIONS = ["put", "get", "stream"]
 CURL: Command = [
     *("curl", "-sSf", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY}:{SECRET_KEY}"),
@@ -41,18 +43,26 @@ class Case:
 
     def transfer_file(self, operation: str, prefix: str, path: Path) -> tuple[float, float]:
         """Returns the start and end time. Only boto3, which is a library, is timed without its start-up."""
-        key, s3 = f"{prefix}/{path.name}", create_boto3_client(self.endpoint) if self.client == "boto3" else None
+        key = f"{prefix}/{path.name}"
+        s3 = create_boto3_client(self.endpoint) if self.client.startswith("boto") else None
         start_time = time.monotonic()
-        if s3 is None:
-            subprocess.run(self.build_commands(key, path)[operation], stdout=subprocess.DEVNULL, check=True)
-        elif operation == "put":
-            s3.upload_file(path, "data", key)
-        elif operation == "get":
-            s3.download_file("data", key, path)
+        if s3:
+            self.call_library(s3, operation, key, Path(os.devnull) if operation == "stream" else path)
         else:
-            for _ in s3.get_object(Bucket="data", Key=key)["Body"].iter_chunks(1 << 20):
-                pass
+            subprocess.run(self.build_commands(key, path)[operation], stdout=subprocess.DEVNULL, check=True)
         return start_time, time.monotonic()
+
+    def call_library(self, s3: Any, operation: str, key: str, path: Path) -> None:
+        if self.client == "boto3" and operation == "put":
+            s3.upload_file(path, "data", key)
+        elif self.client == "boto3":
+            s3.download_file("data", key, path)
+        elif operation == "put":
+            with path.open("rb") as source:
+                s3.put_object(Bucket="data", Key=key, Body=source)
+        else:
+            with path.open("wb") as destination:
+                destination.writelines(s3.get_object(Bucket="data", Key=key)["Body"].iter_chunks(1 << 20))
 
     def build_commands(self, key: str, path: Path) -> dict[str, Command]:
         if self.client == "curl":
@@ -99,6 +109,7 @@ def main() -> None:
             for index, case in enumerate([native, *(case for pair in pairs for case in pair)] * arguments.runs):
                 for operation, rate in measure_case(executor, case, f"run-{index}", inputs).items():
                     rates[operation, case].append(rate)
+                    print(f"{operation} {case.client} {case.endpoint}: {rate:.0f} MB/s", file=sys.stderr)
                 if case.endpoint != null_server:
                     pool.run_command("rm", "-r", "--purge", f"lab-00:data/run-{index}")
     print_rates(rates, native, pairs)

@@ -200,10 +200,10 @@ async fn save_part(upload: &Upload, number: i32, mut body: HashedBody) -> S3Resu
     if !(1..=MAX_PART_NUMBER).contains(&(number as u32)) {
         return Err(s3_error!(InvalidArgument, "partNumber is {number}; expected 1 to {MAX_PART_NUMBER}"));
     }
-    let mut part = upload.write_part(body.as_reader()).await.map_s3_error()?;
-    part.metadata.system = body.verify_digests().await?;
-    upload.save_part(number as u32, &part).await.map_s3_error()?;
-    Ok(part.metadata.system)
+    let part = upload.stage_part(body.as_reader()).await.map_s3_error()?;
+    let metadata = Metadata { system: body.verify_digests().await?, ..Metadata::default() };
+    part.save(number as u32, &metadata).await.map_s3_error()?;
+    Ok(metadata.system)
 }
 
 fn select_parts(requested: &[CompletedPart], mut saved_parts: BTreeMap<u32, Part>) -> S3Result<Vec<Part>> {

@@ -52,6 +52,10 @@ impl RecordCipher {
         Some(buffer.into())
     }
 
+    pub(crate) fn get_plaintext_size(&self, message_size: u64) -> Option<u64> {
+        message_size.checked_sub(if self.record_key.is_some() { ENCRYPTION_OVERHEAD as u64 } else { 0 })
+    }
+
     /// Returns a public commitment to the key. AES-GCM alone lets an owner craft one ciphertext that
     /// decrypts to different values under two keys.
     pub(crate) fn compute_key_commitment(&self) -> Option<Hash> {

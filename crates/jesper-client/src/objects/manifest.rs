@@ -44,6 +44,7 @@ pub(crate) struct ChunkKeys {
     namespace: String,
     /// Covers the object's key, so no record or upload marker can refer to another key's chunks.
     upload_hash: String,
+    stripe_hashes: [u32; STRIPE_COUNT as usize],
 }
 
 /// Yields, in order, the references that overlap a byte range.
@@ -64,12 +65,15 @@ pub(crate) enum ManifestStep {
 impl ChunkKeys {
     pub(crate) fn new(key: &Key, upload_id: UploadId) -> Self {
         let upload_hash = hex::encode(&hash_object("jesper.upload", &(key, upload_id))[..16]);
-        Self { namespace: key.namespace().to_owned(), upload_hash }
+        let stripe_hashes = std::array::from_fn(|stripe| {
+            u32::from_be_bytes(hash_object("jesper.stripe", &(&upload_hash, stripe as u8)).as_chunks().0[0])
+        });
+        Self { namespace: key.namespace().to_owned(), upload_hash, stripe_hashes }
     }
 
     pub(crate) fn build_key(&self, stripe: u8, suffix: impl fmt::Display) -> Key {
-        let stripe_hash = hex::encode(&hash_object("jesper.stripe", &(&self.upload_hash, stripe))[..4]);
-        let name = format!("{stripe_hash}/{}/{}/{suffix}", self.namespace, self.upload_hash);
+        let stripe_hash = self.stripe_hashes[usize::from(stripe)];
+        let name = format!("{stripe_hash:08x}/{}/{}/{suffix}", self.namespace, self.upload_hash);
         Key::new(CHUNKS_NAMESPACE, name).expect("a chunk key is shorter than the key limit")
     }
 
@@ -81,9 +85,15 @@ impl ChunkKeys {
         KeyRange::prefix(self.build_key(stripe, "").as_bytes())
     }
 
-    /// Returns the `part_id` in a key from [`Self::build_chunk_key`].
-    pub(crate) fn parse_part_id(key: &Key) -> Option<u64> {
-        u64::from_str_radix(str::from_utf8(key.name()).ok()?.split('/').nth(3)?, 16).ok()
+    /// The inverse of [`Self::build_chunk_key`]. Returns `None` for the upload's other records.
+    pub(crate) fn parse_chunk_key(&self, key: &Key) -> Option<ChunkName> {
+        let mut segments = str::from_utf8(key.name()).ok()?.split('/');
+        let stripe_hash = u32::from_str_radix(segments.next()?, 16).ok()?;
+        Some(ChunkName {
+            stripe: self.stripe_hashes.iter().position(|&hash| hash == stripe_hash)? as u8,
+            part_id: u64::from_str_radix(segments.nth(2)?, 16).ok()?,
+            index: u32::from_str_radix(segments.next()?, 16).ok()?,
+        })
     }
 }
 
@@ -95,11 +105,14 @@ impl ManifestCursor {
     /// Descends into an encoded reference list that must cover `size` bytes. The error names the defect.
     pub(crate) fn push_list(&mut self, encoded: &[u8], size: u64) -> Result<(), &'static str> {
         let list: Vec<ChunkReference> = decode(encoded).map_err(|_| "its manifest does not decode")?;
-        let is_valid =
-            |chunk: &ChunkReference| chunk.size > 0 && (chunk.is_index || chunk.size <= CHUNK_BYTES as u64);
+        let is_valid = |chunk: &ChunkReference| {
+            chunk.name.stripe < STRIPE_COUNT
+                && chunk.size > 0
+                && (chunk.is_index || chunk.size <= CHUNK_BYTES as u64)
+        };
         let total = list.iter().try_fold(0u64, |total, chunk| total.checked_add(chunk.size));
         if total != Some(size) || !list.iter().all(is_valid) {
-            return Err("the chunk sizes in its manifest do not match its size");
+            return Err("the chunks in its manifest are invalid or do not match its size");
         }
         if self.lists.len() == MAX_MANIFEST_DEPTH {
             return Err("its manifest is nested too deeply");
@@ -188,6 +201,9 @@ mod tests {
         assert!(push(vec![create_reference(0, 3, false)], 4).is_err());
         assert!(push(vec![create_reference(0, u64::MAX, true), create_reference(0, 2, true)], 1).is_err());
         assert!(push(vec![create_reference(0, 1 << 40, false)], 1 << 40).is_err());
+        let mut reference = create_reference(0, 1, false);
+        reference.name.stripe = STRIPE_COUNT;
+        assert!(push(vec![reference], 1).is_err());
         let (mut cursor, cycle) = (ManifestCursor::new(0..1), encode(&vec![create_reference(0, 1, true)]));
         assert!((0..=MAX_MANIFEST_DEPTH).try_for_each(|_| cursor.push_list(&cycle, 1)).is_err());
     }

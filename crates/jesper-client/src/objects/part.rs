@@ -1,18 +1,17 @@
 //! Parts: runs of chunks that are uploaded concurrently and then composed into one value.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use futures::TryStreamExt;
-use jesper_types::{KeyRange, decode, encode};
+use jesper_types::encode;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cipher::{ENCRYPTION_OVERHEAD, Purpose};
 use super::manifest::{ChunkName, ChunkReference, STRIPE_COUNT};
-use super::{CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, Metadata, ObjectError, ObjectResult, Upload, UploadId};
-use crate::{Error, ReadOptions};
+use super::{CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, Metadata, ObjectResult, Upload, UploadId};
+use crate::Error;
 
 /// The references in one index chunk, which then covers 4 GiB of data chunks.
 const INDEX_CHUNK_REFERENCES: usize = 4096;
@@ -20,15 +19,24 @@ const INDEX_CHUNK_REFERENCES: usize = 4096;
 const MAX_MANIFEST_REFERENCES: usize = 16_384;
 /// How many stripes are tried for one chunk.
 const MAX_STRIPE_ATTEMPTS: usize = 3;
-const PART_RECORD_PREFIX: &str = "parts/";
 
 /// Saved chunks that [`Upload::complete`] can place anywhere in the value.
 #[derive(Clone, Debug)]
 pub struct Part {
-    /// For the caller, such as the part's checksums. [`Upload::save_part`] stores it.
+    /// What [`StagedPart::save`] received, such as the part's checksums.
     pub metadata: Metadata,
     pub(super) upload_id: UploadId,
     pub(super) references: Vec<ChunkReference>,
+}
+
+/// A part that has been read completely. Its last chunks can still be in flight.
+#[must_use = "a staged part takes effect only through save"]
+pub struct StagedPart {
+    pub(super) upload: Upload,
+    pub(super) part_id: u64,
+    references: Vec<ChunkReference>,
+    /// The chunks that follow `references`.
+    tasks: VecDeque<AbortOnDropHandle<ObjectResult<ChunkReference>>>,
 }
 
 impl Part {
@@ -37,73 +45,63 @@ impl Part {
     }
 }
 
+impl StagedPart {
+    pub(super) fn count_chunks(&self) -> usize {
+        self.references.len() + self.tasks.len()
+    }
+
+    /// Waits until at most `max_in_flight` chunks are in flight, and collects the oldest finished ones.
+    pub(super) async fn wait_for_chunks(&mut self, max_in_flight: usize) -> ObjectResult<()> {
+        loop {
+            let is_full = self.tasks.len() > max_in_flight;
+            let Some(task) = self.tasks.pop_front_if(|task| is_full || task.is_finished()) else {
+                return Ok(());
+            };
+            self.references.push(task.await.map_err(io::Error::from)??);
+        }
+    }
+
+    pub(super) async fn into_part(mut self) -> ObjectResult<Part> {
+        self.wait_for_chunks(0).await?;
+        let Self { upload, part_id, mut references, .. } = self;
+        if references.len() > INDEX_CHUNK_REFERENCES {
+            references = upload.save_index_chunks(part_id, &references).await?;
+        }
+        Ok(Part { metadata: Metadata::default(), upload_id: upload.id(), references })
+    }
+}
+
 impl Upload {
     /// Saves everything that `reader` yields as chunks. A part can have any size.
-    pub async fn write_part(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<Part> {
+    pub async fn write_part(&self, reader: impl AsyncRead + Unpin) -> ObjectResult<Part> {
+        self.stage_part(reader).await?.into_part().await
+    }
+
+    /// As [`Self::write_part`], for a part that [`StagedPart::save`] then makes visible to other processes.
+    pub async fn stage_part(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<StagedPart> {
         let first_chunk = read_chunk(&mut reader).await?;
-        self.write_chunks(first_chunk, reader).await
+        self.stage_chunks(first_chunk, reader).await
     }
 
-    /// Stores `part` under `number` for [`Self::list_parts`], replacing an earlier one.
-    pub async fn save_part(&self, number: u32, part: &Part) -> ObjectResult<()> {
-        let key = self.chunk_keys.build_key(0, format_args!("{PART_RECORD_PREFIX}{number:010}"));
-        let value = encode(&(number, part.upload_id, &part.references, part.metadata.encrypt(&self.cipher)?));
-        self.client.upload_records.put(key, value).await?;
-        Ok(())
-    }
-
-    /// Returns the parts that [`Self::save_part`] stored, by number.
-    pub async fn list_parts(&self) -> ObjectResult<BTreeMap<u32, Part>> {
-        let decode_part = |value: &Bytes| {
-            let (number, upload_id, references, metadata) = decode(value).ok()?;
-            Some((
-                number,
-                Part { metadata: Metadata::decrypt(metadata, &self.cipher)?, upload_id, references },
-            ))
-        };
-        let range = KeyRange::prefix(self.chunk_keys.build_key(0, PART_RECORD_PREFIX).as_bytes());
-        let mut pages =
-            self.client.upload_records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
-        let mut parts = BTreeMap::new();
-        while let Some(page) = pages.try_next().await? {
-            for record in &page.records {
-                let (number, part) =
-                    record.value.as_ref().and_then(decode_part).ok_or_else(|| ObjectError::Malformed {
-                        key: self.key().clone(),
-                        reason: "a part record does not decode",
-                    })?;
-                parts.insert(number, part);
-            }
-        }
-        Ok(parts)
-    }
-
-    pub(super) async fn write_chunks(
+    pub(super) async fn stage_chunks(
         &self,
         first_chunk: Bytes,
         mut reader: impl AsyncRead + Unpin,
-    ) -> ObjectResult<Part> {
+    ) -> ObjectResult<StagedPart> {
         let part_id = rand::random();
-        let (mut references, mut tasks) = (Vec::new(), VecDeque::new());
+        let mut part =
+            StagedPart { upload: self.clone(), part_id, references: Vec::new(), tasks: VecDeque::new() };
         let mut chunk = first_chunk;
         while !chunk.is_empty() {
-            let (upload, index, size) = (self.clone(), references.len() + tasks.len(), chunk.len());
-            tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+            let (upload, index, size) = (self.clone(), part.count_chunks(), chunk.len());
+            part.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let value = upload.cipher.encrypt(Purpose::Chunk, chunk);
                 upload.save_chunk(part_id, index, value, size as u64, false).await
             })));
-            while let Some(task) = pop_if_due(&mut tasks) {
-                references.push(task.await.map_err(io::Error::from)??);
-            }
+            part.wait_for_chunks(MAX_CHUNKS_IN_FLIGHT - 1).await?;
             chunk = if size == CHUNK_BYTES { read_chunk(&mut reader).await? } else { Bytes::new() };
         }
-        for task in tasks {
-            references.push(task.await.map_err(io::Error::from)??);
-        }
-        if references.len() > INDEX_CHUNK_REFERENCES {
-            references = self.save_index_chunks(part_id, &references).await?;
-        }
-        Ok(Part { metadata: Metadata::default(), upload_id: self.id(), references })
+        Ok(part)
     }
 
     pub(super) async fn shorten_manifest(
@@ -172,10 +170,4 @@ pub(super) async fn read_chunk(reader: &mut (impl AsyncRead + Unpin)) -> io::Res
     let buffer = buffer.into_inner();
     // Hundreds of concurrent small values must not each keep a chunk's allocation.
     Ok(if buffer.len() < CHUNK_BYTES / 2 { Bytes::copy_from_slice(&buffer) } else { buffer.into() })
-}
-
-/// Removes the oldest task if it has finished or if no further task may start.
-fn pop_if_due<T>(tasks: &mut VecDeque<AbortOnDropHandle<T>>) -> Option<AbortOnDropHandle<T>> {
-    let is_full = tasks.len() >= MAX_CHUNKS_IN_FLIGHT;
-    tasks.pop_front_if(|task| is_full || task.is_finished())
 }

@@ -93,7 +93,10 @@ impl Client {
     ) -> ObjectResult<u64> {
         let _permit = self.upload_purge_permits.acquire().await.expect("the semaphore is never closed");
         let purge_chunk = |header: RecordHeader| async move {
-            if ChunkKeys::parse_part_id(&header.key).is_some_and(|part_id| kept_part_ids.contains(&part_id)) {
+            if chunk_keys
+                .parse_chunk_key(&header.key)
+                .is_some_and(|name| kept_part_ids.contains(&name.part_id))
+            {
                 return Ok(0);
             }
             self.write_record(&header.key, Operation::Purge, Condition::Always).await?;

@@ -1,6 +1,7 @@
 //! Puts. A small value is one record write; a large one goes through an [`Upload`].
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
     CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE,
@@ -11,7 +12,7 @@ use super::cipher::{Purpose, RecordCipher};
 use super::envelope::{Envelope, Salt, derive_record_key};
 use super::namespace::{create_reserved_error, is_reserved};
 use super::part::read_chunk;
-use super::{Client, Metadata, ObjectError, ObjectResult, Part, Upload, Visibility};
+use super::{Client, Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload, Visibility};
 use crate::{Error, SavedWrite, Verified, WriteOptions};
 
 /// A write that is durable on a quorum, with its certificate.
@@ -86,7 +87,8 @@ impl Client {
             }));
         }
         let upload = self.open_upload(key, visibility, options.metadata.clone(), false).await?;
-        let part = upload.abort_on_error(upload.write_chunks(value, reader).await).await?;
+        let result = upload.stage_chunks(value, reader).and_then(StagedPart::into_part).await;
+        let part = upload.abort_on_error(result).await?;
         Ok(StagedValue(Staged::Chunked { upload: Box::new(upload), part }))
     }
 

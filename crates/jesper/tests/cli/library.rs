@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use jesper_client::{
-    CHUNK_BYTES, Client, DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, Metadata, ObjectError, PutOptions,
+    CHUNK_BYTES, Client, DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, Metadata, ObjectError, ObjectInfo, PutOptions,
+    WriteOptions,
 };
 use jesper_types::wire::Condition;
-use jesper_types::{CHUNKS_NAMESPACE, Key};
+use jesper_types::{CHUNKS_NAMESPACE, Key, Operation};
 
 use crate::data::generate_bytes;
 use crate::harness::TestPool;
@@ -19,9 +20,13 @@ async fn start_client() -> (TestPool, Client, Key) {
     (pool, client, Key::new("notes", "value").unwrap())
 }
 
-async fn count_chunks(client: &Client) -> usize {
+async fn list_chunks(client: &Client) -> Vec<ObjectInfo> {
     let chunks = client.list(client.lab(), Key::get_namespace_range(CHUNKS_NAMESPACE), u64::MAX);
-    chunks.try_collect::<Vec<_>>().await.unwrap().len()
+    chunks.try_collect().await.unwrap()
+}
+
+async fn count_chunks(client: &Client) -> usize {
+    list_chunks(client).await.len()
 }
 
 #[tokio::test]
@@ -34,9 +39,7 @@ async fn another_process_composes_saved_parts_and_drops_the_rest() {
         .unwrap();
     let values = [generate_bytes(1, CHUNK_BYTES + 7), generate_bytes(2, 100)];
     for (number, value) in [(2, &b"replaced"[..]), (2, &values[1]), (3, b""), (1, &values[0])] {
-        let mut part = upload.write_part(value).await.unwrap();
-        part.metadata = metadata.clone();
-        upload.save_part(number, &part).await.unwrap();
+        upload.stage_part(value).await.unwrap().save(number, &metadata).await.unwrap();
     }
 
     let other_client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
@@ -52,6 +55,25 @@ async fn another_process_composes_saved_parts_and_drops_the_rest() {
     assert!(matches!(upload.abort().await, Err(ObjectError::UploadNotOpen(_))));
     assert_eq!(client.collect_uploads(Duration::ZERO).await.unwrap(), 0);
     assert_eq!(count_chunks(&client).await, 3);
+}
+
+#[tokio::test]
+async fn a_part_that_lacks_a_chunk_is_not_listed_and_replaces_no_other() {
+    let (_pool, client, key) = start_client().await;
+    let upload = client.create_upload(&key, PutOptions::default()).await.unwrap();
+    let interrupted_value = generate_bytes(1, CHUNK_BYTES + 7);
+    for (number, value) in
+        [(1, &b"first"[..]), (1, &interrupted_value), (1, &interrupted_value), (2, &interrupted_value)]
+    {
+        upload.stage_part(value).await.unwrap().save(number, &Metadata::default()).await.unwrap();
+    }
+    assert_eq!(upload.list_parts().await.unwrap().len(), 2);
+    for chunk in list_chunks(&client).await.into_iter().filter(|chunk| chunk.size >= CHUNK_BYTES as u64) {
+        client.records().write(chunk.header.key, Operation::Purge, WriteOptions::default()).await.unwrap();
+    }
+    let parts = Vec::from_iter(upload.list_parts().await.unwrap().into_values());
+    upload.complete(&parts, PutOptions::default()).await.unwrap();
+    assert_eq!(client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap(), "first");
 }
 
 #[tokio::test]

@@ -1,0 +1,106 @@
+//! The numbered parts of a multipart upload, which any process can list and complete.
+//!
+//! A part's record is written concurrently with its last chunks, because it would otherwise wait behind the
+//! chunks of all other parts. A version of the record counts only if all of its chunks are saved too.
+
+use std::collections::{BTreeMap, HashMap};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{TryFutureExt, TryStreamExt, future};
+use jesper_types::wire::Record;
+use jesper_types::{KeyRange, RecordHeader, decode, encode};
+
+use super::manifest::ChunkReference;
+use super::{Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload};
+use crate::ReadOptions;
+
+const PART_RECORD_PREFIX: &str = "parts/";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PartRecord {
+    number: u32,
+    part_id: u64,
+    chunk_count: u32,
+    /// The output of [`Metadata::encrypt`].
+    metadata: Bytes,
+}
+
+/// An upload's chunks by `part_id` and index.
+type SavedChunks = HashMap<(u64, u32), ChunkReference>;
+
+impl StagedPart {
+    /// Saves the part under `number` for [`Upload::list_parts`]. If this fails, an earlier part with that
+    /// number either stays or is replaced by the whole of this one.
+    pub async fn save(mut self, number: u32, metadata: &Metadata) -> ObjectResult<()> {
+        let Upload { client, chunk_keys, cipher, .. } = &self.upload;
+        let key = chunk_keys.build_key(0, format_args!("{PART_RECORD_PREFIX}{number:010}"));
+        let record = PartRecord {
+            number,
+            part_id: self.part_id,
+            chunk_count: self.count_chunks() as u32,
+            metadata: metadata.encrypt(cipher)?,
+        };
+        let records = client.upload_records.clone();
+        tokio::try_join!(records.put(key, encode(&record)).err_into(), self.wait_for_chunks(0)).map(drop)
+    }
+}
+
+impl Upload {
+    /// Returns the parts that [`StagedPart::save`] saved, by number. It reads the header of every chunk.
+    pub async fn list_parts(&self) -> ObjectResult<BTreeMap<u32, Part>> {
+        let chunks = self.list_saved_chunks().await?;
+        let range = KeyRange::prefix(self.chunk_keys.build_key(0, PART_RECORD_PREFIX).as_bytes());
+        let mut pages =
+            self.client.records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
+        let mut parts = BTreeMap::new();
+        while let Some(page) = pages.try_next().await? {
+            for record in page.into_inner().records {
+                parts.extend(self.find_complete_part(record, &chunks).await?);
+            }
+        }
+        Ok(parts)
+    }
+
+    async fn list_saved_chunks(&self) -> ObjectResult<SavedChunks> {
+        let build_entry = |header: RecordHeader| {
+            let name = self.chunk_keys.parse_chunk_key(&header.key)?;
+            let size = self.cipher.get_plaintext_size(header.value_size.into())?;
+            Some((
+                (name.part_id, name.index),
+                ChunkReference { name, hash: header.value_hash, size, is_index: false },
+            ))
+        };
+        let headers = self.client.list_chunks(&self.chunk_keys);
+        headers.try_filter_map(|header| future::ok(build_entry(header))).try_collect().await
+    }
+
+    /// Returns the number and the part in the latest version of `record` that lacks no chunk.
+    async fn find_complete_part(
+        &self,
+        mut record: Record,
+        chunks: &SavedChunks,
+    ) -> ObjectResult<Option<(u32, Part)>> {
+        let create_error =
+            || ObjectError::Malformed { key: self.key().clone(), reason: "a part record does not decode" };
+        // The value is missing if the upload has just ended.
+        while let Record { header, value: Some(value) } = record {
+            let PartRecord { number, part_id, chunk_count, metadata } =
+                decode(&value).map_err(|_| create_error())?;
+            if let Some(references) =
+                (0..chunk_count).map(|index| chunks.get(&(part_id, index)).cloned()).collect()
+            {
+                let metadata = Metadata::decrypt(metadata, &self.cipher).ok_or_else(create_error)?;
+                return Ok(Some((number, Part { metadata, upload_id: self.id(), references })));
+            }
+            let version @ 1.. = header.version - 1 else { break };
+            let history = self
+                .client
+                .records
+                .get_version(self.client.lab(), &header.key, version, ReadOptions::default())
+                .await?;
+            record = history.find_version(version).ok_or_else(create_error)?.clone();
+        }
+        Ok(None)
+    }
+}
