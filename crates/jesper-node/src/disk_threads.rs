@@ -9,8 +9,9 @@ use jesper_store::{Ledger, WriteBatch};
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 
-/// After each step the background thread pauses for as long as the step took, so it backs off on a busy disk.
-const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
+/// After each step the background thread pauses for this multiple of its duration, so it backs off on a busy disk.
+const BACKGROUND_PAUSE_FACTOR: u32 = 3;
+const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
 
 /// The ledger hands out one batch of each kind at a time, which bounds the channels.
 pub struct DiskThreads {
@@ -22,7 +23,9 @@ impl DiskThreads {
     pub fn spawn(inbox: &Arc<Inbox>, metrics: Metrics) -> io::Result<Self> {
         let record_duration =
             move |duration: Duration| metrics.disk_write_seconds.observe(duration.as_secs_f64());
-        let pause_thread = |duration: Duration| thread::sleep(duration.min(MAX_BACKGROUND_PAUSE));
+        let pause_thread = |duration: Duration| {
+            thread::sleep((duration * BACKGROUND_PAUSE_FACTOR).min(MAX_BACKGROUND_PAUSE))
+        };
         Ok(Self {
             log_batches: spawn_thread("disk", inbox.clone(), record_duration)?,
             background_batches: spawn_thread("background", inbox.clone(), pause_thread)?,

@@ -18,6 +18,8 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_STEP_TIME: Duration = Duration::from_secs(1);
 /// The pause after a checkpoint or compaction has failed.
 const RETRY_DELAY: Duration = Duration::from_secs(3);
+/// The log counts as busy for this long after a tick in which it grew by `busy_bytes_per_second`.
+const BUSY_DURATION: Duration = Duration::from_secs(10);
 /// A checkpoint is due when the log has grown by this multiple of the last one's size.
 pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
@@ -58,6 +60,8 @@ pub(super) struct Background {
     uptime: Duration,
     last_step_at: Option<Timestamp>,
     next_tick_at: Duration,
+    last_tick_position: Option<u64>,
+    busy_until: Duration,
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
     is_marking_damage: bool,
@@ -121,6 +125,7 @@ impl Ledger {
             self.background.next_tick_at = self.background.uptime + TICK_INTERVAL;
             self.log_settles();
             self.log.refresh_available_space();
+            self.measure_log_growth();
         }
         // Damage has been noted by the read. Any other read error is retried by a later step or pass.
         let _ = self.run_scrub_step(elapsed);
@@ -145,6 +150,14 @@ impl Ledger {
         }
     }
 
+    fn measure_log_growth(&mut self) {
+        let position = self.appended_position();
+        let previous = self.background.last_tick_position.replace(position).unwrap_or(position);
+        if position - previous >= self.log.config().busy_bytes_per_second * TICK_INTERVAL.as_secs() {
+            self.background.busy_until = self.background.uptime + BUSY_DURATION;
+        }
+    }
+
     fn advance_task(&mut self) {
         if self.damage.get().is_some() {
             self.background.is_marking_damage = true;
@@ -160,7 +173,10 @@ impl Ledger {
 
     /// Compaction goes first: its work is finite until the next checkpoint, and it frees space for that.
     fn start_task(&mut self) -> Option<Task> {
-        if let Some(compaction) = self.log.start_compaction() {
+        // Copying mostly live segments would double the disk traffic, so it waits while there is ample space.
+        let is_busy =
+            self.background.uptime < self.background.busy_until && self.has_space(self.disk_bytes() / 2);
+        if let Some(compaction) = self.log.start_compaction(is_busy) {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use jesper_tree::{Forest, Leaf, Root};
-use jesper_types::{Head, ShardId};
+use jesper_types::{Hash, Head, RecordHeader, ShardId};
 
 use super::background::Background;
 use super::checkpoint::load_checkpoint;
@@ -20,12 +20,24 @@ use crate::log::{ReplayCursor, SegmentLog, describe_corrupt_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
 const MAX_PENDING_LEAVES: usize = 1 << 17;
+const HASHED_BATCH_SIZE: usize = 256;
 
 /// The leaves that replayed events have settled and that the trees still lack.
 #[derive(Default)]
 struct PendingLeaves {
     by_shard: BTreeMap<ShardId, Vec<(Vec<u8>, Leaf)>>,
+    /// Records that wait to be hashed together.
+    unhashed: Vec<(ShardId, StoredRecord)>,
     leaf_count: usize,
+}
+
+impl PendingLeaves {
+    fn hash_records(&mut self) {
+        let digests = RecordHeader::compute_hashes(self.unhashed.iter().map(|(_, record)| &record.header));
+        for ((shard_id, record), digest) in self.unhashed.drain(..).zip(digests) {
+            self.by_shard.entry(shard_id).or_default().push(create_update(&record, digest));
+        }
+    }
 }
 
 impl Ledger {
@@ -88,7 +100,7 @@ impl Ledger {
                 let last_index = (*sequence - self.state.shards[shard_id].get_tail_start()) as usize;
                 for index in 0..=last_index {
                     for record in self.load_records(&self.state.shards[shard_id].tail[index].records)? {
-                        self.collect_leaf(shard_id, &record, pending)?;
+                        self.collect_leaf(shard_id, record, pending)?;
                     }
                 }
                 let shard = self.state.get_shard_mut(shard_id);
@@ -96,7 +108,7 @@ impl Ledger {
             }
             Event::FinishImport { shard_id, imported } => {
                 for &location in &imported.leaf_locations {
-                    self.collect_leaf(shard_id, &self.load_record(location)?, pending)?;
+                    self.collect_leaf(shard_id, self.load_record(location)?, pending)?;
                 }
                 imported.root = self.forest.retain(self.state.shards[shard_id].settled_root);
             }
@@ -109,18 +121,22 @@ impl Ledger {
     fn collect_leaf(
         &mut self,
         shard_id: &ShardId,
-        record: &StoredRecord,
+        record: StoredRecord,
         pending: &mut PendingLeaves,
     ) -> Result<(), StoreError> {
         if pending.leaf_count == MAX_PENDING_LEAVES {
             self.insert_leaves(std::mem::take(pending))?;
         }
-        pending.by_shard.entry(*shard_id).or_default().push(create_update(record));
+        pending.unhashed.push((*shard_id, record));
+        if pending.unhashed.len() == HASHED_BATCH_SIZE {
+            pending.hash_records();
+        }
         pending.leaf_count += 1;
         Ok(())
     }
 
-    fn insert_leaves(&mut self, pending: PendingLeaves) -> Result<(), StoreError> {
+    fn insert_leaves(&mut self, mut pending: PendingLeaves) -> Result<(), StoreError> {
+        pending.hash_records();
         for (shard_id, updates) in pending.by_shard {
             let root = &mut self.state.get_shard_mut(&shard_id).settled_root;
             let extended = self.forest.update(*root, &updates)?;
@@ -139,7 +155,10 @@ impl Ledger {
             }
             for index in 0..shard.tail.len() {
                 let commit = &self.state.shards[&shard_id].tail[index];
-                let updates: Vec<_> = self.load_records(&commit.records)?.iter().map(create_update).collect();
+                let records = self.load_records(&commit.records)?;
+                let updates = Vec::from_iter(
+                    records.iter().map(|record| create_update(record, record.header.compute_hash())),
+                );
                 root = self.forest.update(root, &updates)?;
                 self.verify_root(root, &commit.head)?;
                 self.state.get_shard_mut(&shard_id).tail[index].root = root;
@@ -157,7 +176,7 @@ impl Ledger {
     }
 }
 
-fn create_update(record: &StoredRecord) -> (Vec<u8>, Leaf) {
+fn create_update(record: &StoredRecord, digest: Hash) -> (Vec<u8>, Leaf) {
     let header = &record.header;
-    (header.key.as_bytes().to_vec(), create_leaf(header, header.compute_hash(), record.location()))
+    (header.key.as_bytes().to_vec(), create_leaf(header, digest, record.location()))
 }

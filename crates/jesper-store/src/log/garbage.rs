@@ -84,7 +84,7 @@ impl SegmentLog {
 
     /// Allows compaction to remove `garbage`.
     pub fn release_garbage(&mut self, Garbage { mut extents, purged_locations }: Garbage) {
-        self.may_need_compaction = true;
+        self.last_empty_search = None;
         normalize_extents(&mut extents);
         let Some((first, last)) = extents.first().zip(extents.last()) else { return };
         let first_index = self.find_segment_index(first.start);

@@ -43,8 +43,8 @@ pub struct SegmentLog {
     active_file: Option<append::ActiveFile>,
     /// Seals the last segment when `writing` is durable.
     is_seal_requested: bool,
-    /// False if no segment has qualified for compaction since the last search.
-    may_need_compaction: bool,
+    /// The `is_busy` of a search that found no segment to compact, until more garbage is released.
+    last_empty_search: Option<bool>,
     open_files: RefCell<read::FileCache>,
     durable_position: u64,
     /// The bytes from `durable_position` on that a batch is writing.

@@ -32,7 +32,7 @@ impl SegmentLog {
             segment_file_bytes: 0,
             active_file: None,
             is_seal_requested: false,
-            may_need_compaction: false,
+            last_empty_search: None,
             open_files: Default::default(),
             durable_position: 0,
             writing: Arc::default(),

@@ -80,3 +80,30 @@ fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
         assert!(node.ledger.disk_bytes() < 5000);
     }
 }
+
+#[test]
+fn a_costly_compaction_waits_until_the_log_is_quiet_or_space_is_short() {
+    for is_space_short in [false, true] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        let write_for_one_second = |node: &mut TestNode| {
+            for index in 0..10 {
+                node.commit(&shard_id, vec![create_put("kept", generate_value(index, 7000))]);
+                node.ledger.put_metadata(b"garbage", vec![0; 2000]);
+                node.flush();
+            }
+            node.run_for_seconds(1);
+        };
+        node.run_for_seconds(1);
+        write_for_one_second(&mut node);
+        let initial_count = node.ledger.get_statistics().compaction_count;
+        (0..4).for_each(|_| write_for_one_second(&mut node));
+        assert_eq!(node.ledger.get_statistics().compaction_count, initial_count);
+
+        let busy_bytes = node.ledger.disk_bytes();
+        if is_space_short {
+            node.disk.set_capacity(node.disk.get_used_bytes() + 100_000);
+        }
+        node.run_for_seconds(if is_space_short { 2 } else { 12 });
+        assert!(node.ledger.disk_bytes() < busy_bytes - 40 * 2000);
+    }
+}
