@@ -168,6 +168,20 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
     assert pool.history[-1]["offenders"] == [0, 1, 2, 3, 4]
 
 
+def test_forked_shard_resumes_without_a_retired_replica(start_pool):
+    pool = start_pool()
+    pool.run_load()
+    destroyed = pool.locate_shard()["replicas"][0]
+    pool.run_trace([HOT_KEY | {"at_us": 0, "op": "equivocate", "lab": 0, "size": 16, "seed": 2}])
+    pool.kill_nodes(destroyed)
+    pool.retire_nodes(destroyed)
+    (evidence,) = pool.get_client().run_command("evidence", "list")
+    pool.get_client().run_command("evidence", "resume", evidence["id"], "--force")
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert_promises_kept(pool)
+
+
 @pytest.mark.parametrize("lie", ["stale-heads", "omitted-records", "rewritten-history", "forged-receipts"])
 def test_lying_replica_causes_no_wrong_answer(start_pool, lie):
     pool = start_pool()
