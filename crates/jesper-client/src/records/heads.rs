@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 
 use super::{Environment, RecordClient, view::Route};
 
-/// Covers the pipelined commits of one shard whose replies arrive out of order.
-const CACHED_HEADS_PER_SHARD: usize = 8;
+/// The replies for one commit arrive together. An evicted head costs only hashes, because its signatures stay cached.
+const CACHED_HEADS_PER_SHARD: usize = 2;
 /// Larger batches gain little per signature and delay their operations.
 const MAX_BATCH_CLAIMS: usize = 64;
 
