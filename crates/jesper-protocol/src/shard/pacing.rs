@@ -1,9 +1,11 @@
-//! Decides how soon a writer starts a commit while earlier ones of the shard are in flight.
+//! Decides how soon a writer starts its next commit.
 //!
 //! A commit costs ten messages whatever its size, and waiting delays every queued write. The interval therefore
 //! grows with the machine's CPU utilization and shrinks with the queue (journal/scaling.md).
 
-use crate::MILLISECOND;
+use jesper_types::Timestamp;
+
+use crate::{MILLISECOND, context::Context};
 
 /// On an idle machine, the interval is the one nearest to this that allows [`COMMITS_IN_FLIGHT`].
 const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
@@ -13,9 +15,30 @@ const MAX_INTERVAL: u64 = 90 * MILLISECOND;
 const REFERENCE_CPU_PERCENT: f64 = 65.0;
 /// The interval doubles with each step of this size in CPU utilization.
 const DOUBLING_CPU_PERCENT: f64 = 7.0;
+/// This many writes outweigh a commit's fixed costs, so they do not wait for the node's other shards.
+const EFFICIENT_QUEUE_LENGTH: usize = 32;
 
-/// Returns the least time between two commits. `latency` is the time from a commit to its certificate.
-pub(super) fn compute_commit_interval(latency: u64, cpu_percent: u8, queue_length: usize) -> u64 {
+/// Returns when to commit `queue_length` writes. `pending_since` is the start of the shard's last commit if that is
+/// still in flight, and `latency` is the time from a commit to its certificate.
+pub(super) fn compute_commit_deadline(
+    context: &Context,
+    pending_since: Option<Timestamp>,
+    latency: u64,
+    queue_length: usize,
+) -> Timestamp {
+    let node_interval = if queue_length < EFFICIENT_QUEUE_LENGTH { context.commit_interval } else { 0 };
+    // The shard joins the nearest of the node's commits, not the next one.
+    let shard_interval =
+        compute_commit_interval(latency, context.cpu_percent, queue_length).saturating_sub(node_interval / 2);
+    let pauses =
+        [pending_since.map(|start| (start, shard_interval)), Some((context.committed_at, node_interval))];
+    let pauses =
+        pauses.into_iter().flatten().filter(|&(start, duration)| !context.has_elapsed(start, duration));
+    pauses.map(|(start, duration)| start + duration).fold(context.now, u64::max)
+}
+
+/// Returns the least time between two commits of one shard that are in flight together.
+fn compute_commit_interval(latency: u64, cpu_percent: u8, queue_length: usize) -> u64 {
     let min_interval =
         IDLE_INTERVAL.clamp(latency / COMMITS_IN_FLIGHT.end(), latency / COMMITS_IN_FLIGHT.start());
     let factor = 2f64.powf((f64::from(cpu_percent) - REFERENCE_CPU_PERCENT) / DOUBLING_CPU_PERCENT);

@@ -7,7 +7,7 @@ use jesper_store::{AppliedBatch, CommitError, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
-    LocalShard, pacing::compute_commit_interval, reconfiguration::Reconfiguration, retries::RecentRequests,
+    LocalShard, pacing::compute_commit_deadline, reconfiguration::Reconfiguration, retries::RecentRequests,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -131,13 +131,11 @@ impl LocalShard {
     /// Returns when the queued writes may be committed, unless they wait for a certificate.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
-        let interval = compute_commit_interval(writer.latency, context.cpu_percent, self.queue.len());
-        let previous = writer.pipeline.back().map(|pending| (pending.signed_at, interval));
-        let pauses = previous.into_iter().chain([(context.committed_at, context.commit_interval)]);
-        let pauses = pauses.filter(|&(start, duration)| {
-            !self.queue.has_full_commit() && !context.has_elapsed(start, duration)
-        });
-        Some(pauses.map(|(start, duration)| start + duration).fold(context.now, u64::max))
+        if self.queue.has_full_commit() {
+            return Some(context.now);
+        }
+        let previous = writer.pipeline.back().map(|pending| pending.signed_at);
+        Some(compute_commit_deadline(context, previous, writer.latency, self.queue.len()))
     }
 
     /// Returns the next commit of this node as candidate or writer, if one is due.
