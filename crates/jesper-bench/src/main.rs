@@ -36,7 +36,7 @@ use crate::trace::{read_lines, write_lines};
 const MAX_PRINTED_VIOLATIONS: usize = 20;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Generates load for a Jesper pool, checks every answer against the promises, and compares with peers.
 #[derive(Parser)]

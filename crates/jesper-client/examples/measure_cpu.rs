@@ -14,7 +14,7 @@ const RANGE_KEY_COUNT: u32 = 100;
 const RUN_TIME: Duration = Duration::from_secs(3);
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

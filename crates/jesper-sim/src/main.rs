@@ -8,7 +8,7 @@ use jesper_types::sabotage::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Runs seeded simulations of a Jesper pool. RAYON_NUM_THREADS limits the number of threads.
 #[derive(Parser)]

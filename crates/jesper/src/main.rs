@@ -15,7 +15,7 @@ use crate::commands::Command;
 use crate::context::Context;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Verifiable shared storage and batch compute for labs that do not trust each other.
 #[derive(Parser)]
