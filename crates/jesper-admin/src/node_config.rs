@@ -57,6 +57,11 @@ impl NodeConfig {
 
     /// Reads the pool config and the updates beside it, which include the node list that names this node.
     pub fn load_membership(&self) -> Result<Membership, ConfigError> {
+        if let Ok(false) = self.pool.try_exists() {
+            let reason =
+                "it does not exist; run `jesper lab join` while the node's directory is in the lab directory";
+            return Err(ConfigError::new_invalid(&self.pool, reason));
+        }
         let membership = Membership::load(&self.pool)?;
         if !membership.is_known_node(&self.get_node_id()) {
             let reason = format!("neither it nor the pool.updates file beside it lists node {}", self.name);

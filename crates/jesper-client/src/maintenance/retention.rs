@@ -96,10 +96,7 @@ impl Client {
 
     /// Removes `headers`, the versions of one key. Returns the numbers of values and bytes removed.
     async fn expire_versions(&self, headers: Vec<RecordHeader>) -> ObjectResult<(u64, u64)> {
-        let mut chunk_bytes = 0;
-        for header in &headers {
-            chunk_bytes += self.purge_chunks_of(header).await?;
-        }
+        let chunk_bytes = self.purge_chunks_of(headers.iter()).await?;
         let runs = headers.chunk_by(|older, newer| older.version + 1 == newer.version);
         let versions = runs
             .map(|run| VersionRange { first: run[0].version, last: run[run.len() - 1].version })

@@ -5,8 +5,9 @@
 
 use std::collections::HashSet;
 
+use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
@@ -70,19 +71,27 @@ impl Client {
                     .header
                     .version;
             }
-            for link in &history.records {
-                if !link.header.is_amendment && !latest.is_removed(link.header.version) {
-                    self.purge_chunks_of(&link.header).await?;
-                }
-            }
+            let headers = history.records.iter().map(|link| &link.header);
+            let purge = self.purge_chunks_of(
+                headers.filter(|header| !header.is_amendment && !latest.is_removed(header.version)),
+            );
+            purge.await?;
         }
         Ok(self.write_record(key, Operation::Purge, Condition::Version(version)).await?)
     }
 
-    /// Purges the chunks of the version with `header`, if it has any. Returns the bytes removed.
-    pub(crate) async fn purge_chunks_of(&self, header: &RecordHeader) -> ObjectResult<u64> {
-        let Some(upload_id) = Envelope::from_header(header).upload_id else { return Ok(0) };
-        self.purge_chunks(&ChunkKeys::new(&header.key, upload_id), &HashSet::new()).await
+    /// Purges the chunks of those versions in `headers` that have any. Returns the bytes removed.
+    pub(crate) fn purge_chunks_of<'a>(
+        &self,
+        headers: impl Iterator<Item = &'a RecordHeader>,
+    ) -> BoxFuture<'_, ObjectResult<u64>> {
+        let uploads = headers
+            .filter_map(|header| Some(ChunkKeys::new(&header.key, Envelope::from_header(header).upload_id?)));
+        stream::iter(Vec::from_iter(uploads))
+            .map(move |chunk_keys| async move { self.purge_chunks(&chunk_keys, &HashSet::new()).await })
+            .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
+            .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+            .boxed()
     }
 
     /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.

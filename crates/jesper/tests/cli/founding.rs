@@ -176,6 +176,7 @@ fn founding_checks_its_inputs_and_keeps_secrets_private() {
     assert_eq!(first["pool"], second["pool"]);
     workspace.found_pool(&FOUNDERS, "--sponsor-count 2").assert_failure(1, "already exists");
     workspace.found_pool(&FOUNDERS, "--sponsor-count 2 -o other.toml").assert_success();
+    workspace.run("node run --dir ada/nodes/n1").assert_failure(1, "jesper lab join");
     workspace.run("lab join --pool pool.toml --lab-dir ada").assert_success();
     workspace.run("lab join --pool other.toml --lab-dir ada").assert_failure(1, "another pool");
 

@@ -89,6 +89,24 @@ async fn a_long_manifest_moves_into_index_chunks() {
 }
 
 #[tokio::test]
+async fn only_the_manifest_of_an_upload_changes_the_stored_watermark() {
+    let (_pool, client, key) = start_client().await;
+    let directory = tempfile::tempdir().unwrap();
+    let client =
+        client.clone().with_records(client.records().clone().with_state_directory(directory.path()).unwrap());
+    let read_state = || {
+        let entries = walkdir::WalkDir::new(&directory).sort_by_file_name().into_iter();
+        Vec::from_iter(entries.filter_map(|entry| std::fs::read(entry.unwrap().path()).ok()))
+    };
+    client.put(&key, "small").await.unwrap();
+    let (initial_state, value) = (read_state(), generate_bytes(1, 2 * CHUNK_BYTES));
+    let staged = client.stage_stream(&key, &*value, &PutOptions::default()).await.unwrap();
+    assert!(read_state() == initial_state);
+    staged.commit(PutOptions::default()).await.unwrap();
+    assert!(read_state() != initial_state);
+}
+
+#[tokio::test]
 async fn a_collected_upload_cannot_commit() {
     let (_pool, client, key) = start_client().await;
     let value = generate_bytes(1, 2 * CHUNK_BYTES);

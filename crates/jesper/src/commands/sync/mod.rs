@@ -29,7 +29,7 @@ use crate::progress::create_byte_progress;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
 const MAX_TRANSFERS: i64 = 4096;
 /// With a thread per small file, wake-ups and directory locks take most of the CPU time.
-const SMALL_FILE_THREAD_COUNT: usize = 8;
+const SMALL_FILE_THREAD_COUNT: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
