@@ -42,6 +42,7 @@ I then added `--mass-loss`, which destroys any number of disks. It found more th
 | 2 | Nobody remembered the old terms, so a new one was lower than terms that clients had seen | Skip 1,000 term numbers |
 | 839 | All holders of a seal were destroyed, and the owner sealed the shard again before gossip reached it | Ask the directory nodes first. A partition can still hide the seal; that is a documented limit |
 | 149 | A recovering replica waited for a certified head that no longer existed | Do not wait if values may be lost |
+| 17803 | The last signer took an incarnation under a fast clock, and lost its disk before anyone recorded it | A node's promise under another incarnation excuses it |
 | 674, 191 | A replica that missed a seal dropped saved commits, because their certificate had not reached it | The seal certifies the earlier heads of its term. Uncertified commits of earlier terms are still dropped |
 
 Wrong guess: after seed 674 I narrowed the new checker to commits that the replica knew to be certified. Seed 191 then lost
@@ -52,7 +53,12 @@ a whole shard in the same way, so I fixed the system and removed that condition.
 `model/src/forced_seals/` has five honest replicas, of which up to four are destroyed. It omits liars, the owner's index,
 and the case with no remaining replica.
 
-MODEL_RESULTS
+| States, all without a violation | No fork | Fork | Fork and `--force` |
+|---|---|---|---|
+| One failover (in CI) | 31,444 | 197,781 | 206,603 |
+| Two failovers | 7,138,511 | 50,954,882 | 53,364,052 |
+
+Each of seven mutations causes a violation.
 
 With two failovers it found a hole in the old rule that 100,000 seeds had missed: three replicas promise a high term and are
 destroyed, the others certify a forced seal in a lower term, and the delayed term start then replaces that seal. A replica

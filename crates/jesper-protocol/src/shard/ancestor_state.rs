@@ -1,12 +1,45 @@
 //! A copy that missed a seal holds an ancestor's state instead of the shard's base. This module keeps the
 //! proof of that state in the ledger's metadata, so that a forced seal can continue from it if the base is lost.
 
+use std::sync::Arc;
+
 use jesper_types::*;
 
 use super::{LocalShard, placement::is_gone};
 use crate::{context::Context, message::TransferTarget};
 
 impl LocalShard {
+    /// Brings the log as close to the certified seal as possible before the successors are derived.
+    pub fn settle_seal(&mut self, context: &mut Context, succession: &Succession) {
+        let head = succession.certificate.head();
+        self.cancel_fetch(context);
+        if !self.has_head(context, head) {
+            self.remember_tail(context, 0);
+            self.settle_tail(context);
+            if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
+                .contains(&head.counter.sequence)
+            {
+                context.ledger.truncate_tail(&self.shard.id, head.counter.sequence);
+                // If the seal does not extend this log, the successors fetch their base instead.
+                let _ = context.ledger.append_commit(&Arc::new(Commit {
+                    head: head.clone(),
+                    body: CommitBody::Seal(succession.seal.clone()),
+                }));
+            }
+        }
+        let settled = self.get_state(context).settled();
+        if !self.has_head(context, head)
+            && settled.is_some_and(|settled| succession.seal.may_abandon(settled.head.counter))
+        {
+            self.discard_copy(context);
+        }
+        // The seal certifies every earlier head of its term, so a log that lacks the seal still keeps those.
+        let last = self.get_state(context).last_head().filter(|last| last.precedes_in_term(head));
+        if let Some(head) = Some(head).filter(|head| self.has_head(context, head)).or(last).cloned() {
+            context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head, receipts: Vec::new() }));
+        }
+    }
+
     /// Stores, for each successor that the settled log does not reach, the proof of the state that it inherits.
     pub fn pass_on_ancestor_state(&self, context: &mut Context, succession: &Succession) {
         let is_before_seal =

@@ -18,6 +18,11 @@ impl LocalShard {
         self.list_remaining_replicas(context).count() < QUORUM_SIZE || self.may_have_lost_base(context)
     }
 
+    /// Returns whether every copy of a saved value may be gone.
+    pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
+        self.list_remaining_replicas(context).count() < REPLICA_MAJORITY || self.may_have_lost_base(context)
+    }
+
     pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
         self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member))
     }
@@ -147,9 +152,14 @@ impl LocalShard {
     ) -> Option<CommitBody> {
         let promises = self.list_remaining_promises(context, candidate)?;
         let mut covered = self.list_covered_promises(context, candidate);
-        self.remove_contested_promises(context, &mut covered, |member| is_gone(context, member));
+        // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
+        let is_excused = |member: &Member| {
+            is_gone(context, member)
+                || candidate.promises.keys().any(|other| other.node == member.node && other != member)
+        };
+        self.remove_contested_promises(context, &mut covered, is_excused);
         let signer =
-            self.get_voting_head(context).map(|head| head.signer).filter(|signer| !is_gone(context, signer));
+            self.get_voting_head(context).map(|head| head.signer).filter(|signer| !is_excused(signer));
         let writers =
             self.list_required_writers(context).into_iter().map(|node| context.membership.get_member(&node));
         let mut members = promises.iter().map(|promise| promise.member).chain(signer).chain(writers);
@@ -195,11 +205,6 @@ impl LocalShard {
             None => member == context.me && self.has_base(context),
         };
         self.are_base_holders_gone(context) && !self.list_remaining_replicas(context).any(holds_base)
-    }
-
-    /// Returns whether every copy of a saved value may be gone.
-    pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
-        self.list_remaining_replicas(context).count() < REPLICA_MAJORITY || self.may_have_lost_base(context)
     }
 }
 

@@ -322,37 +322,6 @@ impl LocalShard {
         Certificate { certified: certified.clone(), ancestor: (sequence < log_size).then(prove_ancestor) }
     }
 
-    /// Brings the log as close to the certified seal as possible before the successors are derived.
-    pub fn settle_seal(&mut self, context: &mut Context, succession: &Succession) {
-        let head = succession.certificate.head();
-        self.cancel_fetch(context);
-        if !self.has_head(context, head) {
-            self.remember_tail(context, 0);
-            self.settle_tail(context);
-            if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
-                .contains(&head.counter.sequence)
-            {
-                context.ledger.truncate_tail(&self.shard.id, head.counter.sequence);
-                // If the seal does not extend this log, the successors fetch their base instead.
-                let _ = context.ledger.append_commit(&Arc::new(Commit {
-                    head: head.clone(),
-                    body: CommitBody::Seal(succession.seal.clone()),
-                }));
-            }
-        }
-        let settled = self.get_state(context).settled();
-        if !self.has_head(context, head)
-            && settled.is_some_and(|settled| succession.seal.may_abandon(settled.head.counter))
-        {
-            self.discard_copy(context);
-        }
-        // The seal certifies every earlier head of its term, so a log that lacks the seal still keeps those.
-        let last = self.get_state(context).last_head().filter(|last| last.precedes_in_term(head));
-        if let Some(head) = Some(head).filter(|head| self.has_head(context, head)).or(last).cloned() {
-            context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head, receipts: Vec::new() }));
-        }
-    }
-
     /// Settles the tails that are due, with one batch verification for all their certificates.
     pub fn settle_due_tails<'a>(context: &mut Context, shards: impl Iterator<Item = &'a mut Self>) {
         let (mut due_shards, mut claims) = (Vec::new(), Vec::new());
