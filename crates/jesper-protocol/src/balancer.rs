@@ -17,7 +17,7 @@ use crate::{
 /// A node delegates at most one writer per round, so that it sees the effect before the next one.
 const ROUND_INTERVAL: u64 = 4 * SECOND;
 /// Below this CPU utilization, queueing delays a write less than a handover does.
-const BUSY_CPU_PERCENT: u8 = 65;
+const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
