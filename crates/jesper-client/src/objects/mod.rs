@@ -3,6 +3,7 @@
 //! It keeps no durable state of its own. Nodes see its chunks, manifests and markers as ordinary records.
 
 mod address;
+mod chunk_windows;
 mod cipher;
 mod comparison;
 mod envelope;
@@ -55,6 +56,7 @@ pub struct Client {
     data_keys: Arc<DataKeys>,
     /// The own lab's namespaces that this client has seen. A visibility never changes.
     visibilities: Arc<parking_lot::RwLock<HashMap<String, Visibility>>>,
+    chunk_windows: Arc<chunk_windows::ChunkWindows>,
     /// Bounds the chunk purges of any number of concurrent removals.
     upload_purge_permits: Arc<Semaphore>,
     inline_limit: usize,
@@ -76,6 +78,7 @@ impl Client {
             records,
             data_keys: Arc::new(data_keys),
             visibilities: Arc::default(),
+            chunk_windows: Arc::default(),
             upload_purge_permits: Arc::new(Semaphore::new(remove::MAX_UPLOAD_PURGES_IN_FLIGHT)),
             inline_limit: DEFAULT_INLINE_LIMIT,
         }

@@ -8,6 +8,7 @@ use jesper_types::encode;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::chunk_windows::Direction;
 use super::cipher::{ENCRYPTION_OVERHEAD, Purpose};
 use super::manifest::{ChunkName, ChunkReference, STRIPE_COUNT};
 use super::{CHUNK_BYTES, MAX_CHUNKS_IN_FLIGHT, Metadata, ObjectResult, Upload, UploadId};
@@ -149,7 +150,9 @@ impl Upload {
         let mut name = names.next().expect("there is a stripe");
         let mut failed_shards = Vec::new();
         loop {
-            let error = match records.put(self.chunk_keys.build_chunk_key(name), value.clone()).await {
+            let window = (Direction::Upload, find_shard(name));
+            let put = Box::pin(records.put(self.chunk_keys.build_chunk_key(name), value.clone()));
+            let error = match self.client.chunk_windows.run_transfer(window, value.len(), put).await {
                 Ok(saved) => {
                     return Ok(ChunkReference { name, hash: saved.header.value_hash, size, is_index });
                 }

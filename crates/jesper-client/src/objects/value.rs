@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::chunk_windows::Direction;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
 use super::{Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
@@ -111,8 +112,16 @@ impl Object {
         let upload_id = self.info.upload_id.expect("only a chunked value has a manifest");
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
         let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
-        match self.client.upload_records.get(self.info.owner, &key, options).await?.into_inner().records.pop()
-        {
+        let Client { upload_records, chunk_windows, .. } = &self.client;
+        let window = (Direction::Download, upload_records.find_known_shard(self.info.owner, &key));
+        let get = Box::pin(upload_records.get(self.info.owner, &key, options));
+        // An index chunk has no task of its own, and a caller that stops polling must not occupy the window.
+        let page = if reference.is_index {
+            get.await
+        } else {
+            chunk_windows.run_transfer(window, reference.size as usize, get).await
+        };
+        match page?.into_inner().records.pop() {
             Some(record) if !record.header.is_live => {
                 let (key, version) = (self.info.key().clone(), self.info.header.version);
                 Err(ObjectError::Missing { key, state: MissingState::Purged, version })
