@@ -120,7 +120,9 @@ pub async fn run_closed_loop(
         };
         workers.spawn_on(worker, &runtimes[index / MIN_OPEN_OPERATIONS_PER_RUNTIME % runtimes.len()]);
     }
-    let mut history = Vec::from_iter(workers.join_all().await.into_iter().flatten());
+    let parts = workers.join_all().await;
+    let mut history = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+    history.extend(parts.into_iter().flatten());
     history.sort_by_cached_key(|entry| entry.trace.at_us);
     history
 }

@@ -335,6 +335,13 @@ impl<'a, E: Environment> Submission<'a, E> {
             {
                 self.target = Some(hint)
             }
+            // A writer is usually deposed by the first node in rendezvous order, or by that node's delegate.
+            Answer::Refused(Refusal::OutcomeUnknown(_))
+                if total_count == 0 && self.exchange.calls.is_empty() =>
+            {
+                let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+                self.target = writers.into_iter().find(|&writer| writer != node);
+            }
             _ => self.select_next_target(),
         }
         Ok(())

@@ -6,7 +6,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use jesper_types::*;
 use rand::{Rng, seq::IndexedRandom};
 
-use super::{LocalShard, ancestor_state::store_ancestor_state, resumption::LogEntry, validation::Rejection};
+use super::{
+    LocalShard,
+    ancestor_state::store_ancestor_state,
+    resumption::LogEntry,
+    validation::{Rejection, opens_term},
+};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -100,11 +105,20 @@ impl LocalShard {
             self.catch_up.gap = None;
             return;
         }
-        let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
+        // A replica rejects the previous term's commits once it has promised, so they are not in transit.
+        let opening = self.catch_up.buffer.get(&counter).filter(|commit| opens_term(commit));
+        let new_writer = opening
+            .map(|commit| commit.head.signer.node)
+            .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT));
+        let is_urgent =
+            new_writer.is_some() || self.is_owner(context) || self.is_recovering() || !self.has_base(context);
         let is_due = (is_urgent || context.has_elapsed(noticed_at, GAP_DELAY))
             && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
         if !is_due || self.catch_up.is_fetching() {
             return;
+        }
+        if let Some(source) = new_writer {
+            return self.send_fetch(context, source);
         }
         self.catch_up.gap = None;
         let mut sources = self.list_nodes_ahead_of(last_counter);

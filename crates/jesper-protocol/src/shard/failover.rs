@@ -31,6 +31,8 @@ pub(super) struct Candidate {
     started_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
+    /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
+    fetched_after: Option<Counter>,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
     pub ignores_owner_heads: bool,
 }
@@ -45,6 +47,7 @@ impl Candidate {
             started_at: now,
             sent_at: now,
             fetched_at: 0,
+            fetched_after: None,
             ignores_owner_heads: false,
         }
     }
@@ -281,17 +284,16 @@ impl LocalShard {
 
     /// Fetches from a member whose promise reports a needed head, on a branch with `branch_hash` if that is given.
     fn fetch_promised_head(&mut self, context: &mut Context, branch_hash: Option<Hash>) {
-        let Some(candidate) = self
-            .candidate
-            .as_ref()
-            .filter(|candidate| context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL))
-        else {
+        let last_counter = self.get_last_counter(context);
+        let Some(candidate) = self.candidate.as_ref().filter(|candidate| {
+            last_counter > candidate.fetched_after
+                || context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL)
+        }) else {
             return;
         };
         let is_resuming = !self.resume_requests.is_empty();
         let is_needed = |head: &Signed<Head>| {
-            Some(head.counter) > self.get_last_counter(context)
-                || (is_resuming && !self.has_head(context, head))
+            Some(head.counter) > last_counter || (is_resuming && !self.has_head(context, head))
         };
         let sources = candidate.promises.values().filter(|promise| {
             let is_ignored = candidate.ignores_owner_heads && promise.member.node.lab == context.me.node.lab;
@@ -303,7 +305,7 @@ impl LocalShard {
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
         let Some(source) = self.select_source(context, &sources) else { return };
         if let Some(candidate) = &mut self.candidate {
-            candidate.fetched_at = context.now;
+            (candidate.fetched_at, candidate.fetched_after) = (context.now, last_counter);
         }
         if is_resuming {
             // This node may hold the branch that the replicas do not support.

@@ -13,6 +13,9 @@ use crate::{
 };
 
 const SHARD_COUNT: usize = 16;
+const HANDOVER_COUNT: usize = 8;
+/// The shortest retry interval of a campaign.
+const MAX_HANDOVER_MILLISECONDS: usize = 100;
 
 /// A busy node hands writers to the others, and gets them back when those nodes fail.
 pub fn delegate_writers(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
@@ -71,6 +74,35 @@ pub fn drain_backlog_of_hot_key(simulation: &mut Simulation, Roles { writers, ..
     }
     let duration = simulation.scheduler.now - started_at;
     ensure!(duration < 500 * MILLISECOND, Robustness, "the backlog took {duration} µs of simulated time");
+    simulation.finish_run()
+}
+
+/// Commits are in transit when the members promise, so their heads differ. No timer may be needed to resolve that.
+pub fn hand_over_under_load(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    for _ in 0..HANDOVER_COUNT {
+        simulation.crash_node(writers[0], true);
+        simulation.require_put()?;
+        simulation.start_node(writers[0])?;
+        let (first_index, mut remaining_count) = (simulation.history.len(), MAX_HANDOVER_MILLISECONDS);
+        while remaining_count > 0 {
+            let index = simulation.history.len();
+            ensure!(index < first_index + 10_000, Robustness, "the preferred writer did not take over");
+            let action = simulation.create_put_action(create_key(index % simulation.config.key_count));
+            simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+            simulation.run_for(MILLISECOND)?;
+            remaining_count -= count_shards(simulation, writers[0], ShardRole::Writer);
+        }
+        for index in first_index..simulation.history.len() {
+            // One call starts per millisecond.
+            let latency = simulation.wait_for_call(index)?.end_index - index;
+            ensure!(
+                latency < MAX_HANDOVER_MILLISECONDS,
+                Robustness,
+                "a put took at least {latency} ms of simulated time"
+            );
+        }
+        simulation.run_for(SECOND)?;
+    }
     simulation.finish_run()
 }
 

@@ -67,6 +67,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::read_from_replaced_replicas,
     balancing::delegate_writers,
     balancing::drain_backlog_of_hot_key,
+    balancing::hand_over_under_load,
     balancing::move_replicas_to_new_node,
     losses::retire_three_replicas,
     losses::retire_four_replicas,

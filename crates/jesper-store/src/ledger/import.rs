@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_tree::{Hash, Leaf, Proof, ProvedEntry, Root, verify_proof};
+use jesper_tree::{Forest, Hash, Leaf, Proof, ProvedEntry, Root, verify_proof};
 use jesper_types::wire::Record;
 use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
 
@@ -25,8 +25,8 @@ pub(super) struct Import {
     scope: TransferScope,
     /// The shard's settled tree, which the import extends.
     base_root: Root,
-    /// The proved entries whose chains have not been started.
-    proved_entries: VecDeque<ProvedEntry>,
+    /// The proved entries whose chains have not been started, with their keys' leaves under `base_root`.
+    proved_entries: VecDeque<(ProvedEntry, Option<Leaf>)>,
     chain: Option<Chain>,
     /// The leaves that the current page adds to `imported.root`.
     updates: Vec<(Vec<u8>, Leaf)>,
@@ -142,7 +142,7 @@ impl Ledger {
         self.store_head_hashes(&mut import.imported, &page.head_hashes)?;
         for item in page.items {
             match item {
-                TransferItem::Proof(proof) => import.accept_proof(&proof)?,
+                TransferItem::Proof(proof) => import.accept_proof(&self.forest, &proof)?,
                 TransferItem::Link(record) => self.accept_link(import, record)?,
             }
         }
@@ -183,10 +183,11 @@ impl Ledger {
         let mut chain = match import.chain.take() {
             Some(chain) => chain,
             None => {
-                let entry = import.proved_entries.pop_front().ok_or(ImportError::UnexpectedRecord)?;
+                let (entry, base_leaf) =
+                    import.proved_entries.pop_front().ok_or(ImportError::UnexpectedRecord)?;
                 Chain {
                     latest: header.clone(),
-                    base_leaf: self.forest.get(import.base_root, &entry.key),
+                    base_leaf,
                     next_digest: Some(entry.digest),
                     links: Vec::with_capacity(1),
                     referrer: Referrer::Leaf(entry),
@@ -290,14 +291,16 @@ impl Ledger {
 }
 
 impl Import {
-    fn accept_proof(&mut self, proof: &Proof) -> Result<(), ImportError> {
+    fn accept_proof(&mut self, forest: &Forest, proof: &Proof) -> Result<(), ImportError> {
         let is_expected = self.chain.is_none() && self.proved_entries.is_empty();
         let query = self.scope.take_query().filter(|_| is_expected).ok_or(ImportError::Incomplete)?;
         let proved = verify_proof(&self.tree_root, &query, proof)?;
         if let Some(last) = proved.entries().last() {
             self.scope.resume_after(&last.key);
         }
-        self.proved_entries = proved.into_entries().into();
+        let keys = Vec::from_iter(proved.entries().iter().map(|entry| &entry.key));
+        let base_leaves = forest.get_many(self.base_root, &keys);
+        self.proved_entries = proved.into_entries().into_iter().zip(base_leaves).collect();
         Ok(())
     }
 }

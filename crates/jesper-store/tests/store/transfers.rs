@@ -1,6 +1,10 @@
 //! State transfer between honest nodes, and from a lying one.
 
-use jesper_store::{ImportError, ReadError, TransferItem, TransferPage};
+use std::sync::Arc;
+
+use jesper_store::{
+    ImportError, Ledger, MAX_ITEMS_PER_PAGE, ReadError, StoreConfig, TransferItem, TransferPage,
+};
 use jesper_types::wire::Record;
 use jesper_types::{Operation, REQUEST_ID_RETENTION_US, ShardId};
 
@@ -140,4 +144,17 @@ fn each_forged_transfer_is_refused_and_leaves_nothing_behind() {
     assert!(sum_data_bytes(&learner.disk) < 8 << 10);
     assert_eq!(learner.ledger.get_statistics().index_bytes, 0);
     assert!(learner.import(&shard_id, &target, &pages).unwrap());
+}
+
+#[test]
+fn a_page_of_small_records_ends_at_the_item_limit() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    source.commit(
+        &shard_id,
+        (0..MAX_ITEMS_PER_PAGE).map(|index| create_put(&index.to_string(), "x")).collect(),
+    );
+    source.run_for_seconds(2);
+    source.ledger = Ledger::open(Arc::new(source.disk.clone()), StoreConfig::default()).unwrap();
+    let (_, pages) = source.export_to(&TestNode::with_shard(true).0, &shard_id);
+    assert_eq!((pages.len(), pages[0].items.len()), (2, MAX_ITEMS_PER_PAGE));
 }
