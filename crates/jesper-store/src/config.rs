@@ -18,7 +18,7 @@ pub struct StoreConfig {
     pub checkpoint_interval_bytes: u64,
     /// Less garbage than this triggers no checkpoint, and only cheap compactions.
     pub tolerated_garbage_bytes: u64,
-    /// Above this log growth, only cheap compactions run, unless space is short.
+    /// Above this log growth, checkpoints are rarer and only cheap compactions run, unless space is short.
     pub busy_bytes_per_second: u64,
     /// The least time from a purge or another release of space to the checkpoint that reclaims it.
     pub reclaim_delay: Duration,

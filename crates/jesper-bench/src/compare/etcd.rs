@@ -1,7 +1,7 @@
 //! A five-member etcd cluster on loopback, and a client for the two gRPC calls that the comparison needs.
 //!
 //! etcd gets its fastest settings that keep fsync: no TLS, requests straight to the leader over several
-//! connections, and reads spread over all members.
+//! connections, rare garbage collections, and reads spread over all members.
 
 use std::net::TcpListener;
 use std::path::Path;
@@ -21,6 +21,8 @@ use crate::value::{ValueHasher, ValueReader};
 const MEMBER_COUNT: usize = 5;
 const CONNECTIONS_PER_MEMBER: usize = 8;
 const BACKEND_QUOTA_BYTES: u64 = 8 << 30;
+/// With Go's default of 100, etcd serves a fifth fewer ranges.
+const HEAP_GROWTH_PERCENT: &str = "800";
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Dropping it kills the members.
@@ -51,6 +53,7 @@ impl EtcdCluster {
                 format!("--initial-cluster={}", peers.join(",")),
                 format!("--quota-backend-bytes={BACKEND_QUOTA_BYTES}"),
             ]);
+            command.env("GOGC", HEAP_GROWTH_PERCENT);
             let member = command.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn();
             cluster.members.push(member.with_context(|| {
                 format!("cannot start {}; install etcd or pass --etcd", executable.display())

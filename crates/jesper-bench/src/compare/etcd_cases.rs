@@ -255,7 +255,7 @@ fn verify_answers(history: &[HistoryLine], hashes: &mut BTreeMap<String, Option<
 impl Case {
     fn list_concurrency_levels(self) -> &'static [usize] {
         match self {
-            Self::SmallPut => &[1024, 4096, 16_384],
+            Self::SmallPut => &[1024, 4096],
             Self::Get => &[512, 2048],
             Self::LargePut => &[64, 256],
             Self::Range => &[64, 256, 1024],

@@ -20,6 +20,8 @@ const MAX_STEP_TIME: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(3);
 /// The log counts as busy for this long after a tick in which it grew by `busy_bytes_per_second`.
 const BUSY_DURATION: Duration = Duration::from_secs(10);
+/// Multiplies the minimum thresholds of a checkpoint while the log is busy.
+const BUSY_THRESHOLD_FACTOR: u64 = 4;
 /// A checkpoint is due when the log has grown by this multiple of the last one's size.
 pub const LOG_BYTES_PER_CHECKPOINT_BYTE: u64 = 3;
 /// Limits the average write rate of the checkpoints that only reclaim space.
@@ -75,10 +77,6 @@ enum Task {
 impl Background {
     pub fn new(last_checkpoint: CheckpointInfo, random: u64) -> Self {
         Self { last_checkpoint, jitter_percent: random % MAX_JITTER_PERCENT, ..Self::default() }
-    }
-
-    fn apply_jitter(&self, threshold: u64) -> u64 {
-        threshold - threshold / 100 * self.jitter_percent
     }
 }
 
@@ -173,10 +171,7 @@ impl Ledger {
 
     /// Compaction goes first: its work is finite until the next checkpoint, and it frees space for that.
     fn start_task(&mut self) -> Option<Task> {
-        // Copying mostly live segments would double the disk traffic, so it waits while there is ample space.
-        let is_busy =
-            self.background.uptime < self.background.busy_until && self.has_space(self.disk_bytes() / 2);
-        if let Some(compaction) = self.log.start_compaction(is_busy) {
+        if let Some(compaction) = self.log.start_compaction(self.is_busy()) {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
@@ -208,13 +203,21 @@ impl Ledger {
         None
     }
 
+    /// Returns whether disk bandwidth is scarcer than space, so that reclaiming should wait.
+    fn is_busy(&self) -> bool {
+        self.background.uptime < self.background.busy_until && self.has_space(self.disk_bytes() / 2)
+    }
+
+    fn scale_threshold(&self, byte_count: u64) -> u64 {
+        let jittered = byte_count - byte_count / 100 * self.background.jitter_percent;
+        if self.is_busy() { jittered.saturating_mul(BUSY_THRESHOLD_FACTOR) } else { jittered }
+    }
+
     fn has_reclaimable_garbage(&self) -> bool {
         let garbage = self.log.pending_garbage();
         let config = self.log.config();
         let tolerated_bytes = if self.has_space(config.segment_bytes) {
-            self.background
-                .apply_jitter(config.tolerated_garbage_bytes)
-                .max(self.disk_bytes() / RECLAIM_DISK_DIVISOR)
+            self.scale_threshold(config.tolerated_garbage_bytes).max(self.disk_bytes() / RECLAIM_DISK_DIVISOR)
         } else {
             config.segment_bytes / RECLAIM_SEGMENT_DIVISOR
         };
@@ -226,8 +229,7 @@ impl Ledger {
     fn is_checkpoint_due(&self) -> bool {
         let (config, last) = (self.log.config(), self.background.last_checkpoint);
         let interval_bytes = self
-            .background
-            .apply_jitter(config.checkpoint_interval_bytes)
+            .scale_threshold(config.checkpoint_interval_bytes)
             .max(last.byte_count * LOG_BYTES_PER_CHECKPOINT_BYTE);
         let delay =
             config.reclaim_delay + Duration::from_millis(last.byte_count / RECLAIM_BYTES_PER_MILLISECOND);
