@@ -1,6 +1,6 @@
 """Times the commands on small and large new inputs, and checks their results.
 
-Each suite gets a new pool. `jesper-bench` must lie beside the binary, and $TMPDIR needs room for 10 times --mib.
+Each suite gets a new pool. `jesper-bench` must lie beside the binary, and $TMPDIR needs room for 12 times --mib.
 """
 
 import argparse
@@ -74,11 +74,19 @@ def measure_small_inputs(runner: Runner, _: argparse.Namespace) -> None:
         rm lab-00:data/key
         rm --purge lab-00:data/key
         gc
+        job submit --name first --wrap 'echo result' --wait
+        job status first
+        job results first
+        job logs first
+        job delete first
         status
         tier --recount
         evidence list
         node list
         pool labs
+        lab create applicant --lab-dir applicant
+        node add n1 --address 127.0.0.1:7400 --lab-dir applicant
+        pool admit applicant/lab.toml -o admission.toml --lab-dir pool/lab-00
         user add alice --lab-dir pool/lab-00
         user revoke alice --lab-dir pool/lab-00
     """
@@ -106,11 +114,13 @@ def measure_huge_file(runner: Runner, arguments: argparse.Namespace) -> None:
 def measure_directory(runner: Runner, name: str, file_count: int) -> None:
     runner.measure_command(f"sync {name} lab-00:data/{name}", f"({file_count} new)")
     runner.measure_command(f"sync {name} lab-00:data/{name}", "(unchanged)")
+    runner.measure_command(f"sync {name} lab-00:data/{name} --checksum")
     runner.measure_command(f"sync lab-00:data/{name} copy")
     runner.compare_paths(name, "copy")
     runner.measure_command(f"snapshot create {name}")
-    runner.measure_command(f"snapshot export {name} -o export")
-    runner.measure_command("snapshot verify export --pool pool/pool.toml")
+    runner.measure_command(f"snapshot export {name} -o export --include-keys")
+    runner.measure_command("snapshot verify export --pool pool/pool.toml --extract extracted")
+    runner.compare_paths(name, f"extracted/data/{name}")
     runner.measure_command(f"rm -r --purge lab-00:data/{name}", line_count=file_count)
 
 
@@ -122,6 +132,8 @@ def measure_many_keys(runner: Runner, arguments: argparse.Namespace) -> None:
         (runner.directory / f"keys/{index}").symlink_to("0")
     runner.measure_command("sync keys lab-00:data/keys", f"({key_count} new)")
     runner.measure_command("ls lab-00:data/", line_count=key_count)
+    runner.measure_command("ls lab-00:data/ --proof proof", line_count=key_count)
+    runner.measure_command("verify proof --pool pool/pool.toml")
     runner.measure_command("snapshot create keys")
     runner.measure_command("ls lab-00:data/ --snapshot keys", line_count=key_count)
     runner.measure_command("get lab-00:data/keys/7/0/0 --snapshot keys -o copy")

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -41,8 +42,10 @@ class Pool:
 @contextlib.contextmanager
 def start_pool(binary: Path, directory: Path) -> Iterator[Pool]:
     """Yields a pool with the default layout and the private namespace `data`."""
+    # The nodes are detached, so SIGTERM must unwind to the clean-up below.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     pool = Pool(binary.resolve(), directory)
-    pool.run_command("dev", "up", "--dir", directory, "--detach")
+    pool.run_command("dev", "up", "--dir", directory, "--allow-native", "--detach")
     try:
         pool.run_command("namespace", "create", "data")
         yield pool
