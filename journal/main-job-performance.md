@@ -19,9 +19,9 @@ work of 120 nodes. With 2,000 shards most commits hold one update, so the target
 ## Transport
 
 Sockets run on the core's thread. A frame is encoded straight into its link's buffer, a round's frames leave in one
-system call per link, and all connections of a thread share one 256 KiB read buffer. No alternative was measured.
+system call per link, and all connections of a thread share one 256 KiB read buffer.
 
-## Changes
+## First changes
 
 `run peak --labs 60 --rate 15000 --duration 5s --value-size 1024`, one run each, on a VM whose vCPUs waited for the host
 about half as long as they ran. Put p99 ranged from 118 to 892 ms with no pattern, so only CPU is listed, and
@@ -57,9 +57,36 @@ The profile had suggested a larger gain.
 - **Seven runs were lost to the generator's limit of 20,000 open files.** They looked like a collapse of the pool. The
   setup now closes its connections before the load.
 
-## Remaining gaps
+## Second profile: cold caches
 
-The profile is flat: signature verification takes about 9% of the machine, allocation 5%, hashing 4%, copies 3%, and
-the kernel over a quarter. The disk saturates first, at about 1 GB/s for under 200 MB/s of replicated values. Prewritten
-zeros and whole-page writes are the suspects. A range reads each header and each value with its own system call, and a
-writer encodes a large commit once per replica.
+With frame pointers, at 20,000 updates a second, the 120 core threads took 16 cores: sockets and TLS 6.0 (half of it in
+the kernel), replaying commits 2.7, signatures of heads and receipts 1.6, serving reads 1.6, timers 0.9. No function had
+more than 7%. Each round starts with cold caches and touches about 40 of 300 connections, so a message cost 37 µs
+and not the 8 µs of a warm loopback benchmark. The number of messages matters, and it follows the number of commits.
+
+The machine was shared during these measurements. Gains are cores of the profile, or come from running the variants on
+different nodes of one pool in the same run, which cancels the noise.
+
+| Change | Own gain | Kept |
+|---|---|---|
+| Commit short queues every fourth round, all shards together | See the last section | yes |
+| Queues of 32 or more writes skip that wait | Without it the busiest shard's median was 60 ms above the others', probably because a 500 KB commit needs several rounds to cross a socket. With it the owners' p99 were equal | yes |
+| Settle every 10 s instead of 2 s, in one batch for all shards | 0.61 cores at 20,000 a second before, 0.27 at 30,000 after | yes |
+| Decrypt records in the shared read buffer | TLS 1.2 cores at 20,000 a second before, 0.6 at 30,000 after | yes |
+| Work receipts join the heads' signature batch | They took 0.4 cores; not measured afterwards | yes |
+| A replica with hot reads requests the certificate with its receipt | One packet and one hop fewer by construction; not measured | yes |
+| jemalloc instead of mimalloc, whose free lists were 6% of the profile, all cache misses | 5% and 4% of the core threads in two runs | yes |
+| Thin LTO and one codegen unit | 1%, 8% and 11% in three runs, including about 1% for frame pointers | yes |
+| Huge pages for the whole heap | 0% to 9% in five runs | no: it costs each thread 2 MB, also in idle nodes and short commands |
+| Pinning each node to a core; `SCHED_BATCH` | none | no |
+
+Considered and not built:
+
+- **One replica set for all shards of a writer.** It would cut messages and signatures about five times, but a node would
+  then hold about five groups instead of 40 shards, which ruins balance and parallel repair.
+- **Sending a commit to three replicas first.** One slow replica would then set the latency.
+- **No values on the writer's disk.** The owner's vote could then report a head whose values no reachable node has.
+
+Wrong guesses: we first dismissed the allocators, because a checkpoint in one profile hid the difference. We also took
+the growing put latency at 35,000 a second for a lack of CPU. The same run on tmpfs showed that it was the disk:
+compaction rewrote every segment, because a writer's freed values are a sixth of the log (`storage.md`).
