@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     pub verifier: Arc<Verifier>,
     pub membership: Arc<Membership>,
+    /// Per writer, when its last large commit arrived.
+    pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
     pub ledger: Ledger,
     pub liveness: Liveness,
@@ -86,6 +88,7 @@ impl Context {
             rng: ChaCha8Rng::from_seed(seed),
             verifier: Arc::new(Verifier::new(membership.pool_id())),
             directory: Directory::new(&membership),
+            large_commit_times: Default::default(),
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             membership,
             ledger,

@@ -16,11 +16,16 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     gossip::Gossip,
-    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
+    message::{BULK_COMMIT_BYTES, FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
 };
 
 /// A gap is usually a commit that is still in transit.
 const GAP_DELAY: u64 = 150 * MILLISECOND;
+/// The same while the writer's large commits keep arriving. Other messages overtake those, and a fetch
+/// would only send the same values to a node that is already behind (journal/storage.md).
+const BULK_GAP_DELAY: u64 = 3 * SECOND;
+const LARGE_COMMIT_BYTES: usize = 64 << 10;
+const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
 const FETCH_TIMEOUT: u64 = 2 * SECOND;
 const PAGE_TIMEOUT: u64 = 10 * SECOND;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -64,6 +69,12 @@ impl LocalShard {
     pub(super) fn note_gap(&mut self, context: &Context, counter: Counter) {
         if Some(counter) > self.get_last_counter(context) {
             self.catch_up.gap.get_or_insert((counter, context.now));
+        }
+    }
+
+    pub(super) fn note_commit_arrival(&self, context: &mut Context, commit: &Commit) {
+        if count_value_bytes(commit) > LARGE_COMMIT_BYTES {
+            context.large_commit_times.insert(commit.head.signer.node, context.now);
         }
     }
 
@@ -112,7 +123,7 @@ impl LocalShard {
             .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT));
         let is_urgent =
             new_writer.is_some() || self.is_owner(context) || self.is_recovering() || !self.has_base(context);
-        let is_due = (is_urgent || context.has_elapsed(noticed_at, GAP_DELAY))
+        let is_due = (is_urgent || context.has_elapsed(noticed_at, self.get_gap_delay(context)))
             && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
         if !is_due || self.catch_up.is_fetching() {
             return;
@@ -138,6 +149,15 @@ impl LocalShard {
         if let Some(source) = self.select_source(context, &sources) {
             self.send_fetch(context, source);
         }
+    }
+
+    fn get_gap_delay(&self, context: &Context) -> u64 {
+        let writer = self.get_state(context).last_head().map(|head| head.signer.node);
+        let arrived_at = writer.and_then(|writer| context.large_commit_times.get(&writer));
+        // A lane preserves order, so a buffered large commit shows that no earlier one is in transit.
+        let is_in_transit = arrived_at.is_some_and(|&time| !context.has_elapsed(time, BULK_IDLE_TIMEOUT))
+            && self.catch_up.buffer.values().all(|commit| count_value_bytes(commit) <= BULK_COMMIT_BYTES);
+        if is_in_transit { BULK_GAP_DELAY } else { GAP_DELAY }
     }
 
     /// Prefers a node of this lab, which saves wide-area round trips, unless a fetch has just failed.

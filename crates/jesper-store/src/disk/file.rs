@@ -107,9 +107,9 @@ impl DiskFile for File {
         self.sync_data()
     }
 
-    fn preallocate(&self, offsets: Range<u64>) {
+    fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
         let length = offsets.end - offsets.start;
-        let _ = rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), offsets.start, length);
+        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), offsets.start, length)?)
     }
 
     #[cfg(target_os = "linux")]

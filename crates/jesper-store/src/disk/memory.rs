@@ -297,12 +297,14 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn preallocate(&self, offsets: Range<u64>) {
-        let available_bytes = self.disk.get_available_bytes().unwrap_or(0);
+    fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
+        let available_bytes = self.disk.get_available_bytes()?;
         let bytes = &mut self.inode.lock().bytes;
-        if offsets.end.checked_sub(bytes.len() as u64).is_some_and(|added| added <= available_bytes) {
-            bytes.resize(offsets.end as usize, 0);
+        if offsets.end.saturating_sub(bytes.len() as u64) > available_bytes {
+            return Err(ErrorKind::StorageFull.into());
         }
+        bytes.resize(bytes.len().max(offsets.end as usize), 0);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -36,8 +36,8 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn truncate(&self, length: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Allocates the blocks of `offsets`, which read as zeros. It is only a hint, and may do nothing.
-    fn preallocate(&self, offsets: Range<u64>);
+    /// Allocates the missing blocks of `offsets`, which read as zeros. Not every file system supports it.
+    fn preallocate(&self, offsets: Range<u64>) -> io::Result<()>;
     /// Writes the dirty pages to the device, which shortens a later `sync`. Nothing becomes durable.
     fn write_back(&self) -> io::Result<()> {
         Ok(())

@@ -100,8 +100,7 @@ impl SegmentAppend {
         if has_reserve_file && active_file.as_ref().is_err_and(is_out_of_space) {
             has_reserve_file = false;
             // Allocating all of the reserve at once keeps it from the process that filled the disk.
-            let length = self.active_file.as_ref().map_or(0, |active| active.length);
-            self.allocated_length = self.allocated_length.max(Some(length + self.reserve_bytes));
+            self.allocated_length = Some(self.zeros.start.max(self.offset + self.reserve_bytes));
             if disk.remove_file(RESERVE_FILE).is_ok() {
                 active_file = self.write_entries(disk);
             }
@@ -120,8 +119,8 @@ impl SegmentAppend {
         };
         let file = &*active.file;
         if let Some(length) = self.allocated_length {
-            file.preallocate(active.length..length);
-            active.length = length;
+            let is_allocated = file.preallocate(self.offset..length).is_ok();
+            active.length = active.length.max(self.zeros.end).max(if is_allocated { length } else { 0 });
         }
         file.write_at(&self.bytes, self.offset)?;
         for offset in self.zeros.clone().step_by(ZERO_PAGE.len()) {

@@ -49,6 +49,10 @@ impl SegmentLog {
     }
 }
 
+/// On a file system that cannot preallocate, the file stays empty.
 pub(super) fn create_reserve_file(disk: &dyn Disk, byte_count: u64) -> io::Result<()> {
-    disk.create_file(RESERVE_FILE).map(|file| file.preallocate(0..byte_count))
+    match disk.create_file(RESERVE_FILE)?.preallocate(0..byte_count) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+        result => result,
+    }
 }
