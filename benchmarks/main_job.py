@@ -20,7 +20,7 @@ def main() -> None:
     parser.add_argument("--workload", default="peak")
     parser.add_argument("--shards", type=int, default=2000)
     parser.add_argument("--preload", type=int, default=2_000_000)
-    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--seconds", type=int, default=45)
     options, bench_options = parser.parse_known_args()
     for rate in options.rates:
         command = [options.binary, "--json", "run", options.workload, "--labs=60", "--value-size=1024"]
@@ -40,9 +40,10 @@ def format_report(report: Report) -> str:
         if name != "delete"
     )
     cpu_times = "+".join(f"{report[side]['cpu_seconds'] * 1e6 / saved_count:.0f}" for side in ("nodes", "clients"))
+    commit_count = report["nodes"]["background"]["signed_commits"]
     return (
         f"saved {saved_count / report['duration_seconds']:.0f}/s, {refused_count} refused; "
-        f"p50/p99 ms: {latencies}; CPU {cpu_times} µs per update"
+        f"p50/p99 ms: {latencies}; CPU {cpu_times} µs per update; {saved_count / commit_count:.2f} updates per commit"
     )
 
 

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::check::Violation;
 use crate::trace::{Action, HistoryLine, Status};
 
-/// The metrics that show which background work ran during a measurement.
-pub const BACKGROUND_COUNTERS: [&str; 5] =
-    ["certified_seals", "started_terms", "transferred_bytes", "checkpoints", "compactions"];
+/// The metrics that show how many commits and which background work ran during a measurement.
+pub const BACKGROUND_COUNTERS: [&str; 6] =
+    ["signed_commits", "certified_seals", "started_terms", "transferred_bytes", "checkpoints", "compactions"];
 
 const MAX_REPORTED_VIOLATIONS: usize = 100;
 const MAX_ERROR_EXAMPLES: usize = 3;
