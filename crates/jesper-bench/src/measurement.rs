@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use jesper_jobs::{TallyReport, recount_receipts};
 
 use crate::check::{Promise, Violation};
@@ -17,6 +18,8 @@ use crate::trace::{Action, HistoryLine, TraceLine};
 /// The time that the pool gets after the load to serve every shard again.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 pub const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// With a requested start, the first sample of the resource use begins this much earlier, and never delays the load.
+const SAMPLING_LEAD_US: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Pacing {
@@ -26,6 +29,15 @@ pub struct Pacing {
     /// Run in a closed loop with N open operations, ignoring the scheduled times
     #[arg(long, value_name = "N")]
     pub concurrency: Option<std::num::NonZeroU16>,
+    /// The start if there is no `start_at`, in Unix microseconds.
+    #[arg(skip)]
+    pub warmup_end_us: Option<u64>,
+}
+
+impl Pacing {
+    pub fn get_requested_start_us(&self) -> Option<u64> {
+        self.start_at.map(|seconds| seconds.saturating_mul(1_000_000)).or(self.warmup_end_us)
+    }
 }
 
 pub struct Measurement {
@@ -41,13 +53,18 @@ pub async fn measure_trace(
     pacing: Pacing,
 ) -> Measurement {
     let pool = &executor.pool;
-    let requested_start_us = pacing.start_at.map(|seconds| seconds.saturating_mul(1_000_000));
-    tokio::time::sleep(Duration::from_micros(requested_start_us.unwrap_or(0).saturating_sub(get_time_us())))
-        .await;
-    let first_usage = pool.sample_usage();
-    let mut last_usage = first_usage.clone();
+    let requested_start_us = pacing.get_requested_start_us();
+    sleep_until(requested_start_us.unwrap_or(0).saturating_sub(SAMPLING_LEAD_US)).await;
+    let sampled_pool = pool.clone();
+    let first_usage = tokio::task::spawn_blocking(move || sampled_pool.sample_usage());
+    let first_usage = first_usage.map(|usage| usage.expect("sampling does not panic")).shared();
+    if requested_start_us.is_none() {
+        first_usage.clone().await;
+    }
+    let mut last_usage = Default::default();
     let start_us = requested_start_us.unwrap_or_else(get_time_us);
     let load = async {
+        sleep_until(start_us).await;
         let history = match pacing.concurrency {
             Some(concurrency) => run_closed_loop(executor, trace, concurrency.get().into()).await,
             None => run_open_loop(executor, assignment, trace, start_us).await,
@@ -56,6 +73,7 @@ pub async fn measure_trace(
         history
     };
     let history = executor.forks.measure_evidence(load).await;
+    let first_usage = first_usage.await;
     let finish_us = history.iter().map(|entry| entry.finished_us).max().unwrap_or(start_us);
     let report = Report {
         duration_seconds: finish_us.saturating_sub(start_us).max(1) as f64 / 1e6,
@@ -109,6 +127,10 @@ impl TaskAudit {
                 .collect(),
         );
     }
+}
+
+async fn sleep_until(time_us: u64) {
+    tokio::time::sleep(Duration::from_micros(time_us.saturating_sub(get_time_us()))).await;
 }
 
 /// `gains` holds the new work receipts by the worker's lab index. With unread shards they are lower bounds.

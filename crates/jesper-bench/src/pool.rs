@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::resources::{SENT_BYTES_COUNTER, UsageSamples, fetch_counters};
+use crate::resources::{SENT_BYTES_COUNTER, UsageSamples};
 use crate::threads::{ClientThreads, ThreadAssignment, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
@@ -215,11 +215,8 @@ impl Pool {
 
     fn sample_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a DevNode>) -> UsageSamples {
         let mut samples = self.node_usage.lock();
-        for node in nodes {
-            if let Some(pid) = node.find_pid() {
-                samples.sample_process(pid, || fetch_counters(node.metrics_address?));
-            }
-        }
+        let running = nodes.into_iter().filter_map(|node| Some((node.find_pid()?, node.metrics_address)));
+        samples.sample_nodes(&Vec::from_iter(running));
         samples.clone()
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::report::{BACKGROUND_COUNTERS, Merge, ResourceUsage};
 
+const MAX_SAMPLING_THREADS: usize = 64;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
 pub const SENT_BYTES_COUNTER: &str = "network_sent_bytes";
 
@@ -22,6 +23,26 @@ impl UsageSamples {
         let mut samples = Self::default();
         pids.into_iter().for_each(|pid| samples.sample_process(pid, || None));
         samples
+    }
+
+    /// Samples each process with its metrics address. A busy node answers slowly, so they are asked in parallel.
+    pub fn sample_nodes(&mut self, nodes: &[(u32, Option<SocketAddr>)]) {
+        let sample_chunk = |chunk: &[(u32, Option<SocketAddr>)]| {
+            let mut samples = Self::default();
+            for &(pid, address) in chunk {
+                samples.0.extend(self.0.get(&pid).map(|usage| (pid, usage.clone())));
+                samples.sample_process(pid, || fetch_counters(address?));
+            }
+            samples.0
+        };
+        let samples = std::thread::scope(|scope| {
+            let chunks = nodes.chunks(nodes.len() / MAX_SAMPLING_THREADS + 1);
+            let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || sample_chunk(chunk))));
+            Vec::from_iter(
+                threads.into_iter().flat_map(|thread| thread.join().expect("sampling does not panic")),
+            )
+        });
+        self.0.extend(samples);
     }
 
     /// A process that has ended keeps its last sample.
@@ -64,7 +85,7 @@ impl UsageSamples {
 }
 
 /// Reads a node's counters from its metrics.
-pub fn fetch_counters(metrics_address: SocketAddr) -> Option<Counters> {
+fn fetch_counters(metrics_address: SocketAddr) -> Option<Counters> {
     let mut socket = TcpStream::connect_timeout(&metrics_address, METRICS_TIMEOUT).ok()?;
     socket.set_read_timeout(Some(METRICS_TIMEOUT)).ok()?;
     socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;

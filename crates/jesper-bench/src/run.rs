@@ -41,7 +41,7 @@ pub struct RunArguments {
     /// Do not write the --preload records, because an earlier run on this pool has
     #[arg(long, requires = "directory")]
     skip_preload: bool,
-    /// First connect to every node and run a third of the load for this time, checked but not reported
+    /// First connect to every node and ramp the load up for this time, checked but not reported
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     warmup: Option<std::time::Duration>,
     /// The first lab is offered this many more updates per second during the second half of the load
@@ -128,26 +128,27 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
     let burst =
         arguments.burst.map(|rate| Burst::new(&pool, &arguments.pool, &workload, rate)).transpose()?;
-    if let Some(duration) = arguments.warmup {
+    if arguments.warmup.is_some() {
         pool.connect_readers(&assignment).await?;
-        history.extend(
-            run_open_loop(&executor, &assignment, workload.generate_warmup(duration), get_time_us()).await,
-        );
     }
-    if let Some(start_at) = arguments.pacing.start_at {
-        ensure!(
-            start_at > get_time_us() / 1_000_000,
-            "--start-at {start_at} passed before this part was ready"
-        );
-    }
-    let start_us =
-        arguments.pacing.start_at.map_or_else(get_time_us, |seconds| seconds.saturating_mul(1_000_000));
-    let (Measurement { history: measured, mut report, .. }, burst_history) = tokio::join!(
-        measure_trace(&executor, &assignment, workload.generate_trace(), arguments.pacing),
+    let warmup = arguments.warmup.unwrap_or_default();
+    let ready_us = get_time_us() + warmup.as_micros() as u64;
+    let pacing = Pacing { warmup_end_us: arguments.warmup.and(Some(ready_us)), ..arguments.pacing };
+    let start_us = pacing.get_requested_start_us().unwrap_or(ready_us);
+    ensure!(start_us >= ready_us, "--start-at {} passed before this part was ready", start_us / 1_000_000);
+    // The measurement follows the warm-up without a pause, in which the nodes would stop batching.
+    let (warmup_history, Measurement { history: measured, mut report, .. }, burst_history) = tokio::join!(
+        run_open_loop(
+            &executor,
+            &assignment,
+            workload.generate_warmup(warmup),
+            start_us - warmup.as_micros() as u64
+        ),
+        measure_trace(&executor, &assignment, workload.generate_trace(), pacing),
         OptionFuture::from(burst.as_ref().map(|burst| burst.run(start_us))).map(Option::unwrap_or_default),
     );
     report.burst = summarize_burst(&measured, &burst_history, arguments.pool.timeout.as_micros() as u64);
-    history.extend(measured.into_iter().chain(burst_history));
+    history.extend(warmup_history.into_iter().chain(measured).chain(burst_history));
     if is_whole {
         let ranges = list_shard_ranges(&workload, arguments.shards.unwrap_or(1));
         report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);

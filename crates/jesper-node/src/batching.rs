@@ -19,7 +19,7 @@ const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
 const INTERVAL_OFFSET: Duration = Duration::from_millis(1);
 /// A write waits for up to [`ROUNDS_PER_COMMIT`] rounds at the writer, and for up to three more until it is saved.
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+pub const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 /// A commit costs ten messages whatever its size, and only writes wait for it. The half absorbs jitter.
 pub const ROUNDS_PER_COMMIT: f64 = 3.5;
 /// The allowed interval rises from zero to its maximum between these event rates per second.

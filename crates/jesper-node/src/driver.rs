@@ -12,7 +12,7 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
-use crate::batching::{BatchPacer, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
+use crate::batching::{BatchPacer, MAX_ROUND_INTERVAL, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
 use crate::inbox::{Event, Inbox};
@@ -97,13 +97,14 @@ impl<I: Interceptor> Driver<I> {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
             self.core.set_commit_interval(round_interval.mul_f64(ROUNDS_PER_COMMIT));
+            self.admission.set_contention(round_interval.div_duration_f64(MAX_ROUND_INTERVAL));
             if self.is_handover_finished() {
                 run_ready_tasks().await;
                 return Ok(());
             }
             if self.admission.has_backlog() {
-                run_ready_tasks().await;
-                tokio::task::yield_now().await;
+                let interval = if self.admission.is_throttling() { round_interval } else { Duration::ZERO };
+                gather_input(&self.endpoint, round_started_at + interval).await;
                 continue;
             }
             if !round_interval.is_zero() {

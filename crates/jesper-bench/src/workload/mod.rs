@@ -121,10 +121,18 @@ impl Workload {
         generator
     }
 
-    /// Returns other operations of the same mix, at a third of the rate and without forks or faults.
+    /// Returns other operations of the same mix, without forks or faults. Their rate rises linearly during
+    /// the first half of `duration`, and is the full rate during the second.
     pub fn generate_warmup(&self, duration: Duration) -> impl Iterator<Item = TraceLine> + use<> {
-        let (seed, rate) = (self.seed ^ (1 << 63), Some(self.get_rate() / 3.0));
-        Self { seed, rate, duration, forks: 0, fault: None, ..self.clone() }.generate_trace()
+        let (seed, quarter_us) = (self.seed ^ (1 << 63), duration.as_micros() as u64 / 4);
+        let steady = Self { seed, duration: duration * 3 / 4, forks: 0, fault: None, ..self.clone() };
+        // The first third of the steady trace is stretched to twice its length.
+        steady.generate_trace().map(move |line| match line.at_us {
+            at_us if at_us < quarter_us => {
+                TraceLine { at_us: (2.0 * (at_us as f64 * quarter_us as f64).sqrt()) as u64, ..line }
+            }
+            at_us => TraceLine { at_us: at_us + quarter_us, ..line },
+        })
     }
 
     /// Returns the labs for which this part may write, some of them twice.

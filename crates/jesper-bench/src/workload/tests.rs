@@ -51,3 +51,14 @@ fn the_parts_preload_each_key_once() {
     }
     assert_eq!(keys.len(), 1001);
 }
+
+#[test]
+fn the_warmup_ramps_up_to_the_full_rate() {
+    let workload = parse_workload("uniform --rate 20000 --reads-per-update 0 --tasks-per-update 0");
+    let times = Vec::from_iter(workload.generate_warmup(Duration::from_secs(4)).map(|line| line.at_us));
+    assert!(times.is_sorted());
+    for (second, expected) in [5000, 15_000, 20_000, 20_000, 0].into_iter().enumerate() {
+        let actual = times.iter().filter(|&at_us| at_us / 1_000_000 == second as u64).count();
+        assert!(actual.abs_diff(expected) <= expected / 20, "second {second} has {actual} lines");
+    }
+}

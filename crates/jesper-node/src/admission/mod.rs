@@ -2,6 +2,7 @@
 //!
 //! Input within its lab's share reaches the core at once. The rest waits here, in one bounded queue per lab and
 //! class, and the next round starts without a sleep, so a lab can use all the capacity that others leave.
+//! On a machine whose CPUs are contended, that capacity belongs to other processes, and the share is a hard limit.
 //! A request that does not fit or waits too long is refused with a retry hint. A delayed commit delays its receipt,
 //! which slows its owner's writers and clients; one that does not fit is dropped, and the replica fetches it later.
 
@@ -23,6 +24,10 @@ use crate::inbox::Event;
 const MAX_SHARE_US: u64 = 8_000;
 /// All shares in use together stay within this time, which bounds a round's length.
 const MAX_TOTAL_SHARE_US: u64 = 32_000;
+/// At full CPU contention, one lab's input of one class may take this fraction of the time.
+const CONTENDED_TIME_FRACTION: f64 = 0.25;
+/// The contended limit applies only while commits of more than one owner have arrived within this time.
+const COMPETITION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The work in one queue, which is at most 100 MB.
 const MAX_QUEUED_US: u64 = 256_000;
 /// Above this work in all queues together, only a queue below an equal part of it accepts items.
@@ -38,6 +43,12 @@ pub struct AdmissionControl<T> {
     flows: foldhash::HashMap<(LabId, Class), Flow<T>>,
     share_us: u64,
     total_queued_us: u64,
+    round_started_at: Option<Instant>,
+    /// From 0 on an uncontended machine to 1.
+    contention: f64,
+    last_committing_lab: Option<LabId>,
+    /// When a commit last followed one of another owner. `None` after `COMPETITION_TIMEOUT`.
+    competed_at: Option<Instant>,
     /// The end of the log when the disk shares were last renewed.
     renewal_position: u64,
 }
@@ -103,7 +114,15 @@ impl AdmissionControl<Event> {
 impl<T> AdmissionControl<T> {
     /// Renews the shares of CPU time, and decides on the queued items that are due.
     fn start_round(&mut self, now: Instant, decisions: &mut Decisions<T>) {
-        let share_us = self.compute_share();
+        self.competed_at.take_if(|time| now - *time > COMPETITION_TIMEOUT);
+        let elapsed = now - self.round_started_at.replace(now).unwrap_or(now);
+        let mut share_us = self.compute_share();
+        if self.is_throttling() {
+            // The lower bound lets a lab within its fraction catch up after a long round.
+            let earned_us =
+                (elapsed.as_micros() as f64 * CONTENDED_TIME_FRACTION).clamp(1.0, MAX_TOTAL_SHARE_US as f64);
+            share_us = share_us.clamp(earned_us as u64, (earned_us / self.contention.min(1.0)) as u64);
+        }
         let previous_share_us = std::mem::replace(&mut self.share_us, share_us);
         self.flows.retain(|&(_, class), flow| {
             flow.spent_us = flow.spent_us.saturating_sub(previous_share_us);
@@ -123,6 +142,11 @@ impl<T> AdmissionControl<T> {
 
     /// Admits, queues or rejects an item that has just arrived.
     fn offer_item(&mut self, now: Instant, item: T, cost: Cost, decisions: &mut Decisions<T>) {
+        if cost.disk_bytes > 0
+            && self.last_committing_lab.replace(cost.lab).is_some_and(|lab| lab != cost.lab)
+        {
+            self.competed_at = Some(now);
+        }
         let max_queued_us = match self.total_queued_us < MAX_TOTAL_QUEUED_US {
             true => MAX_QUEUED_US,
             false => MAX_QUEUED_US.min(MAX_TOTAL_QUEUED_US / self.flows.len() as u64),
@@ -139,6 +163,16 @@ impl<T> AdmissionControl<T> {
         } else {
             decisions.rejected.push(item);
         }
+    }
+
+    /// `contention` is 0 if the thread gets a CPU whenever it needs one, and at most 1.
+    pub fn set_contention(&mut self, contention: f64) {
+        self.contention = contention;
+    }
+
+    /// Returns whether the shares grow with the elapsed time, so that an early round admits no more.
+    pub fn is_throttling(&self) -> bool {
+        self.contention > 0.0 && self.competed_at.is_some()
     }
 
     /// Charges `lab` for the part of a request's cost that only its response reveals.
@@ -202,7 +236,16 @@ impl<T> Flow<T> {
 
 impl<T> Default for AdmissionControl<T> {
     fn default() -> Self {
-        Self { flows: Default::default(), share_us: MAX_SHARE_US, total_queued_us: 0, renewal_position: 0 }
+        Self {
+            flows: Default::default(),
+            share_us: MAX_SHARE_US,
+            total_queued_us: 0,
+            round_started_at: None,
+            contention: 0.0,
+            last_committing_lab: None,
+            competed_at: None,
+            renewal_position: 0,
+        }
     }
 }
 

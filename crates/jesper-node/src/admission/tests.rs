@@ -118,3 +118,20 @@ fn commits_past_the_disk_share_wait_for_the_next_write_and_displace_nothing() {
     assert!(fixture.control.has_backlog());
     assert_eq!(fixture.run_round(&[]).admitted, [(1, 2), (1, 3)]);
 }
+
+#[test]
+fn a_contended_machine_limits_a_burst_only_while_several_owners_write() {
+    for (contention, owners, expected) in
+        [(1.0, [2, 3], 25), (0.5, [2, 3], 50), (0.0, [2, 3], ITEMS_PER_SHARE), (1.0, [2, 2], ITEMS_PER_SHARE)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.control.set_contention(contention);
+        fixture.run_round(&owners.map(|lab| (create_commit(lab, 1), 1)));
+        let mut run_burst_round = || {
+            fixture.now += COMPETITION_TIMEOUT / 100;
+            fixture.run_round(&[(create_cost(1, Class::Request), 1000)]).admitted.len()
+        };
+        let admitted_counts = Vec::from_iter((0..101).map(|_| run_burst_round()));
+        assert_eq!(admitted_counts[99..], [expected, ITEMS_PER_SHARE]);
+    }
+}
