@@ -54,9 +54,9 @@ async fn wait_for_placement(observer: &RecordClient, owner: LabId, key: &Key) {
         if let Ok(location) = observer.locate(owner, key.as_bytes()).await
             && let descriptor = &location.shard.descriptor
             && membership
-                .place_replicas(&owner, descriptor.slot, &|_| false)
+                .list_replica_candidates(&owner, descriptor.slot, &|_| false)
                 .iter()
-                .all(|node| descriptor.replicas.iter().any(|replica| replica.node.lab == node.lab))
+                .all(|nodes| nodes.iter().any(|node| descriptor.has_replica_node(node)))
         {
             return;
         }
