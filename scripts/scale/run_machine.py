@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 BENCH_STEPS = {"split", "preload", "connect", "run"}
 MACHINE_STEPS = {"kill", "kill-labs", "restart", "count", "sample"}
 METRICS_TIMEOUT_SECONDS = 1
+COUNT_ATTEMPTS = 3
 COUNT_TIMEOUT = "60s"
 
 Json = dict[str, Any]
@@ -176,7 +177,10 @@ def sample_node(node: Json) -> dict[str, float]:
 def fetch_count(lab_directory: Path, options: list[str]) -> Json:
     config_path = lab_directory / "client.toml"
     command = ["jesper", "--json", f"--config={config_path}", f"--timeout={COUNT_TIMEOUT}", "tier", *options]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    for _ in range(COUNT_ATTEMPTS):
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode == 0:
+            break
     return {
         "lab": lab_directory.name,
         "finished_at": time.time(),

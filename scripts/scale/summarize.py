@@ -77,13 +77,23 @@ def print_resources(intervals: list[tuple[Json, Json]]) -> None:
     servers = format_spread(compute_cpu_percent(*interval) for interval in intervals if interval[0]["nodes"])
     clients = format_spread(compute_cpu_percent(*interval) for interval in intervals if not interval[0]["nodes"])
     nodes = [node for _, last in intervals for node in last["nodes"].values() if node]
-    sizes = [node["disk_bytes"] for node in nodes] or [math.nan]
+    disk_growth = [
+        node["disk_bytes"] - first["nodes"][name]["disk_bytes"]
+        for first, last in intervals
+        for name, node in last["nodes"].items()
+        if node and first["nodes"][name]
+    ]
     print(
         f"  min/median/max CPU: servers {servers}%, clients {clients}%;"
         f" node memory {format_spread(node['resident_bytes'] / 1e6 for node in nodes)} MB;"
         f" replicas {format_spread(node['replica_shards'] for node in nodes)};"
-        f" fullest disk {max(sizes) * len(sizes) / sum(sizes):.2f} of the mean of {len(nodes)} nodes"
+        f" max/mean of {len(nodes)} nodes: disk {compute_imbalance([node['disk_bytes'] for node in nodes]):.2f},"
+        f" growth {compute_imbalance(disk_growth):.2f}"
     )
+
+
+def compute_imbalance(values: list[float]) -> float:
+    return max(values) * len(values) / sum(values) if sum(values) else math.nan
 
 
 def compute_cpu_percent(first: Json, last: Json) -> float:

@@ -66,7 +66,7 @@ struct Phase {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Step {
-    /// Create the namespaces and split the key spaces
+    /// Create the namespaces and split the key spaces, for at most --duration
     Split,
     /// Create the namespaces and write the --preload records in a closed loop, for at most --duration
     Preload,
@@ -145,7 +145,9 @@ async fn run_phase(
     }
     match phase.step {
         Step::Split => {
-            split_key_spaces(pool, workload, phase.shards).await?;
+            tokio::time::timeout(workload.duration, split_key_spaces(pool, workload, phase.shards))
+                .await
+                .context("some shards did not split or move within --duration")??;
         }
         Step::Preload => {
             let (lines, concurrency) =
@@ -173,12 +175,11 @@ async fn run_phase(
     Ok(history)
 }
 
-/// Repeats the refused resumptions and the tasks without an accepted attempt, so that the true count is known.
+/// Repeats the tasks without an accepted attempt, so that the true count is known, and the resumptions, which
+/// may have preceded their evidence.
 async fn complete_tasks(executor: &Arc<PoolExecutor>, history: &mut Vec<HistoryLine>) -> TaskCounts {
     let mut known_tasks = list_accepted_tasks(history);
-    let refused =
-        history.iter().filter(|entry| !entry.outcome.status.is_answered()).map(|entry| &entry.trace);
-    let pending = refused.filter(|line| match &line.action {
+    let pending = history.iter().map(|entry| &entry.trace).filter(|line| match &line.action {
         Action::Task { task, .. } => known_tasks.insert(task),
         action => matches!(action, Action::Resume { .. }),
     });

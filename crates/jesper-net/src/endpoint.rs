@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use parking_lot::RwLock;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -279,6 +280,10 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
 async fn run_acceptor(shared: Arc<Shared>, mut socket: TcpStream, permit: OwnedSemaphorePermit) {
     let handshake = async {
         configure_socket(&socket)?;
+        // Handshakes with dialers that have timed out would keep the backlog full, so that every later one does too.
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         let session = shared.identity.accept_tls(&mut socket).await?;
         Ok((session.remote_key, SecureStream::new(socket, session, shared.counters.clone())))
     };

@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub failed_audits: BTreeMap<NodeId, Suspicion>,
     /// Labs under audit, which get no state transfer of a shard until the given time.
     pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
+    /// When this node, as a writer, last accepted a lab's request to move its replica of a slot.
+    pub move_request_times: BTreeMap<(u64, LabId), Timestamp>,
     tiers: BTreeMap<LabId, usize>,
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: std::collections::BTreeSet<LabId>,
@@ -99,6 +101,7 @@ impl Context {
             new_successions: Vec::new(),
             failed_audits: BTreeMap::new(),
             withheld_transfers: BTreeMap::new(),
+            move_request_times: BTreeMap::new(),
             penalized_labs: Default::default(),
             transfer_budget: 0,
             exported_item_count: 0,

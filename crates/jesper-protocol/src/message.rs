@@ -203,7 +203,13 @@ impl PeerMessage {
                 // A small transfer avoids dialing a second connection. The pages of a longer one must stay in order.
                 *index > 0 || !page.is_last || page.byte_count() > BULK_COMMIT_BYTES
             }
-            Self::Audit(_, AuditMessage::Answer { .. } | AuditMessage::Value(..)) => true,
+            Self::Audit(_, AuditMessage::Answer { answers, .. }) => {
+                let count_bytes = |answer: &AuditAnswer| {
+                    if let AuditAnswer::Value { value, .. } = answer { value.len() } else { 0 }
+                };
+                answers.iter().map(count_bytes).sum::<usize>() > BULK_COMMIT_BYTES
+            }
+            Self::Audit(_, AuditMessage::Value(..)) => true,
             _ => false,
         }
     }

@@ -143,7 +143,7 @@ impl LocalShard {
                 self.handle_complaint(context, from, node, reason);
             }
             ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
-            ShardMessage::RequestMove(node) => self.handle_move_request(from, node),
+            ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
             _ => {}
         }
     }

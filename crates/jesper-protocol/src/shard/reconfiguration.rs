@@ -1,7 +1,7 @@
 //! The writer's side of splits and replica changes. A split keeps the replicas and moves no data;
 //! a move first has learners copy the shard. Both need three replicas' approvals before the seal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use jesper_types::{status::SuspicionReason, wire::Refusal, *};
 
@@ -14,6 +14,8 @@ use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
 
 const REVIEW_INTERVAL: u64 = SECOND;
 const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
+/// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per slot.
+const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
 const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
 /// After this long, learners that are ready join without waiting for the others.
 const LEARNER_TIMEOUT: u64 = 5 * SECOND;
@@ -89,11 +91,15 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn handle_move_request(&mut self, from: NodeId, node: NodeId) {
+    pub(super) fn handle_move_request(&mut self, context: &mut Context, from: NodeId, node: NodeId) {
+        context.move_request_times.retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
         if let Some(writer) = &mut self.writer
             && self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
+            && let Entry::Vacant(entry) =
+                context.move_request_times.entry((self.shard.descriptor.slot.id, from.lab))
         {
+            entry.insert(context.now);
             writer.reconfiguration.requested_node = Some(node);
         }
     }

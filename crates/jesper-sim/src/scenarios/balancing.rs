@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{KeyRange, Shard, status::ShardRole, wire::Request};
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
+    network::{Endpoint, Packet, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
     workload::create_key,
@@ -103,6 +105,29 @@ pub fn hand_over_under_load(simulation: &mut Simulation, Roles { writers, .. }: 
         }
         simulation.run_for(SECOND)?;
     }
+    simulation.finish_run()
+}
+
+/// A lab that asks to move its replica back and forth cannot make the lineage grow.
+pub fn request_moves_repeatedly(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    let pair = [replicas[0], simulation.nodes.len() - 1];
+    for _ in 0..300 {
+        let directory = simulation.get_core(writers[0]).expect("the writer runs").directory();
+        let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+        for [from, other] in [pair, [pair[1], pair[0]]] {
+            let message = PeerMessage::Shard(shard, ShardMessage::RequestMove(simulation.nodes[other].id));
+            let (source, destination) = (Endpoint::Node(from), Endpoint::Node(writers[0]));
+            simulation.send_packet(Packet { source, destination, payload: Payload::Peer(message) });
+        }
+        simulation.run_for(200 * MILLISECOND)?;
+    }
+    let seal_count = simulation.list_successions(&simulation.merge_directories()?).len();
+    ensure!(seal_count <= 3, Robustness, "one replica lab caused {seal_count} seals in 60 s");
     simulation.finish_run()
 }
 

@@ -66,6 +66,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::certify_seal_in_two_terms,
     seals::read_from_replaced_replicas,
     balancing::delegate_writers,
+    balancing::request_moves_repeatedly,
     balancing::drain_backlog_of_hot_key,
     balancing::hand_over_under_load,
     balancing::move_replicas_to_new_node,
