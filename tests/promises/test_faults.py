@@ -226,6 +226,20 @@ def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible
     assert_promises_kept(pool)
 
 
+def test_range_without_a_copy_is_refused_until_its_owner_repairs_it(start_pool):
+    pool = start_pool()
+    assert pool.get_client().record_operation(HOT_KEY | {"op": "put", "size": 16})["status"] == "ok"
+    destroyed = pool.locate_shard()["replicas"]
+    pool.kill_nodes(*destroyed)
+    pool.retire_nodes(*destroyed)
+    read = HOT_KEY | {"op": "get", "owner": 0}
+    assert pool.get_client(1).record_operation(read)["status"] == "refused"
+    assert "lab-00" in [problem["owner"] for problem in pool.list_problems("no_quorum")]
+    pool.get_client().run_command("repair", "--force")
+    assert pool.get_client(1).record_operation(read)["status"] == "absent"
+    assert "lab-00" in [problem["owner"] for problem in pool.list_problems("possible_loss")]
+
+
 def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
     pool = start_pool()
     pool.start_liar(pool.locate_shard()["replicas"][0], "stale-heads")
@@ -233,8 +247,9 @@ def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
     # These fill the liar's cache with valid pages that have no receipt.
     pool.history += [pool.get_client().record_operation(recount) for _ in range(15)]
     pool.run_trace([{"at_us": 0, "op": "task", "lab": 0, "task": "t", "worker": 1, "attempt": 0}])
-    pool.run_trace([HOT_KEY | {"at_us": 0, "op": "equivocate", "lab": 0, "size": 16, "seed": 2}])
-    assert [operation["status"] for operation in pool.history[-2:]] == ["ok", "ok"]
+    for name in ("put", "equivocate"):
+        pool.run_trace([HOT_KEY | {"at_us": 0, "op": name, "lab": 0, "size": 16, "seed": 3}])
+    assert [operation["status"] for operation in pool.history[-3:]] == ["ok"] * 3
     for _ in range(15):
         shutil.rmtree(pool.directory / "lab-00" / "state")
         pool.history.append(pool.get_client().record_operation(recount))
@@ -247,7 +262,7 @@ def test_history_of_a_forked_shard_has_every_saved_version(start_pool):
     write = HOT_KEY | {"at_us": 0, "op": "put", "lab": 0, "size": 16, "seed": 2}
     read = HOT_KEY | {"op": "history", "owner": 0}
     reads = [read | {"at_us": 300_000 + index * 2000, "lab": index % 8, "client": index} for index in range(100)]
-    for trace in ([write], reads, [write], [write | {"op": "equivocate"}, *reads]):
+    for trace in ([write], reads, [write], [write | {"op": "equivocate", "seed": 3}, *reads]):
         assert {operation["status"] for operation in pool.run_trace(trace)} == {"ok"}
     resume_forked_shards(pool.directory)
     assert_promises_kept(pool)

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use jesper_client::{Consistency, Environment, ReadOptions, RecordClient};
 use jesper_tree::log::MerkleLog;
-use jesper_types::wire::{Request, Response};
+use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{
     Commit, CommitBody, Descriptor, Evidence, Hash, Head, HeadKind, Key, LabId, Mutation, NodeId, Operation,
     RecordCounter, RecordHeader, SecretKey, Term, Timestamp,
@@ -107,7 +107,12 @@ impl ForkInjector {
                     replica.node,
                     Request::Deliver(commit.clone()),
                 );
-                if let Ok(Ok(_)) = tokio::time::timeout(DELIVERY_TIMEOUT, reply).await {
+                if let Ok(Ok(response)) = tokio::time::timeout(DELIVERY_TIMEOUT, reply).await
+                    && !matches!(
+                        response,
+                        Response::Refused(Refusal::Overloaded { .. } | Refusal::UnknownShard)
+                    )
+                {
                     break;
                 }
             }

@@ -123,6 +123,8 @@ pub enum FetchReply {
     Tail {
         /// Each commit, with its path to `anchor` if it precedes the anchor.
         commits: Vec<(Arc<Commit>, Vec<Hash>)>,
+        /// The commits between `commits` and `anchor` that exceed the reply's size limit, without their mutations.
+        omitted: Vec<Commit>,
         /// The commit that opened the source's last term, if it is in the tail.
         anchor: Option<Arc<Commit>>,
         certified: Option<Arc<CertifiedHead>>,

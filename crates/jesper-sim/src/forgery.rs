@@ -23,7 +23,7 @@ const FUTURE_SEQUENCE_OFFSET: u64 = 1 << 20;
 pub struct Target {
     pub node: usize,
     shard: ShardId,
-    last_head: Signed<Head>,
+    pub last_head: Signed<Head>,
 }
 
 impl Simulation {
@@ -130,8 +130,9 @@ impl Simulation {
     }
 
     /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.
-    /// With `is_forced`, the request names the last head that a client has seen, as `--force` does.
-    pub fn resume_forked_shards(&mut self, is_forced: bool) {
+    /// With `may_force`, the request for a shard that lost a replica names
+    /// the last head that a client has seen, as `--force` does.
+    pub fn resume_forked_shards(&mut self, may_force: bool) {
         let is_lying_owner =
             |(index, _): &(usize, _)| self.nodes[*index].lab == 0 && self.config.threat == Threat::LyingOwner;
         let Some((index, core)) = self.list_cores().find(is_lying_owner) else { return };
@@ -142,7 +143,18 @@ impl Simulation {
                 .filter_map(Call::get_certified_head)
                 .filter(|head| head.shard == shard.id);
             let saved_head = heads.max_by_key(|head| head.counter).map(Head::compute_hash);
-            let policy = if is_forced { ResumePolicy::Forced { saved_head } } else { ResumePolicy::Lossless };
+            let has_lost_replica = shard.descriptor.replicas.iter().any(|replica| {
+                let index = self.node_indexes[&replica.node];
+                self.nodes[index].is_destroyed
+                    || self
+                        .get_core(index)
+                        .is_some_and(|core| core.ledger().incarnation() != replica.incarnation)
+            });
+            let policy = if may_force && has_lost_replica {
+                ResumePolicy::Forced { saved_head }
+            } else {
+                ResumePolicy::Lossless
+            };
             self.submit_request(index, Request::Resume { shard: shard.id, policy });
         }
     }

@@ -200,6 +200,13 @@ impl Shard {
                 "a forced seal needs two gone replicas and all remaining members",
             ));
         }
+        // Once all replicas of an old shard are gone, no replica keeps the owner from naming its own keys.
+        let mut nodes = seal.successors[0].replicas.iter().map(|replica| replica.node);
+        if let Some(node) =
+            nodes.find(|node| !self.descriptor.has_replica_node(node) && !membership.is_known_node(node))
+        {
+            return Err(VerifyError::UnknownSigner(node));
+        }
         certified.verify_signatures(&self.descriptor, membership, verifier)
     }
 }

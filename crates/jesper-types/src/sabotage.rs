@@ -30,6 +30,7 @@ pub enum Rule {
     NewIncarnation,
     SignerContinuesTerm,
     ResumeWithoutLoss,
+    RefuseLostRange,
 }
 
 /// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,

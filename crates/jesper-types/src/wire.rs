@@ -72,6 +72,7 @@ pub enum ResumePolicy {
     /// Refuses to resume.
     Lossless,
     /// Keeps one branch, preferably the one that holds the head with hash `saved_head`.
+    /// It also lets a shard of which no copy remains continue empty.
     Forced { saved_head: Option<Hash> },
 }
 

@@ -154,11 +154,16 @@ impl Core {
         }
         self.dirty.insert(commit.head.shard);
         let (local, context, gossip) = self.find_shard(&commit.head.shard, &KeyRange::full())?;
-        local
-            .handle_commit(context, gossip, commit.clone())
-            .inspect_err(|_| context.counters.rejected_commits += 1)
-            .map_err(refuse_as_invalid)?;
-        if local.has_commit(context, &commit) { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
+        let result = local.handle_commit(context, gossip, commit.clone());
+        let is_logged = local.has_commit(context, &commit);
+        if !is_logged
+            && commit.head.verify_signer(local.descriptor(), &context.membership, &context.verifier).is_ok()
+        {
+            // No predecessor of a delivered commit is in transit, and this node may stop before its next comparison.
+            local.forward_head(context, &commit.head);
+        }
+        result.inspect_err(|_| context.counters.rejected_commits += 1).map_err(refuse_as_invalid)?;
+        if is_logged { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
     }
 }
 

@@ -40,6 +40,8 @@ pub(super) struct CatchUp {
     gap: Option<(Counter, Timestamp)>,
     fetch: Option<Fetch>,
     failed_at: Timestamp,
+    /// True during the replay of commits that another replica has accepted.
+    pub is_replaying_replica_tail: bool,
 }
 
 struct Fetch {
@@ -101,7 +103,7 @@ impl LocalShard {
         {
             self.compare_head(context, gossip, &commit.head);
             if !self.has_head(context, &commit.head)
-                && self.replay_commit(context, gossip, &commit, None).is_err()
+                && self.replay_commit(context, gossip, &commit, None, &[]).is_err()
             {
                 context.counters.rejected_commits += 1;
             }
@@ -215,7 +217,7 @@ impl LocalShard {
                 }
                 result => result.map(drop),
             },
-            FetchReply::Tail { commits, anchor, certified } => {
+            FetchReply::Tail { commits, omitted, anchor, certified } => {
                 // A replica gives up its copy only for one that another replica holds, in a term that it can receipt.
                 let can_switch = self.is_owner(context)
                     || self.descriptor().has_replica_node(&from)
@@ -229,8 +231,9 @@ impl LocalShard {
                 // Other replicas with space would have certified a commit that this log lacks.
                 self.disk_space.may_use_reserve =
                     certified.as_ref().is_some_and(|certified| self.has_head(context, &certified.head));
-                let result = self.replay_tail(context, gossip, &commits, anchor.as_deref());
-                self.disk_space.may_use_reserve = false;
+                self.catch_up.is_replaying_replica_tail = self.descriptor().has_replica_node(&from);
+                let result = self.replay_tail(context, gossip, &commits, &omitted, anchor.as_deref());
+                (self.disk_space.may_use_reserve, self.catch_up.is_replaying_replica_tail) = (false, false);
                 certified.inspect(|certified| self.accept_certificate(context, certified));
                 result.map_err(|error| error.to_string())
             }
@@ -327,6 +330,7 @@ impl LocalShard {
         context: &mut Context,
         gossip: &mut Gossip,
         commits: &[(Arc<Commit>, Vec<Hash>)],
+        omitted: &[Commit],
         anchor: Option<&Commit>,
     ) -> Result<(), Rejection> {
         if !self.has_usable_log(context) {
@@ -336,7 +340,8 @@ impl LocalShard {
             self.verify_head_signer(context, gossip, &anchor.head)?;
             self.validate_term_opening(context, anchor)?;
         }
-        for (commit, path) in commits {
+        let branch = Vec::from_iter(commits.iter().map(|(commit, _)| &**commit).chain(omitted).chain(anchor));
+        for (index, (commit, path)) in commits.iter().enumerate() {
             if self.has_head(context, &commit.head) {
                 continue;
             }
@@ -346,7 +351,13 @@ impl LocalShard {
             if let Some(anchor) = anchor {
                 anchor.head.verify_ancestor(&commit.head, path)?;
             }
-            self.replay_commit(context, gossip, commit, anchor.map(|anchor| anchor.head.counter.term))?;
+            self.replay_commit(
+                context,
+                gossip,
+                commit,
+                anchor.map(|anchor| anchor.head.counter.term),
+                &branch[index + 1..],
+            )?;
         }
         Ok(())
     }

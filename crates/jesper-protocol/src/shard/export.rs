@@ -174,7 +174,7 @@ impl LocalShard {
         let tail = self.list_tail_commits(context);
         let anchor = tail.iter().rev().find(|commit| opens_term(commit)).cloned();
         let log_size = anchor.as_ref().map_or(0, |anchor| anchor.head.counter.sequence);
-        let mut commits = Vec::new();
+        let (mut commits, mut omitted) = (Vec::new(), Vec::new());
         let mut byte_count = 0;
         // A forced seal can start before the requester's settled head.
         let is_needed = |commit: &Commit| {
@@ -182,6 +182,12 @@ impl LocalShard {
         };
         for commit in tail.into_iter().filter(|commit| is_needed(commit)) {
             let sequence = commit.head.counter.sequence;
+            if byte_count > MAX_TAIL_REPLY_BYTES {
+                let body =
+                    if opens_term(&commit) { commit.body.clone() } else { CommitBody::Write(Vec::new()) };
+                omitted.extend((sequence < log_size).then(|| Commit { head: commit.head.clone(), body }));
+                continue;
+            }
             let path = if sequence < log_size {
                 context.ledger.prove_head(&self.shard.id, sequence, log_size)
             } else {
@@ -189,10 +195,7 @@ impl LocalShard {
             };
             byte_count += count_value_bytes(&commit);
             commits.push((commit, path));
-            if byte_count > MAX_TAIL_REPLY_BYTES {
-                break;
-            }
         }
-        FetchReply::Tail { commits, anchor, certified: self.get_certified(context).cloned() }
+        FetchReply::Tail { commits, omitted, anchor, certified: self.get_certified(context).cloned() }
     }
 }

@@ -4,13 +4,19 @@
 
 use std::collections::BTreeSet;
 
-use jesper_types::*;
+use jesper_types::{
+    sabotage::{Rule, is_enforced},
+    *,
+};
 
 use super::{
     LocalShard, ancestor_state::find_predecessors, failover::Candidate, placement::is_gone,
     resumption::LogSuffix, validation::REPLICA_MAJORITY,
 };
-use crate::{context::Context, gossip::Gossip, message::Report};
+use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
+
+/// A writer abandons a forced seal that no replica has accepted within this time.
+const SEAL_TIMEOUT: u64 = 10 * SECOND;
 
 impl LocalShard {
     /// Returns whether the remaining replicas are too few for a quorum without the owner, or have lost the base.
@@ -107,21 +113,25 @@ impl LocalShard {
             self.discard_copy(context);
             return true;
         }
-        // A replica that copied a later state after its promise rejects the forced seal, so none certifies it.
+        // Replicas reject a forced seal if they have since copied a later state, or the placement has changed.
         let promised = promises.iter().filter_map(|promise| promise.get_last_counter()).max();
-        let rejected = self.list_tail_commits(context).into_iter().find(|commit| {
-            commit.body.get_forced_start().is_some_and(|forced| forced.get_adopted_counter() < promised)
-                && promised < Some(commit.head.counter)
-        });
+        let rejected = self
+            .list_tail_commits(context)
+            .into_iter()
+            .find(|commit| commit.body.get_forced_start().is_some() && promised < Some(commit.head.counter));
         rejected.inspect(|seal| self.truncate_tail(context, seal.head.counter.sequence)).is_some()
     }
 
     /// Returns whether the reports show that no remaining replica can replay this writer's log.
     pub(super) fn has_unreplayable_log(&self, context: &Context) -> bool {
         let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
+        let overdue =
+            self.writer.as_ref().filter(|writer| context.has_elapsed(writer.started_at, SEAL_TIMEOUT));
+        let overdue_seal =
+            self.get_last_counter(context).filter(|_| overdue.is_some() && self.is_sealed(context));
         let cannot_replay = |report: &Report| {
             let base = self.shard.base().filter(|_| !self.are_base_holders_gone(context));
-            report.last_head.as_ref().or(base).map(|head| head.counter) < settled
+            report.last_head.as_ref().or(base).map(|head| head.counter) < settled.max(overdue_seal)
                 || self.find_settled_head(report).is_some_and(|head| !self.has_head(context, head))
         };
         let mut remaining = self.list_remaining_replicas(context).peekable();
@@ -138,7 +148,14 @@ impl LocalShard {
         commit: &Commit,
     ) -> bool {
         let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
-        commit.body.get_forced_start().is_some_and(|forced| forced.get_adopted_counter() < settled)
+        let may_lose_values = |forced: &&ForcedStart| {
+            forced.promises.len() < REPLICA_MAJORITY || self.is_below_base(forced.get_adopted_counter())
+        };
+        commit
+            .body
+            .get_forced_start()
+            .filter(may_lose_values)
+            .is_some_and(|forced| forced.get_adopted_counter() < settled)
             && self.get_last_counter(context).is_some_and(|last| last.term < commit.head.counter.term)
             && self.verify_head_signer(context, gossip, &commit.head).is_ok()
             && self.validate_term_opening(context, commit).is_ok()
@@ -151,6 +168,10 @@ impl LocalShard {
         candidate: &Candidate,
     ) -> Option<CommitBody> {
         let promises = self.list_remaining_promises(context, candidate)?;
+        // An empty range proves its saved keys absent, so only the operator can choose that over refusing reads.
+        if self.get_state(context).last_head().is_none() && self.may_have_lost_values(context) && is_enforced(Rule::RefuseLostRange) {
+            self.resume_requests.find_forced()?;
+        }
         let mut covered = self.list_covered_promises(context, candidate);
         // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
         let is_excused = |member: &Member| {

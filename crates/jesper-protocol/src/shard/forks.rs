@@ -166,7 +166,7 @@ impl LocalShard {
         self.unlogged_heads.0 = entries;
     }
 
-    pub(super) fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
+    pub fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
         // After a move, the other side of the fork may be known only to another replaced replica.
         let replicas =
             context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);

@@ -3,7 +3,7 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::LocalShard;
+use super::{LocalShard, validation::REPLICA_MAJORITY};
 use crate::{context::Context, message::ShardMessage};
 
 pub(super) const MAX_EXCLUDED_NODES: usize = 32;
@@ -155,20 +155,15 @@ impl LocalShard {
         replicas
     }
 
-    /// Returns the plan that keeps the remaining replicas and replaces those that are gone. Four remaining
+    /// Returns the plan that keeps the remaining replicas and replaces those that are gone. Three remaining
     /// replicas can approve an ordinary move later, so the plan then replaces none.
     pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
         let excluded = self.list_exclusions().to_vec();
         let mut replicas = Vec::from_iter(self.list_remaining_replicas(context));
-        if replicas.len() >= QUORUM_SIZE {
+        if replicas.len() >= REPLICA_MAJORITY {
             replicas = self.descriptor().replicas.to_vec();
         }
-        let substitutes = [
-            self.place_members(context, &excluded, &[]),
-            self.place_members(context, &[], &[]),
-            self.descriptor().replicas.to_vec(),
-        ];
-        for member in substitutes.concat() {
+        for member in self.list_substitutes(context) {
             if replicas.iter().all(|replica| replica.node.lab != member.node.lab) {
                 replicas.push(member);
             }
@@ -181,6 +176,23 @@ impl LocalShard {
             replicas,
             excluded,
         })
+    }
+
+    /// Returns whether each of `replicas` is a current replica, or a node of a lab that a forced seal may select.
+    pub(super) fn is_forced_placement(&self, context: &Context, replicas: &[Member]) -> bool {
+        let substitutes = self.list_substitutes(context);
+        replicas.iter().all(|Member { node, .. }| {
+            self.descriptor().has_replica_node(node)
+                || context.membership.is_known_node(node)
+                    && substitutes.iter().any(|member| member.node.lab == node.lab)
+        })
+    }
+
+    /// Lists the members that can replace gone ones in a forced seal, in order of preference.
+    fn list_substitutes(&self, context: &Context) -> Vec<Member> {
+        let [preferred, suspected] =
+            [self.list_exclusions(), &[]].map(|excluded| self.place_members(context, excluded, &[]));
+        [preferred, suspected, self.descriptor().replicas.to_vec()].concat()
     }
 }
 

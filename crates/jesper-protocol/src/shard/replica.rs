@@ -96,7 +96,7 @@ impl LocalShard {
             self.buffer_commit(context, gossip, commit.clone());
             return Ok(());
         }
-        self.replay_commit(context, gossip, commit, None)?;
+        self.replay_commit(context, gossip, commit, None, &[])?;
         self.replay_buffered_commits(context, gossip);
         Ok(())
     }
@@ -131,13 +131,14 @@ impl LocalShard {
     }
 
     /// Appends `commit`, whose signature is verified. `anchor_term` is the term of a validated term
-    /// opening that extends the commit; it permits replacing a tail of a lower term.
+    /// opening that extends the commit, and `successors` lead to it. They can permit replacing the tail.
     pub(super) fn replay_commit(
         &mut self,
         context: &mut Context,
         gossip: &Gossip,
         commit: &Arc<Commit>,
         anchor_term: Option<Term>,
+        successors: &[&Commit],
     ) -> Result<(), Rejection> {
         let counter = commit.head.counter;
         let term = anchor_term.unwrap_or(counter.term);
@@ -170,13 +171,12 @@ impl LocalShard {
             return Err(VerifyError::InvalidRecord("too many commits lack a certificate").into());
         }
         if counter.sequence < self.get_state(context).next_sequence() {
-            let is_later_term = self.get_last_counter(context).is_some_and(|last| term > last.term);
-            if !is_later_term || counter.sequence < self.get_settled_length(context) {
+            if counter.sequence < self.get_settled_length(context) {
                 return Err(Rejection::Conflict);
             }
-            if anchor_term.is_none() {
-                self.validate_term_opening(context, commit)?;
-            }
+            let opening = self.validate_branch(context, &[&[&**commit], successors].concat())?;
+            // Otherwise this replica could receipt a second branch of the old term.
+            self.raise_promise(context, opening.signer, opening.counter.term);
             self.truncate_tail(context, counter.sequence);
         }
         self.validate_commit(context, commit)?;

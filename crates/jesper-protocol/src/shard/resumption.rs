@@ -12,7 +12,7 @@ use crate::{SECOND, context::Context};
 
 const RESUME_TIMEOUT: u64 = 10 * SECOND;
 
-/// The requests to resume after a fork: their tokens, policies and arrival times.
+/// The requests to resume after a fork or the loss of every copy: their tokens, policies and arrival times.
 #[derive(Default)]
 pub(super) struct ResumeRequests(Vec<(u64, ResumePolicy, Timestamp)>);
 
@@ -31,6 +31,14 @@ impl ResumeRequests {
         self.0.is_empty()
     }
 
+    /// If a request accepts data loss, returns the `saved_head` of the latest such request.
+    pub fn find_forced(&self) -> Option<Option<Hash>> {
+        self.0.iter().rev().find_map(|(_, policy, _)| match policy {
+            ResumePolicy::Lossless => None,
+            ResumePolicy::Forced { saved_head } => Some(*saved_head),
+        })
+    }
+
     pub fn complete_all(&mut self, context: &mut Context) {
         self.0.drain(..).for_each(|(token, ..)| context.reply(token, Response::Done));
     }
@@ -43,7 +51,9 @@ impl ResumeRequests {
 impl LocalShard {
     pub fn handle_resume(&mut self, context: &mut Context, token: u64, policy: ResumePolicy) {
         // This node's last head may start a later term that no quorum ever accepted.
-        if self.find_fork_since(self.get_certified_counter(context)).is_some() {
+        if self.find_fork_since(self.get_certified_counter(context)).is_some()
+            || self.may_have_lost_values(context)
+        {
             self.resume_requests.0.push((token, policy, context.now));
         } else {
             context.reply(token, Response::Done);
@@ -67,10 +77,7 @@ impl LocalShard {
     ) -> Result<Option<LogEntry>, Refusal> {
         let Some(promises) = self.list_remaining_promises(context, candidate) else { return Ok(None) };
         let branches = list_possibly_saved(&promises);
-        let forced = self.resume_requests.0.iter().rev().find_map(|(_, policy, _)| match policy {
-            ResumePolicy::Lossless => None,
-            ResumePolicy::Forced { saved_head } => Some(*saved_head),
-        });
+        let forced = self.resume_requests.find_forced();
         if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
             return Err(Refusal::Invalid(format!(
                 "{} branches of the fork may hold saved writes, because a replica is gone; resume with --force to keep one",
@@ -147,6 +154,10 @@ fn list_possibly_saved<'a>(promises: &[&'a Signed<Promise>]) -> Vec<LogSuffix<'a
     };
     let last_term = promises.iter().filter_map(|promise| get_last_term(promise)).max();
     let current = logs.iter().zip(&promises).filter(|(_, promise)| get_last_term(promise) == last_term);
+    if current.clone().count() < required_count {
+        // No head of the last term is saved, so the other promises support any of them.
+        return Vec::new();
+    }
     let mut prefixes = Vec::from_iter(current.filter_map(|(log, _)| {
         (1..=log.hashes.len())
             .map(|length| LogSuffix { hashes: &log.hashes[..length], ..*log })

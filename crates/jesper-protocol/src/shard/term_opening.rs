@@ -115,8 +115,10 @@ impl LocalShard {
             None if head.counter.sequence == 0 => {}
             _ => return Err(VerifyError::InvalidTermStart("the adopted head is not its parent")),
         }
-        let is_ancestor =
-            |index: usize, reported: &Head| head.verify_ancestor(reported, &cited[index].path).is_ok();
+        let is_ancestor = |index: usize, reported: &Head| {
+            Some(reported.counter) <= adopted.map(|adopted| adopted.head.counter)
+                && head.verify_ancestor(reported, &cited[index].path).is_ok()
+        };
         let adoption = Adoption::new(adopted.map(|adopted| &*adopted.head), promises, is_ancestor);
         if self.is_superseded_adoption(context, &adoption) {
             return Err(VerifyError::InvalidTermStart("only replicas that a forced seal omits support it"));

@@ -44,18 +44,11 @@ impl LocalShard {
         if previous.is_some_and(|previous| previous.timestamp > head.timestamp) {
             return Err(VerifyError::InvalidRecord("the head's timestamp decreases").into());
         }
-        if opens_term(commit) {
-            if previous.is_some_and(|previous| previous.counter.term >= head.counter.term) {
-                return Err(VerifyError::InvalidTermStart("its term does not increase").into());
-            }
-            self.validate_term_opening(context, commit)?;
-        } else if previous.is_none_or(|previous| {
-            (previous.counter.term, previous.signer) != (head.counter.term, head.signer)
-        }) {
-            return Err(VerifyError::InvalidTermStart("the head's term and signer have none").into());
-        } else if follows_seal {
+        self.validate_term(context, previous, commit)?;
+        if !opens_term(commit) && follows_seal {
             return Err(VerifyError::InvalidSeal("only a term start may follow it").into());
-        } else if !self.has_base(context) {
+        }
+        if !opens_term(commit) && !self.has_base(context) {
             return Err(VerifyError::InvalidSeal("only a forced seal may replace the base").into());
         }
         match &commit.body {
@@ -66,6 +59,33 @@ impl LocalShard {
             CommitBody::TermStart(_) => Err(VerifyError::InvalidTermStart("follows_seal is wrong").into()),
             CommitBody::Seal(seal) => Ok(self.validate_seal(context, head, seal)?),
         }
+    }
+
+    /// Checks that `branch` may replace the tail from its first sequence on, which must not be settled.
+    /// Returns the head that justifies it: the first one that opens a term above the log's last head.
+    ///
+    /// Promises support any head of a higher term, so each head up to that opening must extend the kept log.
+    pub(super) fn validate_branch<'a>(
+        &self,
+        context: &Context,
+        branch: &[&'a Commit],
+    ) -> Result<&'a Head, Rejection> {
+        let state = self.get_state(context);
+        let last_term = state.last_head().map(|last| last.counter.term);
+        let opening_index = branch.iter().position(|commit| Some(commit.head.counter.term) > last_term);
+        let branch = &branch[..=opening_index.ok_or(Rejection::Conflict)?];
+        let heads = Vec::from_iter(branch.iter().map(|commit| &commit.head.payload));
+        if !context.ledger.has_consistent_log_roots(&self.shard.id, &heads) {
+            return Err(Rejection::Conflict);
+        }
+        let kept =
+            heads[0].counter.sequence.checked_sub(1).and_then(|sequence| state.get_tail_head(sequence));
+        let mut previous = kept.or(state.settled().map(|settled| &settled.head));
+        for commit in branch {
+            commit.head.verify_signer(self.descriptor(), &context.membership, &context.verifier)?;
+            self.validate_term(context, previous.replace(&commit.head), commit)?;
+        }
+        Ok(heads[heads.len() - 1])
     }
 
     pub(super) fn validate_work_receipt(
@@ -111,6 +131,27 @@ impl LocalShard {
         context.membership.get_storage_quota(context.get_tier(&self.descriptor().owner))
     }
 
+    /// Checks that `commit` continues the term of `previous`, or validly opens a later one.
+    fn validate_term(
+        &self,
+        context: &Context,
+        previous: Option<&Signed<Head>>,
+        commit: &Commit,
+    ) -> Result<(), VerifyError> {
+        let Head { counter: Counter { term, .. }, signer, .. } = *commit.head;
+        if !opens_term(commit) {
+            let continues_term =
+                previous.is_some_and(|previous| (previous.counter.term, previous.signer) == (term, signer));
+            return continues_term
+                .then_some(())
+                .ok_or(VerifyError::InvalidTermStart("the head's term and signer have none"));
+        }
+        if previous.is_some_and(|previous| previous.counter.term >= term) {
+            return Err(VerifyError::InvalidTermStart("its term does not increase"));
+        }
+        self.validate_term_opening(context, commit)
+    }
+
     fn validate_seal(&self, context: &mut Context, head: &Head, seal: &Seal) -> Result<(), VerifyError> {
         if self.is_sealed(context) {
             return seal
@@ -130,13 +171,19 @@ impl LocalShard {
         if let Some(forced) = &seal.forced {
             let is_kept = |member: &Member| {
                 replicas.contains(member)
-                    || forced.promises.len() < QUORUM_SIZE
+                    || forced.promises.len() < REPLICA_MAJORITY
                         && forced.is_gone(member, &context.membership, &context.verifier)
             };
-            let is_valid = seal.successors.len() == 1 && self.descriptor().replicas.iter().all(is_kept);
-            return is_valid
-                .then_some(())
-                .ok_or(VerifyError::InvalidSeal("a forced seal must keep the remaining replicas"));
+            // Placement can change after a replica has accepted the seal, and the others must then follow it.
+            let is_placed =
+                self.is_forced_placement(context, &replicas) || self.catch_up.is_replaying_replica_tail;
+            let is_valid = seal.successors.len() == 1
+                && seal.excluded == self.list_exclusions()
+                && is_placed
+                && self.descriptor().replicas.iter().all(is_kept);
+            return is_valid.then_some(()).ok_or(VerifyError::InvalidSeal(
+                "a forced seal must keep the remaining replicas and follow the placement",
+            ));
         }
         let plan = SealPlan {
             shard: self.shard.id,

@@ -57,6 +57,10 @@ impl LocalShard {
         if !self.can_vote(context) || self.vote.current != Some((candidate, term)) {
             return self.send_report(context, candidate.node);
         }
+        if self.find_stopping_fork(context).is_some() {
+            // The promise's branch starts at the settled head, which then decides between the branches.
+            self.settle_tail(context);
+        }
         let promise = Promise {
             shard: self.shard.id,
             term,

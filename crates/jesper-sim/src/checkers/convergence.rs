@@ -6,7 +6,10 @@ use std::{
 };
 
 use jesper_client::ReadOptions;
-use jesper_types::{Directory, Key, KeyRange, LabId, Member, Shard, Succession};
+use jesper_types::{
+    Directory, Key, KeyRange, LabId, Member, Shard, Succession,
+    wire::{Request, ResumePolicy},
+};
 
 use super::{
     CheckResult,
@@ -61,6 +64,7 @@ impl Simulation {
         check_history(&self.history, &chains, self.config.threat, &self.membership, &self.verifier)?;
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
             simulation.resume_forked_shards(true);
+            simulation.accept_total_losses();
             simulation.find_incomplete_copy(&chains)
         })?;
         self.count_final_state()?;
@@ -101,6 +105,7 @@ impl Simulation {
         let mut succeeded = BTreeMap::new();
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
             simulation.resume_forked_shards(true);
+            simulation.accept_total_losses();
             let mut calls = Vec::new();
             for key in keys.iter().filter(|key| !succeeded.contains_key(*key)) {
                 let action = create_action(simulation, key.clone());
@@ -124,6 +129,29 @@ impl Simulation {
 
     pub fn create_put_action(&mut self, key: Key) -> Action {
         Action::Write(self.create_put(key))
+    }
+
+    /// Does what an operator does for a shard that lost three replicas or its base, and of which no replica holds any head.
+    fn accept_total_losses(&mut self) {
+        let mut requests = Vec::new();
+        for (index, core) in self.list_cores() {
+            for shard in core.directory().list_shards(&self.nodes[index].id.lab, &KeyRange::full()) {
+                let replicas = shard.descriptor.replicas.map(|replica| self.node_indexes[&replica.node]);
+                let get_head = |replica| self.get_core(replica)?.ledger().get_shard(&shard.id)?.last_head();
+                let lost_count = replicas.iter().filter(|&&replica| self.nodes[replica].has_lost_data || self.nodes[replica].has_lied).count();
+                if (lost_count >= 3 || shard.base().is_some()) && replicas.into_iter().all(|replica| get_head(replica).is_none())
+                    && self.membership.list_writers(&shard.descriptor)[0] == self.nodes[index].id
+                {
+                    requests.push((index, shard.id));
+                }
+            }
+        }
+        for (index, shard) in requests {
+            self.submit_request(
+                index,
+                Request::Resume { shard, policy: ResumePolicy::Forced { saved_head: None } },
+            );
+        }
     }
 
     fn write_to_each_shard(&mut self, lab: usize, directory: &Directory) -> CheckResult {

@@ -2,7 +2,11 @@
 
 use super::{Roles, seals::split_first_shard};
 use crate::{
-    checkers::CheckResult, faults::Fault, liar::carries_commits, scheduler::SECOND, simulation::Simulation,
+    checkers::{CheckResult, ensure},
+    faults::Fault,
+    liar::carries_commits,
+    scheduler::SECOND,
+    simulation::Simulation,
 };
 
 /// Only one of the remaining replicas holds the last saved write.
@@ -34,6 +38,20 @@ pub fn replace_all_replicas_with_owner_offline(
         simulation.run_for(8 * SECOND)?;
     }
     writers.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.require_forced_seal()
+}
+
+/// The range must refuse reads, and not prove the saved key absent, until the operator accepts the loss.
+pub fn destroy_every_copy(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    replicas.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.run_for(15 * SECOND)?;
+    ensure!(
+        simulation.try_get()?.get_error().is_some(),
+        Linearizability,
+        "a range without a copy answered a read"
+    );
+    simulation.history.iter_mut().for_each(|call| call.outcome = None);
+    simulation.allow_lost_writes();
     simulation.require_forced_seal()
 }
 

@@ -3,6 +3,7 @@
 
 mod balancing;
 mod disks;
+mod forged_terms;
 mod forks;
 mod losses;
 mod quorums;
@@ -73,9 +74,14 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     losses::retire_three_replicas,
     losses::retire_four_replicas,
     losses::replace_all_replicas_with_owner_offline,
+    losses::destroy_every_copy,
     losses::retire_holders_of_split,
     losses::retire_holders_of_split_and_index,
     forks::fork_evenly_and_retire_fifth_replica,
+    forged_terms::truncate_saved_write,
+    forged_terms::truncate_saved_write_with_anchor,
+    forged_terms::force_seal_with_two_own_keys,
+    forged_terms::force_seal_with_three_own_keys,
     forks::fork_saved_commit,
     forks::fork_future_counter,
     forks::fork_into_five_branches,

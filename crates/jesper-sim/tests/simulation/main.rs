@@ -74,6 +74,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Durability),
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
+        Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
         Rule::SignerContinuesTerm => (Some("certify_seal_in_two_terms"), Property::NoFalseConviction),
     }
 }

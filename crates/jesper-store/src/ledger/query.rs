@@ -1,7 +1,7 @@
 //! Read-only questions about a shard's trees and head log.
 
 use jesper_tree::{Hash, KeyRange, Proof, Query, Root, Summary};
-use jesper_types::{Key, ShardId};
+use jesper_types::{Head, Key, ShardId};
 
 use super::{Ledger, RecordLocation, StoredRecord};
 use crate::ReadError;
@@ -81,6 +81,21 @@ impl Ledger {
         }
         let path = shard.head_log.create_reader(&self.log).prove_inclusion(sequence, log_size);
         path.inspect_err(|error| self.note_damage(error)).unwrap_or_default()
+    }
+
+    /// Returns whether each of `heads` has the log root of its predecessors: the shard's log below the first one,
+    /// which must not be settled, and the earlier `heads`.
+    pub fn has_consistent_log_roots(&self, shard_id: &ShardId, heads: &[&Head]) -> bool {
+        let mut head_log = self.state.shards[shard_id].head_log.clone();
+        head_log.truncate(
+            heads.first().map_or(u64::MAX, |head| head.counter.sequence).min(head_log.get_length()),
+        );
+        heads.iter().all(|head| {
+            let is_next =
+                (head.counter.sequence, head.log_root) == (head_log.get_length(), head_log.compute_root());
+            head_log.push(head.compute_hash());
+            is_next
+        })
     }
 
     fn get_last_root(&self, shard_id: &ShardId) -> Root {

@@ -5,6 +5,7 @@ mod demo;
 mod dev;
 mod evidence;
 mod gc;
+mod repair;
 mod get;
 mod history;
 mod job;
@@ -56,6 +57,8 @@ pub enum Command {
     Snapshot(snapshot::Arguments),
     /// Remove expired versions and abandoned uploads now
     Gc(gc::Arguments),
+    /// Continue empty in the key ranges of which no copy remains
+    Repair(repair::Arguments),
     /// Show the shard of a key, with its writer and replicas
     Locate(locate::Arguments),
     /// Check a proof, receipt or evidence file offline
@@ -96,6 +99,7 @@ impl Command {
             Self::Sync(arguments) => sync::run(arguments, context),
             Self::S3(arguments) => s3::run(*arguments, context),
             Self::Snapshot(arguments) => snapshot::run(arguments, context),
+            Self::Repair(arguments) => repair::run(arguments, context),
             Self::Gc(arguments) => gc::run(arguments, context),
             Self::Locate(arguments) => locate::run(arguments, context),
             Self::Verify(arguments) => verify::run(arguments, context),

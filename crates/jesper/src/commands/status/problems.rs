@@ -96,7 +96,7 @@ impl ProblemKind {
                 "The owner retires the node that signed the fork (`jesper evidence list`), then runs `jesper evidence resume ID`."
             }
             Self::NoQuorum => {
-                "Start the missing replicas. If they are destroyed, their labs run `jesper node retire NAME --force`."
+                "Start the missing replicas. If they are destroyed, their labs run `jesper node retire NAME --force`. If no copy remains, the owner runs `jesper repair --force` to continue empty."
             }
             Self::UnreachableNode => {
                 "The node's lab starts it or checks its address. If it is destroyed, the lab runs `jesper node retire NAME --force`."

@@ -1,0 +1,214 @@
+//! Scenarios in which a lying owner collects real promises and then signs an invalid term opening.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use jesper_protocol::{
+    PeerMessage, ShardMessage,
+    message::{FetchReply, Report},
+};
+use jesper_types::*;
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    config::Threat,
+    faults::Fault,
+    network::{Endpoint, Packet, Payload},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+/// Sends and receives in place of the owner's stopped nodes.
+struct ScriptedOwner {
+    node_index: usize,
+    last_head: Signed<Head>,
+    term: Term,
+    inbox: Rc<RefCell<Vec<(usize, ShardMessage)>>>,
+}
+
+/// The term start adopts a head that no log holds, in a term above the saved write's, so every promise supports it.
+pub fn truncate_saved_write(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    send_forged_term_start(simulation, roles, false)
+}
+
+/// The term start is only the anchor of the reply. The commit that it adopts replaces the saved write.
+pub fn truncate_saved_write_with_anchor(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    send_forged_term_start(simulation, roles, true)
+}
+
+fn send_forged_term_start(simulation: &mut Simulation, roles: Roles, is_anchor: bool) -> CheckResult {
+    let Roles { writers, replicas } = roles;
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    simulation.drop_messages_to(&replicas, |message| {
+        !matches!(message, PeerMessage::Shard(_, ShardMessage::Append { .. }))
+    });
+    simulation.require_put()?;
+    let owner = ScriptedOwner::replace_writers(simulation, roles);
+    let promises = owner.collect_promises(simulation, &replicas)?;
+    let (key, pool) = (simulation.nodes[writers[0]].key.clone(), *simulation.verifier.pool());
+    let (last, sequence) = (&*owner.last_head, owner.last_head.counter.sequence + u64::from(is_anchor));
+    let term = Term { number: owner.term.number - 1, nonce: 0 };
+    let adopted = key.sign(&pool, Head { counter: Counter { term, sequence: sequence - 1 }, ..*last });
+    let ledger = simulation.get_core(replicas[0]).expect("the replica runs").ledger();
+    let mut log = jesper_tree::log::MerkleLog::new();
+    (0..sequence - 1)
+        .for_each(|index| log.push(ledger.get_head_hash(&last.shard, index).expect("in the log")));
+    log.push(adopted.compute_hash());
+    let adopted_commit = Arc::new(Commit { head: adopted.clone(), body: CommitBody::Write(Vec::new()) });
+    let body = CommitBody::TermStart(TermStart {
+        adopted: Some(Box::new(Ancestor {
+            head: adopted,
+            path: log.prove_inclusion(sequence - 1, sequence),
+        })),
+        promises: promises.into_iter().map(|promise| CitedPromise { promise, path: Vec::new() }).collect(),
+        cited_evidence: Vec::new(),
+        follows_seal: false,
+    });
+    let head = Head {
+        counter: Counter { term: owner.term, sequence },
+        kind: HeadKind::TermStart,
+        batch_root: body.compute_control_root().expect("a term start has one"),
+        log_root: log.get_root(),
+        ..*last
+    };
+    let commit = Arc::new(Commit { head: key.sign(&pool, head), body });
+    let report = Arc::new(Report { last_head: Some(commit.head.clone()), ..Report::default() });
+    for _ in 0..200 {
+        replicas
+            .iter()
+            .for_each(|&to| owner.send_message(simulation, to, ShardMessage::Report(report.clone())));
+        simulation.run_for(5 * MILLISECOND)?;
+        for (from, message) in owner.inbox.take() {
+            if let ShardMessage::Fetch(request) = message {
+                let commits = match is_anchor {
+                    true => vec![(adopted_commit.clone(), log.prove_inclusion(sequence - 1, sequence))],
+                    false => vec![(commit.clone(), Vec::new())],
+                };
+                let reply = FetchReply::Tail {
+                    commits,
+                    omitted: Vec::new(),
+                    anchor: is_anchor.then(|| commit.clone()),
+                    certified: None,
+                };
+                owner.send_message(simulation, from, ShardMessage::Fetched { id: request.id, reply });
+            }
+        }
+    }
+    writers.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.finish_run()
+}
+
+pub fn force_seal_with_two_own_keys(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    force_seal_with_own_keys(simulation, roles, 3)
+}
+
+pub fn force_seal_with_three_own_keys(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    force_seal_with_own_keys(simulation, roles, 2)
+}
+
+/// The forced seal replaces the retired replicas by keys that the owner holds, in labs that do not exist.
+fn force_seal_with_own_keys(
+    simulation: &mut Simulation,
+    roles: Roles,
+    remaining_count: usize,
+) -> CheckResult {
+    let Roles { writers, replicas } = roles;
+    let owner = ScriptedOwner::replace_writers(simulation, roles);
+    simulation.retire_nodes(&replicas[remaining_count..])?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    let promises = owner.collect_promises(simulation, &replicas[..remaining_count])?;
+    let (key, pool) = (simulation.nodes[writers[0]].key.clone(), *simulation.verifier.pool());
+    let (last, now) = (owner.last_head.clone(), simulation.scheduler.now);
+    let counter = Counter { term: owner.term, sequence: last.counter.sequence + 1 };
+    let mut directory = simulation.merge_directories()?;
+    let mut successor = directory.get_shard(&last.shard).expect("the first shard").descriptor.clone();
+    successor.origin = Some(Origin { parent: last.shard, counter, tree_root: last.tree_root });
+    for index in remaining_count as u8..WRITER_INDEX {
+        let node = NodeId { lab: LabId([index; 16]), key: SecretKey::from_seed([index; 32]).public_key() };
+        successor.replicas[usize::from(index)] = Member { node, incarnation: 0 };
+    }
+    let ledger = simulation.nodes[replicas[0]].process.as_mut().expect("the replica runs").core.ledger_mut();
+    let path = ledger.prove_head(&last.shard, last.counter.sequence, counter.sequence);
+    let forced = Some(ForcedStart {
+        adopted: Some(Box::new(Ancestor { head: last.clone(), path: path.clone() })),
+        promises: promises.into_iter().map(|promise| CitedPromise { promise, path: path.clone() }).collect(),
+        incarnations: Vec::new(),
+    });
+    let seal = Seal { successors: vec![successor], excluded: Vec::new(), approvals: Vec::new(), forced };
+    let body = CommitBody::Seal(seal.clone());
+    let staged = ledger.stage_commit(&last.shard, owner.term, last.signer, now, &body).expect("a valid body");
+    let head = key.sign(&pool, staged.head.clone());
+    ledger.discard_staged(staged);
+    let commit = Arc::new(Commit { head: head.clone(), body });
+    for &to in &replicas[..remaining_count] {
+        owner.send_message(
+            simulation,
+            to,
+            ShardMessage::Append { commit: commit.clone(), certificate: None },
+        );
+    }
+    simulation.run_for(50 * MILLISECOND)?;
+    let payload = ReceiptPayload { head_hash: head.compute_hash(), member: last.signer };
+    let mut receipts =
+        vec![Receipt { member_index: WRITER_INDEX, signature: key.sign(&pool, payload).signature }];
+    receipts.extend(owner.inbox.take().into_iter().filter_map(|(_, message)| match message {
+        ShardMessage::Receipt { counter: receipted, receipt } if receipted == counter => Some(receipt),
+        _ => None,
+    }));
+    ensure!(
+        receipts.len() == 1,
+        Authenticity,
+        "a replica receipted a forced seal that violates the placement"
+    );
+    receipts.sort_by_key(|receipt| receipt.member_index);
+    let certificate = Certificate { certified: CertifiedHead { head, receipts }, ancestor: None };
+    let succession = Arc::new(Succession { seal, certificate });
+    let result = directory.add_succession(&succession, &simulation.membership, &simulation.verifier);
+    ensure!(result.is_err(), Authenticity, "a forced seal made keys of the owner replicas");
+    Ok(())
+}
+
+impl ScriptedOwner {
+    fn replace_writers(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> Self {
+        simulation.config.threat = Threat::LyingOwner;
+        writers.into_iter().for_each(|index| simulation.crash_node(index, true));
+        simulation.heal_network();
+        let inbox = Rc::new(RefCell::new(Vec::new()));
+        let captured = inbox.clone();
+        simulation.network.filter = Some(Box::new(move |packet| {
+            let is_for_owner = packet.destination == Endpoint::Node(writers[0]);
+            if let (true, Endpoint::Node(from), Payload::Peer(PeerMessage::Shard(_, message))) =
+                (is_for_owner, packet.source, &packet.payload)
+            {
+                captured.borrow_mut().push((from, message.clone()));
+            }
+            is_for_owner
+        }));
+        let target = simulation.list_targets().into_iter().find(|target| target.node == replicas[0]);
+        let last_head = target.expect("the replica has a head").last_head;
+        let term = Term { number: last_head.counter.term.number + 2, nonce: 0 };
+        Self { node_index: writers[0], last_head, term, inbox }
+    }
+
+    fn send_message(&self, simulation: &mut Simulation, to: usize, message: ShardMessage) {
+        let payload = Payload::Peer(PeerMessage::Shard(self.last_head.shard, message));
+        let (source, destination) = (Endpoint::Node(self.node_index), Endpoint::Node(to));
+        simulation.send_packet(Packet { source, destination, payload });
+    }
+
+    fn collect_promises(
+        &self,
+        simulation: &mut Simulation,
+        replicas: &[usize],
+    ) -> CheckResult<Vec<Signed<Promise>>> {
+        for &to in replicas {
+            self.send_message(simulation, to, ShardMessage::Prepare { term: self.term, incarnation: 0 });
+        }
+        simulation.run_for(50 * MILLISECOND)?;
+        let promises = self.inbox.take().into_iter().filter_map(|(_, message)| match message {
+            ShardMessage::Promise(promise) => Some(*promise),
+            _ => None,
+        });
+        Ok(promises.collect())
+    }
+}

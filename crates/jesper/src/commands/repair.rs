@@ -1,0 +1,34 @@
+//! `jesper repair`: lets the lab's key ranges continue empty after every copy of them was destroyed.
+
+use anyhow::Result;
+use jesper_client::{Error, ReadOptions};
+use jesper_types::KeyRange;
+use serde_json::json;
+
+use crate::context::{Context, block_on};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Accept that the records of those ranges then read as absent
+    #[arg(long = "force", required = true)]
+    _is_forced: bool,
+}
+
+pub fn run(_: Arguments, context: &Context) -> Result<()> {
+    block_on(async {
+        let client = context.connect()?.records().clone();
+        let mut shard_count = 0;
+        for shard in client.list_shards(client.lab(), &KeyRange::full()).await? {
+            let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+            if let Err(Error::Unavailable(_)) = client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
+                // The owner's node changes nothing unless the shard's copies are provably gone.
+                client.force_resume_shard(&shard).await?;
+                shard_count += 1;
+            }
+        }
+        context.print_result(
+            &json!({ "unavailable_shard_count": shard_count }),
+            format!("Requested the repair of {shard_count} unavailable shard(s); `jesper status` shows the result"),
+        )
+    })
+}
