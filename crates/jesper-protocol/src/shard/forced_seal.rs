@@ -169,7 +169,10 @@ impl LocalShard {
     ) -> Option<CommitBody> {
         let promises = self.list_remaining_promises(context, candidate)?;
         // An empty range proves its saved keys absent, so only the operator can choose that over refusing reads.
-        if self.get_state(context).last_head().is_none() && self.may_have_lost_values(context) && is_enforced(Rule::RefuseLostRange) {
+        if self.get_state(context).last_head().is_none()
+            && self.may_have_lost_values(context)
+            && is_enforced(Rule::RefuseLostRange)
+        {
             self.resume_requests.find_forced()?;
         }
         let mut covered = self.list_covered_promises(context, candidate);

@@ -84,7 +84,8 @@ impl LocalShard {
                 .or_default()
                 .insert(from.lab, (reason, context.now));
         } else if from.lab == self.descriptor().owner
-            && !self.is_owner(context)
+            // Only a replica with a vote can approve the exclusion that its complaint causes.
+            && self.get_replica_index(context).is_some()
             && let Some(reason) = context.get_suspicion(&node)
         {
             self.send(context, from, ShardMessage::Complaint { node, reason });

@@ -83,7 +83,7 @@ impl LocalShard {
         {
             return Err(Rejection::StaleTerm);
         }
-        self.note_commit_arrival(context, &commit);
+        self.note_commit_arrival(context, commit);
         let state = self.get_state(context);
         let continues_log = commit.head.counter.sequence <= state.next_sequence()
             && self.has_usable_log(context)

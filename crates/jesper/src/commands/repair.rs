@@ -20,7 +20,9 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
         let mut shard_count = 0;
         for shard in client.list_shards(client.lab(), &KeyRange::full()).await? {
             let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-            if let Err(Error::Unavailable(_)) = client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
+            if let Err(Error::Unavailable(_)) =
+                client.read_range(client.lab(), &shard.descriptor.range, 1, options).await
+            {
                 // The owner's node changes nothing unless the shard's copies are provably gone.
                 client.force_resume_shard(&shard).await?;
                 shard_count += 1;
@@ -28,7 +30,9 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
         }
         context.print_result(
             &json!({ "unavailable_shard_count": shard_count }),
-            format!("Requested the repair of {shard_count} unavailable shard(s); `jesper status` shows the result"),
+            format!(
+                "Requested the repair of {shard_count} unavailable shard(s); `jesper status` shows the result"
+            ),
         )
     })
 }
