@@ -19,8 +19,7 @@ impl SizeTable {
     /// Verifies and stores `size` if it is newer than the stored one. Returns whether the byte count changed.
     /// The first size of a successor replaces that of its sealed ancestor.
     pub fn insert(&mut self, context: &Context, size: &Arc<ShardSize>) -> Result<bool, VerifyError> {
-        let is_sealed = context.directory.get_succession(&size.shard).is_some();
-        if is_sealed || self.get_counter(&size.shard) >= Some(size.head.head.counter) {
+        if !self.is_newer_size(context, size) {
             return Ok(false);
         }
         let shard = context.directory.get_shard(&size.shard).ok_or(VerifyError::UnknownShard(size.shard))?;
@@ -43,6 +42,15 @@ impl SizeTable {
             .is_none_or(|replaced| (replaced.size.shard, replaced.byte_count) != (size.shard, byte_count)))
     }
 
+    /// Verifies the signatures of the newer `sizes` in one batch, so that [`Self::insert`] finds them cached.
+    pub fn verify_signatures(&self, context: &Context, sizes: &[Arc<ShardSize>]) {
+        let claims = sizes.iter().filter(|size| self.is_newer_size(context, size)).filter_map(|size| {
+            let shard = context.directory.get_shard(&size.shard)?;
+            shard.list_head_claims(&size.head, &context.membership, &context.verifier)
+        });
+        context.verifier.verify_batch(claims.flatten().collect());
+    }
+
     pub fn get_counter(&self, shard: &ShardId) -> Option<Counter> {
         self.entries.get(shard).map(|entry| entry.size.head.head.counter)
     }
@@ -57,6 +65,11 @@ impl SizeTable {
 
     pub fn list_totals(&self) -> impl Iterator<Item = (LabId, u64)> {
         self.owners.iter().map(|(owner, total)| (*owner, total.byte_count))
+    }
+
+    fn is_newer_size(&self, context: &Context, size: &ShardSize) -> bool {
+        context.directory.get_succession(&size.shard).is_none()
+            && self.get_counter(&size.shard) < Some(size.head.head.counter)
     }
 }
 

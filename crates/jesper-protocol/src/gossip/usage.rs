@@ -74,6 +74,7 @@ impl Gossip {
         if !self.is_directory_node {
             return;
         }
+        self.sizes.verify_signatures(context, &sizes);
         for size in sizes {
             match self.sizes.insert(context, &size) {
                 Ok(has_changed) => self.changed_sizes.extend(has_changed.then_some(size)),
