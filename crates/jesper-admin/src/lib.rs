@@ -8,7 +8,10 @@ mod lab_members;
 mod node_config;
 mod public_files;
 
-pub use dev::{DevHosts, DevLayout, DevNode, DevPool, compute_uneven_node_counts, find_free_loopback_ports};
+pub use dev::{
+    DevHosts, DevLayout, DevNode, DevPool, attach_to_parent, compute_uneven_node_counts,
+    find_free_loopback_ports,
+};
 pub use error::AdminError;
 pub use lab_directory::{ADMIN_USER_NAME, LabDirectory};
 pub use lab_members::NodeOptions;

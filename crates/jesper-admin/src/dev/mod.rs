@@ -7,4 +7,4 @@ mod readiness;
 
 pub use layout::{DevHosts, DevLayout, compute_uneven_node_counts, find_free_loopback_ports};
 pub use pool::DevPool;
-pub use process::DevNode;
+pub use process::{DevNode, attach_to_parent};

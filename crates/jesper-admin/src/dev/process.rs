@@ -158,6 +158,16 @@ pub(super) fn wait_until(deadline: Instant, mut condition: impl FnMut() -> bool)
     true
 }
 
+/// Has Linux kill the calling process when its parent ends. Fails if that is no longer `parent_pid`.
+pub fn attach_to_parent(parent_pid: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if std::os::unix::process::parent_id() != parent_pid {
+        return Err(io::Error::other(format!("process {parent_pid} is not the node's parent")));
+    }
+    Ok(())
+}
+
 /// The parent death signal is sent when the spawning thread ends, so one permanent thread spawns all nodes.
 fn spawn_attached(mut command: Command) -> io::Result<Child> {
     type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
@@ -168,11 +178,8 @@ fn spawn_attached(mut command: Command) -> io::Result<Child> {
         });
         sender
     });
-    #[cfg(target_os = "linux")]
-    // SAFETY: the closure makes one system call, and neither allocates nor locks.
-    unsafe {
-        command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
-    }
+    // The node requests the signal itself. A `pre_exec` hook needs `fork`, which stalls a large parent for seconds.
+    command.arg("--parent-pid").arg(std::process::id().to_string());
     let (reply, result) = mpsc::channel();
     SPAWNER.send((command, reply)).expect("the spawner thread never ends");
     result.recv().expect("the spawner thread always replies")

@@ -19,9 +19,13 @@ pub struct Arguments {
     /// What to log to stderr, such as `debug` or `warn,jesper_net=debug`
     #[arg(long, env = "JESPER_LOG", default_value = "info", value_name = "FILTER")]
     log: Targets,
+    /// End together with this process, which started the node as part of a dev pool
+    #[arg(long, hide = true)]
+    parent_pid: Option<u32>,
 }
 
 pub fn run(arguments: Arguments, _: &Context) -> Result<()> {
+    arguments.parent_pid.map(jesper_admin::attach_to_parent).transpose()?;
     start_logging(arguments.log);
     Node::load(arguments.directory)?.run(wait_for_stop_signal()).context("the node stopped")
 }
