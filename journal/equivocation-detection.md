@@ -37,7 +37,8 @@ inclusion proof are evidence against any other head of the term at any earlier s
   parent is compared with every local shard that overlaps it.
 - Two replicas can each get one head that neither can replay, because its counter is far ahead or its root is wrong. Both
   forgot them, so P5 failed. The timed injector hid this by reusing a certified counter. A replica now keeps such a head
-  for 30 s, and sends it to the others after 0.5 s. It keeps at most 32, so an owner can still hide heads behind a flood
+  for 30 s, and sends it to the others after 0.5 s, or at once if a client delivered it: on 300 machines, 2 of 70
+  forks around a mass kill had no evidence, probably because a holder died within that delay. It keeps at most 32, so an owner can still hide heads behind a flood
   of other invalid ones; none of them can ever be saved or served.
 
 ## No false evidence

@@ -48,6 +48,18 @@ I then added `--mass-loss`, which destroys any number of disks. It found more th
 Wrong guess: after seed 674 I narrowed the new checker to commits that the replica knew to be certified. Seed 191 then lost
 a whole shard in the same way, so I fixed the system and removed that condition.
 
+## What a review by another model found
+
+| Finding | Fix |
+|---|---|
+| A lying owner alone could undo a saved write. Its term start adopted an invented head of a higher term, which every promise supports, and replicas truncated before the replay failed. No random fault signed such a commit | Validate every head from the divergence to the opening first. Checking only the adopted head misses the same attack through an anchor |
+| With two replicas gone, the owner could name its own keys as their replacements | Three remaining replicas use an ordinary move. Fewer check the placement, and verifiers require known nodes |
+| My first repair continued a range empty when no copy remained, so saved keys read as proven absent | It now waits for `jesper repair --force` |
+| The simulated operator always used `--force`, so nothing required the default resumption to work | It forces only after a replica is lost |
+
+Another 60,000 seeds found two stalls. My branch selection aimed at a head below a later term that two replicas held (seed
+101775), and a replica without a vote complained about a node, although it could not approve the exclusion (135296).
+
 ## Model
 
 `model/src/forced_seals/` has five honest replicas, of which up to four are destroyed. It omits liars, the owner's index,

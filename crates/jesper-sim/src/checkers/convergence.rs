@@ -137,13 +137,20 @@ impl Simulation {
         for (index, core) in self.list_cores() {
             for shard in core.directory().list_shards(&self.nodes[index].id.lab, &KeyRange::full()) {
                 let replicas = shard.descriptor.replicas.map(|replica| self.node_indexes[&replica.node]);
-                let get_head = |replica| self.get_core(replica)?.ledger().get_shard(&shard.id)?.last_head();
+                let get_head = |replica: &Member| {
+                    let ledger = self.get_core(self.node_indexes[&replica.node])?.ledger();
+                    let state = ledger.get_shard(&shard.id)?;
+                    // Only a replica with a vote can have an uncertified head adopted.
+                    state
+                        .last_head()
+                        .filter(|_| ledger.incarnation() == replica.incarnation || state.settled().is_some())
+                };
                 let lost_count = replicas
                     .iter()
                     .filter(|&&replica| self.nodes[replica].has_lost_data || self.nodes[replica].has_lied)
                     .count();
                 if (lost_count >= 3 || shard.base().is_some())
-                    && replicas.into_iter().all(|replica| get_head(replica).is_none())
+                    && shard.descriptor.replicas.iter().all(|replica| get_head(replica).is_none())
                     && self.membership.list_writers(&shard.descriptor)[0] == self.nodes[index].id
                 {
                     requests.push((index, shard.id));
