@@ -26,6 +26,8 @@ pub(super) struct NodeHealth {
     used_at: AtomicU64,
     /// The time of the last reply to a write or a probe, for any shard.
     pub replied_at: AtomicU64,
+    /// Until this time, the node counts as overloaded, because it refused a write for that reason.
+    pub overloaded_until: AtomicU64,
 }
 
 #[derive(Default)]

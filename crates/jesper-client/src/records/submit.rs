@@ -22,6 +22,9 @@ use crate::{Answer, Error, Result, Violation};
 const SILENCE_TIMEOUT_US: u64 = 500_000;
 /// The next node is tried if the probe stays unanswered for this time.
 const PROBE_TIMEOUT_US: u64 = 600_000;
+/// A node is not probed for this time after it refused a write for overload. Its silence then means a long round,
+/// and a failover would add to the load.
+const OVERLOAD_DURATION_US: u64 = 3_000_000;
 /// The next node is tried after this time even if the current one is active.
 const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 /// The probe and attempt timeouts grow by their own length per this many KiB of value.
@@ -214,7 +217,7 @@ impl<'a, E: Environment> Submission<'a, E> {
 
     /// Returns when `node` must be probed, or `None` if a probe is outstanding.
     fn probe_if_silent(&mut self, node: NodeId) -> Option<Timestamp> {
-        let probe_at = self.get_last_activity(node)? + SILENCE_TIMEOUT_US;
+        let probe_at = self.get_probe_time(node)?;
         if probe_at > self.exchange.now {
             return Some(probe_at);
         }
@@ -233,16 +236,18 @@ impl<'a, E: Environment> Submission<'a, E> {
     fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
         let scale_timeout =
             |timeout: u64| timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB;
-        let probe_at = self.get_last_activity(node)? + SILENCE_TIMEOUT_US;
+        let probe_at = self.get_probe_time(node)?;
         let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
         let limit = self.get_send_time(node, Purpose::Attempt)? + scale_timeout(MAX_ATTEMPT_TIME_US);
         Some(probed_at.map_or(limit, |time| limit.min(time + scale_timeout(PROBE_TIMEOUT_US))))
     }
 
-    /// Returns when `node`, which has an open attempt, last got it or answered any write or probe of this process.
-    fn get_last_activity(&self, node: NodeId) -> Option<Timestamp> {
+    /// Returns when `node`, which has an open attempt, counts as silent. Replies to any write of this lab delay that.
+    fn get_probe_time(&self, node: NodeId) -> Option<Timestamp> {
         let sent_at = self.get_send_time(node, Purpose::Attempt)?;
-        Some(sent_at.max(self.exchange.client.view().get_health(node).replied_at.load(Relaxed)))
+        let health = self.exchange.client.view().get_health(node);
+        let active_at = sent_at.max(health.replied_at.load(Relaxed));
+        Some(health.overloaded_until.load(Relaxed).max(active_at + SILENCE_TIMEOUT_US))
     }
 
     fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
@@ -322,6 +327,8 @@ impl<'a, E: Environment> Submission<'a, E> {
             }
             Answer::Refused(Refusal::Overloaded { .. }) => {
                 self.is_refused_for_overload = true;
+                let health = self.exchange.client.view().get_health(node);
+                health.overloaded_until.store(self.exchange.now + OVERLOAD_DURATION_US, Relaxed);
                 self.exchange.route.write_window.record_overload();
                 if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());

@@ -94,3 +94,17 @@ fn retries_after_overload_refusals_stay_within_the_budget() {
     assert!(counts.refused_later > write_count / 2, "{counts:?}");
     assert!(counts.requests <= write_count + 1000, "{counts:?}");
 }
+
+#[test]
+fn a_silent_writer_is_replaced_later_if_it_has_reported_overload() {
+    let mut pool = FakePool::new();
+    let (client, writer) = (create_client(&pool), pool.signer.node);
+    let mut refusal = Some(Response::Refused(Refusal::Overloaded { retry_after_ms: 1 }));
+    let started_at = client.environment().get_time();
+    let react = |node, request: &Request| match node == writer {
+        true => refusal.take().map_or(Reaction::Ignore, Reaction::from),
+        false => pool.respond(request).into(),
+    };
+    run_operation(&client, client.put(create_key("a"), "value"), react).unwrap();
+    assert_eq!(client.environment().get_time() - started_at, 3_600_000 + 2 * ROUND_TRIP_US);
+}
