@@ -42,6 +42,12 @@ impl Ledger {
     }
 
     pub(super) fn apply_replacement(&mut self, parent_id: &ShardId, mut successors: Vec<Descriptor>) {
+        if successors.is_empty() {
+            // The settled values of a dropped shard are only freed too, so erasing these would gain nothing.
+            for commit in &mut self.state.get_shard_mut(parent_id).tail {
+                self.log.free_extent(std::mem::take(&mut commit.values));
+            }
+        }
         self.apply_truncation(parent_id, 0);
         let parent = self.state.shards.remove(parent_id).expect("the shard is held");
         self.exports.retain(|_, (shard_id, _)| shard_id != parent_id);

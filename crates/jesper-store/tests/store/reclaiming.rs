@@ -72,6 +72,7 @@ fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
     for (value_bytes, expected_count) in [(10, 0), (5000, 1)] {
         let (mut node, shard_id) = TestNode::with_shard(true);
         node.commit(&shard_id, vec![create_put("a", generate_value(1, value_bytes))]);
+        node.append(&shard_id, vec![create_put("b", "in the tail")]).unwrap();
         node.run_for_seconds(2);
         let initial_count = node.ledger.get_statistics().checkpoint_count;
         node.ledger.drop_shard(&shard_id);
