@@ -253,6 +253,8 @@ def test_recount_includes_receipts_saved_just_before_a_fork(start_pool):
     for _ in range(15):
         shutil.rmtree(pool.directory / "lab-00" / "state")
         pool.history.append(pool.get_client().record_operation(recount))
+    assert pool.history[-1]["is_complete_recount"]
+    resume_forked_shards(pool.directory)
     assert_promises_kept(pool)
 
 

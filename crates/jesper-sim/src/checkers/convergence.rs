@@ -149,7 +149,7 @@ impl Simulation {
                     .iter()
                     .filter(|&&replica| self.nodes[replica].has_lost_data || self.nodes[replica].has_lied)
                     .count();
-                if (lost_count >= 3 || shard.base().is_some())
+                if (lost_count >= 3 || self.config.has_mass_loss && shard.base().is_some())
                     && shard.descriptor.replicas.iter().all(|replica| get_head(replica).is_none())
                     && self.membership.list_writers(&shard.descriptor)[0] == self.nodes[index].id
                 {

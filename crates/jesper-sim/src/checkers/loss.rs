@@ -2,7 +2,7 @@
 //! seal, and no call may silently mix the abandoned state with the one that replaced it.
 
 use jesper_client::{Error, SavedWrite};
-use jesper_types::{Counter, Directory, KeyRange, Shard, Succession};
+use jesper_types::{CommitBody, Counter, Directory, KeyRange, Shard, ShardId, Succession};
 
 use super::{CheckResult, ensure};
 use crate::{client::Call, simulation::Simulation};
@@ -47,9 +47,10 @@ impl Simulation {
         let mut abandoned = Vec::from_iter(conflicts.map(|(index, _)| index));
         // If every node forgets a seal, a forced seal replaces it, and only clients know its successors.
         let is_abandoned = |call: &Call| {
-            let shard =
+            let served =
                 call.get_saved_write().map(|saved| &saved.shard).or(call.get_page().map(|page| &page.shard));
-            let is_forgotten = shard.is_some_and(|shard| directory.get_shard(&shard.id).is_none());
+            let is_forgotten = served
+                .is_some_and(|served| self.find_resealed_ancestor(directory, served.id) == Some(shard.id));
             adopted < get_counter(call) && (get_counter(call) < sealed || is_forgotten)
         };
         for (index, call) in calls.clone().filter(|(_, call)| is_abandoned(call)) {
@@ -71,6 +72,17 @@ impl Simulation {
             abandoned.push(index);
         }
         Ok(abandoned)
+    }
+
+    /// If `directory` lacks shard `id`, returns the nearest ancestor that it holds.
+    fn find_resealed_ancestor(&self, directory: &Directory, id: ShardId) -> Option<ShardId> {
+        if directory.get_shard(&id).is_some() {
+            return None;
+        }
+        let seal = self.statements.commits.values().find(|commit| {
+            matches!(&commit.body, CommitBody::Seal(seal) if seal.successors.iter().any(|successor| successor.compute_id() == id))
+        })?;
+        self.find_resealed_ancestor(directory, seal.head.shard).or(Some(seal.head.shard))
     }
 
     /// Checks that no intact replica kept `saved`. One that missed the parent's seal keeps the commits of that term.
