@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::{TryFutureExt, TryStreamExt, future};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use jesper_types::wire::Record;
-use jesper_types::{KeyRange, RecordHeader, decode, encode};
+use jesper_types::{KeyRange, decode, encode};
 
 use super::manifest::ChunkReference;
 use super::{Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload};
@@ -26,8 +26,13 @@ struct PartRecord {
     metadata: Bytes,
 }
 
-/// An upload's chunks by `part_id` and index.
-type SavedChunks = HashMap<(u64, u32), ChunkReference>;
+#[derive(Default)]
+struct SavedChunks {
+    /// By `part_id` and index.
+    references: HashMap<(u64, u32), ChunkReference>,
+    /// Why a stripe is not listed. It need not matter, because uploads avoid unavailable shards.
+    error: Option<ObjectError>,
+}
 
 impl StagedPart {
     /// Saves the part under `number` for [`Upload::list_parts`]. If this fails, an earlier part with that
@@ -49,37 +54,38 @@ impl StagedPart {
 impl Upload {
     /// Returns the parts that [`StagedPart::save`] saved, by number. It reads the header of every chunk.
     pub async fn list_parts(&self) -> ObjectResult<BTreeMap<u32, Part>> {
-        let chunks = self.list_saved_chunks().await?;
+        let mut chunks = self.list_saved_chunks().await;
         let range = KeyRange::prefix(self.chunk_keys.build_key(0, PART_RECORD_PREFIX).as_bytes());
         let mut pages =
             self.client.records.scan_range(self.client.lab(), range, u64::MAX, ReadOptions::default());
         let mut parts = BTreeMap::new();
         while let Some(page) = pages.try_next().await? {
             for record in page.into_inner().records {
-                parts.extend(self.find_complete_part(record, &chunks).await?);
+                parts.extend(self.find_complete_part(record, &mut chunks).await?);
             }
         }
         Ok(parts)
     }
 
-    async fn list_saved_chunks(&self) -> ObjectResult<SavedChunks> {
-        let build_entry = |header: RecordHeader| {
-            let name = self.chunk_keys.parse_chunk_key(&header.key)?;
-            let size = self.cipher.get_plaintext_size(header.value_size.into())?;
-            Some((
-                (name.part_id, name.index),
-                ChunkReference { name, hash: header.value_hash, size, is_index: false },
-            ))
-        };
-        let headers = self.client.list_chunks(&self.chunk_keys);
-        headers.try_filter_map(|header| future::ok(build_entry(header))).try_collect().await
+    async fn list_saved_chunks(&self) -> SavedChunks {
+        let (mut chunks, mut headers) = (SavedChunks::default(), self.client.list_chunks(&self.chunk_keys));
+        while let Some(result) = headers.next().await {
+            if let Ok(header) = result.map_err(|error| chunks.error = Some(error))
+                && let Some(name) = self.chunk_keys.parse_chunk_key(&header.key)
+                && let Some(size) = self.cipher.get_plaintext_size(header.value_size.into())
+            {
+                let reference = ChunkReference { name, hash: header.value_hash, size, is_index: false };
+                chunks.references.insert((name.part_id, name.index), reference);
+            }
+        }
+        chunks
     }
 
     /// Returns the number and the part in the latest version of `record` that lacks no chunk.
     async fn find_complete_part(
         &self,
         mut record: Record,
-        chunks: &SavedChunks,
+        chunks: &mut SavedChunks,
     ) -> ObjectResult<Option<(u32, Part)>> {
         let create_error =
             || ObjectError::Malformed { key: self.key().clone(), reason: "a part record does not decode" };
@@ -87,9 +93,7 @@ impl Upload {
         while let Record { header, value: Some(value) } = record {
             let PartRecord { number, part_id, chunk_count, metadata } =
                 decode(&value).map_err(|_| create_error())?;
-            if let Some(references) =
-                (0..chunk_count).map(|index| chunks.get(&(part_id, index)).cloned()).collect()
-            {
+            if let Some(references) = chunks.find_references(part_id, chunk_count)? {
                 let metadata = Metadata::decrypt(metadata, &self.cipher).ok_or_else(create_error)?;
                 return Ok(Some((number, Part { metadata, upload_id: self.id(), references })));
             }
@@ -102,5 +106,36 @@ impl Upload {
             record = history.find_version(version).ok_or_else(create_error)?.clone();
         }
         Ok(None)
+    }
+}
+
+impl SavedChunks {
+    /// Returns the chunks of a part, or `None` if one is proved to be absent.
+    fn find_references(
+        &mut self,
+        part_id: u64,
+        chunk_count: u32,
+    ) -> ObjectResult<Option<Vec<ChunkReference>>> {
+        match (0..chunk_count).map(|index| self.references.get(&(part_id, index)).cloned()).collect() {
+            None => self.error.take().map_or(Ok(None), Err),
+            references => Ok(references),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::objects::manifest::ChunkName;
+
+    #[test]
+    fn an_unlisted_stripe_fails_only_a_part_that_lacks_a_chunk() {
+        let name = ChunkName { stripe: 0, part_id: 7, index: 0 };
+        let reference = ChunkReference { name, hash: [0; 32], size: 1, is_index: false };
+        let mut chunks = SavedChunks { references: [((7, 0), reference.clone())].into(), error: None };
+        assert_eq!(chunks.find_references(7, 2).unwrap(), None);
+        chunks.error = Some(ObjectError::InvalidArgument("failed".into()));
+        assert_eq!(chunks.find_references(7, 1).unwrap(), Some(vec![reference]));
+        assert!(chunks.find_references(7, 2).is_err());
     }
 }
