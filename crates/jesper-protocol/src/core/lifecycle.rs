@@ -102,6 +102,7 @@ impl Core {
         if has_new_membership
             || previous.is_some_and(|(_, generation)| generation != context.liveness.generation)
         {
+            self.active_at = context.now;
             shards.extend(context.directory.list_shards(&context.me.node.lab, &KeyRange::full()));
         }
         shards.iter().for_each(|shard| self.assign_roles(shard));

@@ -29,6 +29,9 @@ use crate::{
 };
 
 const TICK_INTERVAL: u64 = 100 * MILLISECOND;
+/// After this long without a write or message for any shard, the shards' timers run only once per [`IDLE_TICK_INTERVAL`].
+const IDLE_TIMEOUT: u64 = 10 * SECOND;
+const IDLE_TICK_INTERVAL: u64 = SECOND;
 /// The tails that become due within this time share one batch verification.
 const SETTLE_ROUND_INTERVAL: u64 = SECOND;
 
@@ -45,6 +48,8 @@ pub struct Core {
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
     ticked_at: Timestamp,
+    shards_ticked_at: Timestamp,
+    active_at: Timestamp,
     settled_at: Timestamp,
     /// When the first of the `dirty` shards can commit or export again.
     shard_deadline: Option<Timestamp>,
@@ -75,6 +80,8 @@ impl Core {
             inbox: Vec::new(),
             dirty: BTreeSet::new(),
             ticked_at: 0,
+            shards_ticked_at: 0,
+            active_at: now,
             settled_at: 0,
             shard_deadline: None,
             has_background_work: false,
@@ -97,6 +104,9 @@ impl Core {
     pub fn flush(&mut self, now: Timestamp) {
         (self.context.now, self.context.exported_item_count) = (now, 0);
         self.process_inbox();
+        if !self.dirty.is_empty() {
+            self.active_at = now;
+        }
         let is_tick = self.context.poll_interval(&mut self.ticked_at, TICK_INTERVAL);
         if is_tick {
             self.handle_tick();
@@ -253,6 +263,11 @@ impl Core {
         self.balancer.handle_tick(context, &self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
+        }
+        if context.has_elapsed(self.active_at, IDLE_TIMEOUT)
+            && !context.poll_interval(&mut self.shards_ticked_at, IDLE_TICK_INTERVAL)
+        {
+            return self.review_shards();
         }
         // The shards with the fewest reachable copies use the transfer budget first.
         let mut shards: Vec<_> = self.shards.values_mut().collect();

@@ -126,8 +126,10 @@ pub fn request_moves_repeatedly(
         }
         simulation.run_for(200 * MILLISECOND)?;
     }
-    let seal_count = simulation.list_successions(&simulation.merge_directories()?).len();
-    ensure!(seal_count <= 3, Robustness, "one replica lab caused {seal_count} seals in 60 s");
+    let directory = simulation.merge_directories()?;
+    let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard");
+    let seal_count = directory.get_lineage(&shard.id).len();
+    ensure!(seal_count == 1, Robustness, "one replica lab caused {seal_count} seals in 60 s");
     simulation.finish_run()
 }
 
