@@ -10,7 +10,7 @@ use jesper_types::{status::SuspicionReason, *};
 use crate::gossip::GossipMessage;
 
 /// Commits with more value bytes than this use the bulk lane.
-pub(crate) const BULK_COMMIT_BYTES: usize = 256 << 10;
+const BULK_COMMIT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {

@@ -16,14 +16,14 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     gossip::Gossip,
-    message::{BULK_COMMIT_BYTES, FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
+    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
 };
 
 /// A gap is usually a commit that is still in transit.
 const GAP_DELAY: u64 = 150 * MILLISECOND;
 /// The same while the writer's large commits keep arriving. Other messages overtake those, and a fetch
 /// would only send the same values to a node that is already behind (journal/storage.md).
-const BULK_GAP_DELAY: u64 = 3 * SECOND;
+const BULK_GAP_DELAY: u64 = 1500 * MILLISECOND;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
 const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
 const FETCH_TIMEOUT: u64 = 2 * SECOND;
@@ -74,9 +74,16 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn note_commit_arrival(&self, context: &mut Context, commit: &Commit) {
-        if count_value_bytes(commit) > LARGE_COMMIT_BYTES {
-            context.large_commit_times.insert(commit.head.signer.node, context.now);
+    /// Postpones a fetch while large commits arrive. A gap's delay restarts if `commit` is the next one.
+    pub(super) fn note_commit_arrival(&mut self, context: &mut Context, commit: &Commit) {
+        if count_value_bytes(commit) <= LARGE_COMMIT_BYTES {
+            return;
+        }
+        context.large_commit_times.insert(commit.head.signer.node, context.now);
+        if commit.head.counter.sequence == self.get_state(context).next_sequence()
+            && let Some((_, noticed_at)) = &mut self.catch_up.gap
+        {
+            *noticed_at = context.now;
         }
     }
 
@@ -156,9 +163,7 @@ impl LocalShard {
     fn get_gap_delay(&self, context: &Context) -> u64 {
         let writer = self.get_state(context).last_head().map(|head| head.signer.node);
         let arrived_at = writer.and_then(|writer| context.large_commit_times.get(&writer));
-        // A lane preserves order, so a buffered large commit shows that no earlier one is in transit.
-        let is_in_transit = arrived_at.is_some_and(|&time| !context.has_elapsed(time, BULK_IDLE_TIMEOUT))
-            && self.catch_up.buffer.values().all(|commit| count_value_bytes(commit) <= BULK_COMMIT_BYTES);
+        let is_in_transit = arrived_at.is_some_and(|&time| !context.has_elapsed(time, BULK_IDLE_TIMEOUT));
         if is_in_transit { BULK_GAP_DELAY } else { GAP_DELAY }
     }
 

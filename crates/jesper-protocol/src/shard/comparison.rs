@@ -38,6 +38,8 @@ pub(super) struct Comparison {
     round: u64,
     rotation_index: usize,
     learn_requested_at: Timestamp,
+    /// False on a replica that a move has replaced. It keeps its copy for a while, but fetches nothing.
+    has_learn_request: bool,
 }
 
 impl Comparison {
@@ -52,6 +54,7 @@ impl Comparison {
             round: 0,
             rotation_index: 0,
             learn_requested_at: now,
+            has_learn_request: false,
         }
     }
 }
@@ -111,6 +114,7 @@ impl LocalShard {
 
     pub(super) fn handle_learn(&mut self, context: &mut Context) {
         self.comparison.learn_requested_at = context.now;
+        self.comparison.has_learn_request = true;
         self.probe_members(context);
     }
 
@@ -263,7 +267,8 @@ impl LocalShard {
         self.descriptor().has_replica_node(&context.me.node)
             || self.candidate.is_some()
             || self.awaits_resumption(context)
-            || !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
+            || (self.comparison.has_learn_request || self.is_owner(context))
+                && !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
     }
 
     fn build_report(&self, context: &Context) -> Arc<Report> {

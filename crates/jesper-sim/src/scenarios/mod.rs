@@ -8,6 +8,7 @@ mod forks;
 mod losses;
 mod quorums;
 mod seals;
+mod transfers;
 
 use jesper_client::ReadOptions;
 use jesper_protocol::PeerMessage;
@@ -71,6 +72,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     balancing::drain_backlog_of_hot_key,
     balancing::hand_over_under_load,
     balancing::move_replicas_to_new_node,
+    transfers::drain_replica_under_load,
+    transfers::delay_large_commits,
     losses::retire_three_replicas,
     losses::retire_four_replicas,
     losses::replace_all_replicas_with_owner_offline,

@@ -1,0 +1,65 @@
+//! Scenarios in which a node is behind, and a fetch would only waste bandwidth.
+
+use std::{cell::Cell, rc::Rc};
+
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{NodeState, Operation};
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::{Action, Write},
+    network::{Endpoint, Payload},
+    scheduler::MILLISECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// The replaced replica keeps its copy for a while, and does not follow the successor.
+pub fn drain_replica_under_load(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    require_no_fetch(simulation, replicas[0], |simulation| {
+        simulation.replace_node(replicas[0], NodeState::Draining)?;
+        (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+        for _ in 0..100 {
+            simulation.require_put()?;
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+        let is_moved =
+            simulation.require_put()?.get_saved_write().is_some_and(|saved| saved.shard.base().is_some());
+        ensure!(is_moved, Robustness, "the shard has not moved");
+        Ok(())
+    })
+}
+
+/// The other replicas report heads that are still in transit to this one.
+pub fn delay_large_commits(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    require_no_fetch(simulation, replicas[0], |simulation| {
+        for index in 0..40 {
+            let operation = Operation::Put { value: vec![index; 70_000].into(), metadata: Vec::new() };
+            let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
+            simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+            simulation.run_for(if index == 0 { 100 } else { 570 } * MILLISECOND)?;
+            let link = (Endpoint::Node(writers[0]), Endpoint::Node(replicas[0]));
+            simulation.network.last_arrivals.insert(link, simulation.scheduler.now + 560 * MILLISECOND);
+        }
+        Ok(())
+    })
+}
+
+fn require_no_fetch(
+    simulation: &mut Simulation,
+    node_index: usize,
+    run_steps: impl FnOnce(&mut Simulation) -> CheckResult,
+) -> CheckResult {
+    let fetch_count = Rc::new(Cell::new(0));
+    let counter = fetch_count.clone();
+    simulation.network.filter = Some(Box::new(move |packet| {
+        let is_fetch = matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Fetch(_))));
+        counter.set(counter.get() + usize::from(is_fetch && packet.source == Endpoint::Node(node_index)));
+        false
+    }));
+    run_steps(simulation)?;
+    let fetch_count = fetch_count.get();
+    ensure!(fetch_count == 0, Robustness, "Node({node_index}) sent {fetch_count} fetches");
+    simulation.finish_run()
+}
