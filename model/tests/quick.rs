@@ -50,7 +50,10 @@ fn forced_seal_rules_hold_in_every_state() {
 #[test]
 fn forced_seal_mutations_cause_violations() {
     for &mutation in forced_seals::Mutation::value_variants() {
-        let needs_two_terms = matches!(mutation, forced_seals::Mutation::AcceptTermOfGoneReplicas | forced_seals::Mutation::SkipRemainingReceipt);
+        let needs_two_terms = matches!(
+            mutation,
+            forced_seals::Mutation::AcceptTermOfGoneReplicas | forced_seals::Mutation::SkipRemainingReceipt
+        );
         let (failovers, has_fork) = if needs_two_terms { (2, false) } else { (1, true) };
         let config =
             forced_seals::Config { failovers, has_fork, accepts_loss: false, mutation: Some(mutation) };

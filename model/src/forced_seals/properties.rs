@@ -18,8 +18,9 @@ pub fn check_saved_writes(config: &Config, state: &State) -> bool {
 pub fn check_progress(config: &Config, state: &State) -> bool {
     let config = Config { accepts_loss: true, ..*config };
     let held = state.list_remaining().flat_map(|replica| state.list_log(replica.last_head));
-    held.flat_map(|adopted| [false, true].map(|is_forced| Opening { adopted, is_forced }))
-        .any(|opening| config.permits_opening(state, opening, |replica| (!replica.is_gone).then_some(replica.last_head)))
+    held.flat_map(|adopted| [false, true].map(|is_forced| Opening { adopted, is_forced })).any(|opening| {
+        config.permits_opening(state, opening, |replica| (!replica.is_gone).then_some(replica.last_head))
+    })
 }
 
 /// Guards against a vacuous pass.
