@@ -20,6 +20,7 @@ use crate::{
 };
 
 const TIERS_KEY: &[u8] = b"tiers";
+const COMMIT_INTERVALS_PER_TIMEOUT: u64 = 8;
 
 /// An effect that the driver performs.
 #[derive(Debug)]
@@ -125,6 +126,12 @@ impl Context {
             *last_run = self.now;
         }
         is_due
+    }
+
+    /// Lengthens a timeout for a peer's answer while the machine is busy. Answers are then late, not lost, and the
+    /// probes that follow a timeout would add to the load.
+    pub fn extend_timeout(&self, timeout: u64) -> u64 {
+        timeout + COMMIT_INTERVALS_PER_TIMEOUT * self.commit_interval
     }
 
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {

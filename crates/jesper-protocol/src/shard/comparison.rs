@@ -32,6 +32,7 @@ pub(super) struct Comparison {
     /// A valid receipt of this member names a head whose commit it no longer has.
     pub has_lost_receipted_head: bool,
     sent_at: Timestamp,
+    probed_all_at: Timestamp,
     sent_counter: Option<Counter>,
     /// The certified counter in the previous round.
     certified_counter: Option<Counter>,
@@ -49,6 +50,7 @@ impl Comparison {
             recovery: Some(BTreeMap::new()),
             has_lost_receipted_head: false,
             sent_at: 0,
+            probed_all_at: 0,
             sent_counter: None,
             certified_counter: None,
             round: 0,
@@ -105,11 +107,15 @@ impl LocalShard {
 
     /// Probes the other replicas and the last writer.
     pub(super) fn probe_members(&mut self, context: &mut Context) {
-        self.comparison.sent_at = context.now;
+        (self.comparison.sent_at, self.comparison.probed_all_at) = (context.now, context.now);
         self.send_to_peers(context, &ShardMessage::Probe(self.build_report(context)));
         if let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node) {
             self.send_probe(context, signer);
         }
+    }
+
+    pub(super) fn has_probed_within(&self, context: &Context, duration: u64) -> bool {
+        !context.has_elapsed(self.comparison.probed_all_at, duration)
     }
 
     pub(super) fn handle_learn(&mut self, context: &mut Context) {

@@ -119,22 +119,22 @@ impl LocalShard {
     }
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
-        let mut is_late = false;
-        for read in self
-            .waiting_reads
-            .iter_mut()
-            .filter(|read| context.has_elapsed(read.received_at, CERTIFICATE_TIMEOUT))
+        let (mut is_late, timeout) = (false, context.extend_timeout(CERTIFICATE_TIMEOUT));
+        for read in
+            self.waiting_reads.iter_mut().filter(|read| context.has_elapsed(read.received_at, timeout))
         {
             // The pending commit may never be certified, and four other members may not hold it.
             read.request.waits_for_pending = false;
             is_late = true;
         }
-        if is_late {
+        if is_late && !self.has_probed_within(context, timeout) {
             self.probe_members(context);
         }
         for read in self
             .waiting_reads
-            .extract_if(.., |read| context.has_elapsed(read.received_at, READ_TIMEOUT))
+            .extract_if(.., |read| {
+                context.has_elapsed(read.received_at, context.extend_timeout(READ_TIMEOUT))
+            })
             .collect::<Vec<_>>()
         {
             let sequence = read.request.min_counter.sequence;

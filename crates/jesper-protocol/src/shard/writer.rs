@@ -72,9 +72,9 @@ impl Writer {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.pipeline
-            .front()
-            .is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
+        self.pipeline.front().is_some_and(|pending| {
+            context.has_elapsed(pending.signed_at, context.extend_timeout(RETRANSMIT_INTERVAL))
+        })
     }
 
     /// Returns the index of the last commit that has enough receipts.
@@ -278,7 +278,8 @@ impl LocalShard {
             context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
         });
         if writer.is_stalled(context)
-            && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
+            && context
+                .poll_interval(&mut writer.retransmitted_at, context.extend_timeout(RETRANSMIT_INTERVAL))
         {
             let expired =
                 writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, timeout));

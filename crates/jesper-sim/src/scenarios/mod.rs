@@ -6,6 +6,7 @@ mod disks;
 mod forged_terms;
 mod forks;
 mod losses;
+mod overload;
 mod quorums;
 mod seals;
 mod transfers;
@@ -74,6 +75,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     balancing::move_replicas_to_new_node,
     transfers::drain_replica_under_load,
     transfers::delay_large_commits,
+    overload::delay_probes_on_busy_machine,
     losses::retire_three_replicas,
     losses::retire_four_replicas,
     losses::replace_all_replicas_with_owner_offline,
