@@ -34,9 +34,8 @@ async fn get_last_counter(client: &RecordClient, node: NodeId) -> Option<Counter
     shards.iter().find(|shard| shard.owner == client.lab())?.last_counter
 }
 
-#[tokio::test]
-async fn a_replica_rejects_a_wrong_signer_pool_root_or_value_and_a_replay() {
-    let (pool, client) = start_pool_with_record().await;
+/// Returns the writer's next commit, which reaches no replica.
+async fn withhold_next_commit(pool: &TestPool, client: &RecordClient) -> Arc<Commit> {
     let (sender, mut withheld_commits) = mpsc::unbounded_channel();
     pool.intercept_messages(0, move |message| {
         if let PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) = message {
@@ -44,11 +43,31 @@ async fn a_replica_rejects_a_wrong_signer_pool_root_or_value_and_a_replay() {
         }
         None
     });
-    let valid = tokio::select! {
+    tokio::select! {
         commit = withheld_commits.recv() => commit.unwrap(),
         result = client.put(create_key("b"), "second") => panic!("a withheld write ended with {result:?}"),
-    };
+    }
+}
 
+#[tokio::test]
+async fn a_replica_rejects_a_wrong_root_and_keeps_that_head_as_one_side_of_a_fork() {
+    let (pool, client) = start_pool_with_record().await;
+    let (valid, replica) = (withhold_next_commit(&pool, &client).await, pool.get_node(1).id);
+    let head = Head { tree_root: [9; 32], ..valid.head.payload.clone() };
+    let head = pool.load_node_config(0).secret_key.sign(client.verifier().pool(), head);
+    let first_counter = get_last_counter(&client, replica).await;
+    for (commit, expected) in
+        [(Arc::new(Commit { head, body: valid.body.clone() }), "tree_root differs"), (valid, "forked")]
+    {
+        assert_error_contains(client.call_node(replica, Request::Deliver(commit)).await, expected);
+        assert_eq!(get_last_counter(&client, replica).await, first_counter);
+    }
+}
+
+#[tokio::test]
+async fn a_replica_rejects_a_wrong_signer_pool_or_value_and_a_replay() {
+    let (pool, client) = start_pool_with_record().await;
+    let valid = withhold_next_commit(&pool, &client).await;
     let (replica, pool_id) = (pool.get_node(1).id, *client.verifier().pool());
     let [owner_key, other_key] = [0, 2].map(|index| pool.load_node_config(index).secret_key);
     let head = || valid.head.payload.clone();
@@ -64,7 +83,6 @@ async fn a_replica_rejects_a_wrong_signer_pool_root_or_value_and_a_replay() {
         ),
         (with_head(other_key.sign(&pool_id, head())), "invalid for this signer and pool"),
         (with_head(owner_key.sign(&PoolId([9; 32]), head())), "invalid for this signer and pool"),
-        (with_head(owner_key.sign(&pool_id, Head { tree_root: [9; 32], ..head() })), "tree_root differs"),
         (Commit { head: valid.head.clone(), body: altered_body }, "root differs"),
     ] {
         assert_error_contains(client.call_node(replica, Request::Deliver(Arc::new(commit))).await, expected);

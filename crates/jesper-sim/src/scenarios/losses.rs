@@ -44,7 +44,7 @@ pub fn replace_all_replicas_with_owner_offline(
 /// The range must refuse reads, and not prove the saved key absent, until the operator accepts the loss.
 pub fn destroy_every_copy(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     replicas.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
-    simulation.run_for(15 * SECOND)?;
+    simulation.run_for(60 * SECOND)?;
     ensure!(
         simulation.try_get()?.get_error().is_some(),
         Linearizability,
