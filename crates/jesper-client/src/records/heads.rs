@@ -1,4 +1,4 @@
-//! Verifies each certified head once per process, and the signatures of concurrent operations together.
+//! Verifies each certified head once per lab and process, and the signatures of concurrent operations together.
 
 use std::{
     borrow::Borrow,

@@ -155,12 +155,8 @@ impl<'a, E: Environment> Submission<'a, E> {
             let wake_at = self.send_attempt();
             let event = self.exchange.wait_for_event(wake_at).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
-                self.exchange
-                    .client
-                    .view()
-                    .get_health(call.node)
-                    .replied_at
-                    .store(self.exchange.now, Relaxed);
+                let health = self.exchange.client.view().get_health(call.node);
+                health.replied_at.store(self.exchange.now, Relaxed);
             }
             let (node, result) = match event {
                 Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),

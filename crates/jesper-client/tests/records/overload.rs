@@ -87,12 +87,28 @@ fn excess_writes_are_refused_at_once_and_take_no_capacity() {
 }
 
 #[test]
-fn retries_after_overload_refusals_stay_within_the_budget() {
-    let mut load = OpenLoop::new(&FakePool::new());
-    let refuse = |_: &Request| Response::Refused(Refusal::Overloaded { retry_after_ms: 1 });
-    let (counts, write_count) = (load.run_steps(200, usize::MAX, refuse), 200 * WRITES_PER_STEP);
-    assert!(counts.refused_later > write_count / 2, "{counts:?}");
-    assert!(counts.requests <= write_count + 1000, "{counts:?}");
+fn an_exhausted_budget_spaces_the_retries_of_writes_and_reads() {
+    let (client, key) = (create_client(&FakePool::new()), create_key("a"));
+    let count_requests = |is_write| {
+        let mut request_count = 0;
+        let refuse = |_, request: &Request| {
+            request_count += u32::from(matches!(
+                request,
+                Request::Write(_) | Request::Read(_) | Request::Freshness { .. }
+            ));
+            Response::Refused(Refusal::Overloaded { retry_after_ms: 1 })
+        };
+        let error = match is_write {
+            true => run_operation(&client, client.put(key.clone(), "value"), refuse).unwrap_err(),
+            false => read_value(&client, "a", ReadOptions::default(), refuse).unwrap_err(),
+        };
+        assert!(matches!(error, Error::Unavailable(_)), "{error}");
+        request_count
+    };
+    let write_counts = Vec::from_iter((0..60).map(|_| count_requests(true)));
+    // With the budget exhausted, each node gets one request per 2 s of the 10 s timeout.
+    assert!(write_counts[0] > 20 && write_counts[59] == 5, "{write_counts:?}");
+    assert_eq!(count_requests(false), 25);
 }
 
 #[test]
