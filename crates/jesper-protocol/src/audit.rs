@@ -116,7 +116,9 @@ impl Auditor {
                 self.withhold_records(context, (shard, lab, from), records)
             }
             AuditMessage::Recheck { node, record } => {
-                if local.descriptor().has_replica_node(&node)
+                // An audited node could otherwise replace each challenge by one for a value that it has kept.
+                if node != from
+                    && local.descriptor().has_replica_node(&node)
                     && let Some((stored, _)) = read_value(context, &shard, &record)
                 {
                     // Replacing an overdue challenge would restart its deadline, so that it never fails.

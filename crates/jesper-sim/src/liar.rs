@@ -19,6 +19,8 @@ use crate::{
 pub struct Liar {
     /// Whether the node keeps its present head by discarding commits.
     pub discards_commits: bool,
+    /// The number of invented hashes in the `branch` of each false promise.
+    pub promised_branch_length: usize,
     /// The probability of corrupting, replaying or dropping a message. Votes are always false.
     lie_probability: f64,
     lies_to_peers: bool,
@@ -126,7 +128,7 @@ impl Simulation {
 
     fn create_false_vote(&self, index: usize, packet: &Packet) -> Option<PeerMessage> {
         let node = &self.nodes[index];
-        node.liar.as_ref().filter(|liar| liar.lies_to_peers)?;
+        let liar = node.liar.as_ref().filter(|liar| liar.lies_to_peers)?;
         let (Endpoint::Node(sender), Payload::Peer(PeerMessage::Shard(id, message))) =
             (packet.source, &packet.payload)
         else {
@@ -156,7 +158,7 @@ impl Simulation {
                     member,
                     last_head: shard.base().cloned(),
                     earlier_terms: Vec::new(),
-                    branch: Vec::new(),
+                    branch: vec![[0; 32]; liar.promised_branch_length],
                 };
                 ShardMessage::Promise(Box::new(node.key.sign(pool_id, promise)))
             }

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Certificate, CertifiedHead, Claim, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId,
-    Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
+    MAX_TREE_KEY_BYTES, Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier,
+    VerifyError, WRITER_INDEX,
 };
 
 /// A certified seal: the link from a shard to its successors.
@@ -69,6 +70,9 @@ impl Seal {
         };
         if !tiles_parent {
             return Err(VerifyError::InvalidSeal("the successors do not tile the parent"));
+        }
+        if self.successors.iter().any(|successor| successor.range.start.len() > MAX_TREE_KEY_BYTES) {
+            return Err(VerifyError::InvalidSeal("the split key is longer than any tree key"));
         }
         if !self.successors.iter().all(is_valid) {
             return Err(VerifyError::InvalidSeal("a successor has a wrong owner, origin or replica set"));

@@ -8,6 +8,8 @@ use crate::KeyRange;
 
 pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_NAMESPACE_BYTES: usize = 63;
+/// Also the limit for a split key. It bounds the size of descriptors, and with them that of fork evidence.
+pub const MAX_TREE_KEY_BYTES: usize = MAX_NAMESPACE_BYTES + 1 + MAX_KEY_BYTES;
 
 pub const CHUNKS_NAMESPACE: &str = "_chunks";
 pub const JOBS_NAMESPACE: &str = "_jobs";

@@ -295,6 +295,10 @@ impl LocalShard {
         if !context.ledger.has_space(page.byte_count() as u64) {
             return Err(Rejection::DiskFull.to_string());
         }
+        // Each page restarts the timeout, so empty ones would keep the fetch, and with it a failover, open forever.
+        if context.ledger.is_short_page(&page) {
+            return Err(format!("page {index} is neither full nor the last one"));
+        }
         if index == 0 {
             let tree_root =
                 self.verify_transfer_target(context, &target).map_err(|error| error.to_string())?;

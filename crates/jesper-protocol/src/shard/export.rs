@@ -14,6 +14,8 @@ use crate::{
 };
 
 const MAX_EXPORT_COUNT: usize = 12;
+/// One lab must not occupy all of a shard's transfers, because failover and repair need them.
+const MAX_EXPORTS_PER_LAB: usize = 4;
 const EXPORT_TIMEOUT: u64 = 15 * SECOND;
 /// What one transfer may have in transit, so that a long round trip does not limit its rate.
 const WINDOW_PAGES: usize = 16;
@@ -92,6 +94,7 @@ impl LocalShard {
             request.with_values && context.withheld_transfers.contains_key(&(self.shard.id, from.lab));
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
+            && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
             && !is_withheld;
         let settled_length = self.get_settled_length(context);
         let reply = match self.get_transfer_target(context) {

@@ -19,6 +19,8 @@ const MIN_CAMPAIGN_DURATION: u64 = SECOND;
 const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
 /// Limits how far one lying replica can raise the term number per campaign.
 const MAX_TERM_STEP: u64 = 1000;
+/// A term start cites up to five promises, and must fit in one message.
+const MAX_PROMISE_BYTES: usize = 256 << 10;
 
 pub(super) struct Candidate {
     /// `None` during the pre-vote.
@@ -58,6 +60,7 @@ impl LocalShard {
         let is_expected = self.candidate.as_ref().is_some_and(|candidate| {
             candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member)
         }) && (promise.shard, promise.candidate) == (self.shard.id, context.me)
+            && borsh::object_length(&promise).is_ok_and(|length| length <= MAX_PROMISE_BYTES)
             && self.is_member_node(&promise.member.node)
             && context.membership.is_known_node(&promise.member.node)
             && context.verifier.verify(&promise.member.node.key, &promise).is_ok();

@@ -53,7 +53,8 @@ impl LocalShard {
             let previous = head
                 .filter(|head| head.counter.term >= self.vote.term())
                 .map(|head| head.signer.node)
-                .filter(|node| node.lab == context.me.node.lab && *node != context.me.node);
+                .filter(|node| node.lab == context.me.node.lab && *node != context.me.node)
+                .filter(|node| context.membership.is_known_node(node));
             let selected = delegate.or(preferred);
             let hint = if selected == Some(context.me.node) { previous } else { selected };
             hint.inspect(|node| context.probe(*node));

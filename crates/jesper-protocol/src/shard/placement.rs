@@ -26,7 +26,10 @@ impl LocalShard {
 
     pub(super) fn handle_proposal(&mut self, context: &mut Context, from: NodeId, plan: &SealPlan) {
         let Some(member_index) = self.get_replica_index(context) else { return };
-        if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES {
+        // The probe of a node that does not exist would never end.
+        let names_unknown_node =
+            plan.excluded.iter().any(|(node, _)| !context.membership.is_known_node(node));
+        if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES || names_unknown_node {
             return;
         }
         let mut is_supported = true;

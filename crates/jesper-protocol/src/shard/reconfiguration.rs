@@ -45,9 +45,8 @@ impl LocalShard {
         let hint = self.select_writer(context);
         let writer = self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?;
         let range = &self.shard.descriptor.range;
-        let is_inside = |key: &Vec<u8>| {
-            range.contains(key) && *key != range.start && key.len() <= MAX_NAMESPACE_BYTES + 1 + MAX_KEY_BYTES
-        };
+        let is_inside =
+            |key: &Vec<u8>| range.contains(key) && *key != range.start && key.len() <= MAX_TREE_KEY_BYTES;
         let key = key.or_else(|| context.ledger.find_median_key(&self.shard.id)).filter(is_inside);
         writer.reconfiguration.split_key =
             Some(key.ok_or(Refusal::Invalid("the split key must lie strictly inside the shard".into()))?);

@@ -6,6 +6,9 @@ use jesper_types::{sabotage::Rule, *};
 use super::LocalShard;
 use crate::context::{Context, Statement};
 
+/// The most candidates that a member promises between two certified terms. An owner can invent any number.
+const MAX_CANDIDATE_COUNT: usize = 256;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Vote {
     /// The highest promised term with its writer.
@@ -41,7 +44,7 @@ impl LocalShard {
             self.vote.earlier.push(previous);
         }
         // Every adopted head extends the settled one, so terms up to that head's never matter again.
-        let settled_term = self.get_state(context).settled().map(|settled| settled.head.counter.term);
+        let settled_term = self.get_settled_term(context);
         self.vote.earlier.retain(|(_, term)| Some(*term) > settled_term);
         context.ledger.put_metadata(&get_metadata_key(&self.shard.id), encode(&self.vote));
         self.stop_writer(context, "a later term has started");
@@ -51,7 +54,7 @@ impl LocalShard {
     }
 
     pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        if self.can_vote(context) {
+        if self.can_vote(context) && self.admits_candidate(context, &candidate) {
             self.raise_promise(context, candidate, term);
         }
         if !self.can_vote(context) || self.vote.current != Some((candidate, term)) {
@@ -71,6 +74,17 @@ impl LocalShard {
             branch: self.list_branch_hashes(context),
         };
         context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
+    }
+
+    fn admits_candidate(&self, context: &Context, candidate: &Member) -> bool {
+        let settled_term = self.get_settled_term(context);
+        let entries = self.vote.earlier.iter().chain(&self.vote.current);
+        entries.filter(|(member, term)| member != candidate && Some(*term) > settled_term).count()
+            < MAX_CANDIDATE_COUNT
+    }
+
+    fn get_settled_term(&self, context: &Context) -> Option<Term> {
+        self.get_state(context).settled().map(|settled| settled.head.counter.term)
     }
 }
 

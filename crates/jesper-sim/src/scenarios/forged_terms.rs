@@ -19,11 +19,11 @@ use crate::{
 };
 
 /// Sends and receives in place of the owner's stopped nodes.
-struct ScriptedOwner {
+pub(super) struct ScriptedOwner {
     node_index: usize,
-    last_head: Signed<Head>,
+    pub last_head: Signed<Head>,
     term: Term,
-    inbox: Rc<RefCell<Vec<(usize, ShardMessage)>>>,
+    pub inbox: Rc<RefCell<Vec<(usize, ShardMessage)>>>,
 }
 
 /// The term start adopts a head that no log holds, in a term above the saved write's, so every promise supports it.
@@ -169,7 +169,7 @@ fn force_seal_with_own_keys(
 }
 
 impl ScriptedOwner {
-    fn replace_writers(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> Self {
+    pub fn replace_writers(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> Self {
         simulation.config.threat = Threat::LyingOwner;
         writers.into_iter().for_each(|index| simulation.crash_node(index, true));
         simulation.heal_network();
@@ -190,7 +190,7 @@ impl ScriptedOwner {
         Self { node_index: writers[0], last_head, term, inbox }
     }
 
-    fn send_message(&self, simulation: &mut Simulation, to: usize, message: ShardMessage) {
+    pub fn send_message(&self, simulation: &mut Simulation, to: usize, message: ShardMessage) {
         let payload = Payload::Peer(PeerMessage::Shard(self.last_head.shard, message));
         let (source, destination) = (Endpoint::Node(self.node_index), Endpoint::Node(to));
         simulation.send_packet(Packet { source, destination, payload });

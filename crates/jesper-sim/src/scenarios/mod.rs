@@ -3,10 +3,12 @@
 
 mod balancing;
 mod disks;
+mod extreme_owner;
 mod forged_terms;
 mod forks;
 mod losses;
 mod overload;
+mod obstruction;
 mod quorums;
 mod seals;
 mod transfers;
@@ -92,6 +94,13 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,
     forks::start_term_without_promises,
+    extreme_owner::fork_after_split_at_long_key,
+    extreme_owner::prepare_with_invented_incarnations,
+    extreme_owner::propose_to_exclude_invented_nodes,
+    obstruction::pad_promise_to_frame_limit,
+    obstruction::send_endless_empty_pages,
+    obstruction::occupy_all_exports,
+    obstruction::replace_own_audit,
 ];
 
 impl Scenario {

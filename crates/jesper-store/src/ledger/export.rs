@@ -140,6 +140,13 @@ impl Ledger {
         Ok(page)
     }
 
+    /// Returns whether [`Self::export_page`] would have added items to `page`, unless it is the last one.
+    pub fn is_short_page(&self, page: &TransferPage) -> bool {
+        !page.is_last
+            && page.items.len() < MAX_ITEMS_PER_PAGE
+            && get_encoded_length(&(&page.head_hashes, &page.items)) < self.log.config().transfer_page_bytes
+    }
+
     pub fn end_export(&mut self, export: Export) {
         self.exports.remove(&export.id);
         self.forest.release(export.root);
