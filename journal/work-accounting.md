@@ -26,20 +26,23 @@ one. In an idle 60-lab pool the service threads used 0.12% of a core on that nod
 
 A "changed since" cursor per shard is not enough. Pages of one scan come from different heads, so the cursor is a sequence per key range. A forced
 seal can lose a counted receipt, and the retry then has a new sequence; the tally restarts that requester when it sees such a seal.
+Its first test, in which four of six members lose their disks, showed that this never happened when commits were really lost: the tally's
+watermark made it refuse every page, and it looked for forced seals only in pages. It now also looks after a failed read, and drops that
+requester's watermarks with its counts.
 
 A page of 1,000 receipts is one signature batch. A recount cost 23 to 24 µs of CPU per receipt on one core, with proofs and TLS.
 Trusting the replicas' signature check would save most of that, and was rejected because then the count would rest on other labs.
-At 2,000 results a second each lab spends about 5% of a core. That is 3 cores when 60 labs share one machine.
+At 2,000 results a second each lab spends about 5% of a core. That is 3 cores when 60 labs share one machine (`task-cost.md`).
 
 ## Retry storms
 
 Duplicates are answered from a table of recent saves, then from a one-replica read, and only then verified and signed. An unverified result must not
 enter that table, or a forged one could make concurrent valid attempts fail with it.
 
-We did not skip the lease of an already accepted task in `run_attempt`, although that removes most of a storm's cost: late results would then never
+The first version did not skip the lease of an already accepted task in `run_attempt`, although that removes most of a storm's cost: late results would then never
 be delivered and tested.
 
-Write p99 with 30 nodes, three of them down, and 2,000 new tasks a second:
+Its write p99 with 30 nodes, three of them down, and 2,000 new tasks a second:
 
 | Machine | No tasks | One attempt each | 6 to 11 attempts each |
 |---|---|---|---|
@@ -50,6 +53,12 @@ Write p99 with 30 nodes, three of them down, and 2,000 new tasks a second:
 
 The counts were exact in all four. We expected the sandbox to dominate the profile. It did not: stack and instance allocation were about 2% each,
 and the largest entry was `send` at 10%.
+
+That missed the bound of twice the p99, and it made the product do useless work for a test's sake. Now a recently accepted task is answered
+without a lease, and a concurrent attempt waits up to 1 s for the running one. With the batches and priorities of `task-cost.md`, the three
+columns are 3.9–5.2, 5.4–7.5 and 6.4–8.6 ms. The first rise fell through those changes and the second mostly through this one; they were not
+timed apart. Racing results are still tested: one storm phase sends the attempts to all nodes of the requester, and one test uses tasks that
+outlast the wait.
 
 ## Requesters that do not pay
 
@@ -65,7 +74,14 @@ for all 100,000 tasks, one that saves half for fewer than 6,000, and one that sa
 ## Tier claims
 
 Range proofs would carry every other lab's receipts too, and bare receipts do not show that they were saved. A claim has one point proof per receipt:
-2.3 KB and 0.2 ms of CPU to verify, so about 230 MB for tier 1. One proof for many keys would shrink it, and is not built.
+1.6 KB and 0.08 ms of CPU to verify. It was 2.3 KB while each receipt had its own copy of the head. One proof for many keys would shrink it
+further, and is not built. The first version exported up to the cap from every requester, so with 59 requesters a claim could have held twelve
+times the receipts that its tier needs, and more than a proof file can encode.
+
+## A lab that is caught late
+
+A lab can pass its first check and cheat afterwards. Its unsampled results already have write-once receipts, so they cannot be replaced.
+`job results` used to print them with a warning and succeed, which a pipeline would not notice. It now fails, and `--partial` skips them.
 
 ## Bugs that only a pool found
 
