@@ -56,12 +56,12 @@ async fn a_replica_rejects_a_wrong_root_and_keeps_that_head_as_one_side_of_a_for
     let head = Head { tree_root: [9; 32], ..valid.head.payload.clone() };
     let head = pool.load_node_config(0).secret_key.sign(client.verifier().pool(), head);
     let first_counter = get_last_counter(&client, replica).await;
-    for (commit, expected) in
-        [(Arc::new(Commit { head, body: valid.body.clone() }), "tree_root differs"), (valid, "forked")]
-    {
-        assert_error_contains(client.call_node(replica, Request::Deliver(commit)).await, expected);
-        assert_eq!(get_last_counter(&client, replica).await, first_counter);
-    }
+    let forged = Arc::new(Commit { head, body: valid.body.clone() });
+    assert_error_contains(client.call_node(replica, Request::Deliver(forged)).await, "tree_root differs");
+    assert_eq!(get_last_counter(&client, replica).await, first_counter);
+    assert!(client.get_node_status(replica).await.unwrap().evidence.is_empty());
+    client.call_node(replica, Request::Deliver(valid)).await.unwrap();
+    assert_eq!(client.get_node_status(replica).await.unwrap().evidence.len(), 1);
 }
 
 #[tokio::test]
