@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::{
     checkers::CheckResult,
-    network::{Endpoint, Packet, Payload},
+    network::{Endpoint, Packet, Payload, create_link_error},
     scheduler::MILLISECOND,
     simulation::{Event, Simulation},
     trace::format_counter,
@@ -159,8 +159,12 @@ impl Simulation {
             }
         }
         while let Some((token, node, request)) = environment.poll_request() {
-            let (source, destination) =
-                (Endpoint::Client(client_index), Endpoint::Node(self.node_indexes[&node]));
+            // A false redirect can name a node that does not exist.
+            let Some(&node_index) = self.node_indexes.get(&node) else {
+                environment.handle_response(token, Err(create_link_error(true)));
+                continue;
+            };
+            let (source, destination) = (Endpoint::Client(client_index), Endpoint::Node(node_index));
             self.send_packet(Packet { source, destination, payload: Payload::Request(token, request) });
         }
         let wake_at = &mut self.clients[client_index].wake_at;

@@ -7,6 +7,7 @@ mod config;
 mod faults;
 mod forgery;
 mod liar;
+mod mutation;
 mod network;
 mod node;
 mod scale;

@@ -14,6 +14,7 @@ use jesper_types::{
 use rand::Rng;
 
 use crate::{
+    mutation::mutate_payload,
     scheduler::{MILLISECOND, SECOND},
     simulation::{Event, Simulation},
 };
@@ -54,13 +55,22 @@ pub struct Network {
     pub filter: Option<PacketFilter>,
     /// The probability of each of: losing a packet, reordering it, and duplicating a peer message.
     pub fault_probability: f64,
+    /// The probability of replacing an integer in a packet by an extreme value.
+    pub mutation_probability: f64,
     /// The arrival time of the last packet on each link that was ever used.
     pub last_arrivals: BTreeMap<(Endpoint, Endpoint), Timestamp>,
     buffered_packets: Vec<Packet>,
 }
 
 impl Simulation {
-    pub fn send_packet(&mut self, packet: Packet) {
+    pub fn send_packet(&mut self, mut packet: Packet) {
+        if self.network.mutation_probability > 0.0
+            && self.rng.random_bool(self.network.mutation_probability)
+            && let Some(payload) = mutate_payload(&mut self.rng, &packet.payload)
+        {
+            self.statistics.increment("mutated packets");
+            packet.payload = payload;
+        }
         let link = (packet.source, packet.destination);
         let is_blocked = self.network.blocked_links.contains(&link);
         if is_blocked && self.network.buffers_blocked_packets {

@@ -4,6 +4,7 @@
 mod balancing;
 mod disks;
 mod extreme_owner;
+mod extreme_values;
 mod forged_terms;
 mod forks;
 mod losses;
@@ -97,6 +98,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     extreme_owner::fork_after_split_at_long_key,
     extreme_owner::prepare_with_invented_incarnations,
     extreme_owner::propose_to_exclude_invented_nodes,
+    extreme_values::send_extreme_integers,
     obstruction::pad_promise_to_frame_limit,
     obstruction::send_endless_empty_pages,
     obstruction::occupy_all_exports,
