@@ -79,6 +79,23 @@ These three were at first removed from the fault schedule or the convergence che
 - **Seed 21647.** All three holders of a seal lost their disks before the other replicas copied the sealed state.
 - **Seeds 477, 992.** A fork split the replicas two against two, and the fifth was gone.
 
+## What random liars missed
+
+The random liar flips a bit, or drops or replays a message. It never makes a field large and never repeats a request.
+Reading the code found seven defects that need just that; each scenario failed 3 of 3 seeds before its fix.
+
+| One liar | Effect | Fix |
+|---|---|---|
+| An owner splits at a key of 40 KiB | Evidence exceeds 64 KiB, so no fork yields any | A split key has the limit of a tree key |
+| A replica pads its promise to 32 MiB | The term start exceeds a frame | Candidates ignore promises above 256 KiB |
+| A source sends empty pages | The failover never ends | Each page but the last must be full |
+| An outside lab opens 12 transfers per replica | No candidate can copy the index | 4 transfers per lab and shard |
+| An audited replica requests a recheck of itself | It selects the audited record | That request is ignored |
+| An owner invents incarnations | A replica's vote grows without limit | 256 candidates per certified term |
+| An owner proposes to exclude invented nodes | A replica pings each forever | Only listed nodes are accepted |
+
+Extreme integers in 3.5 million packets (5,000 runs) caused no panic in the product.
+
 ## Wrong guesses
 
 - Seeds first cost 480 ms. I suspected hashing; the client's manual environment reported an expired timer, so the
