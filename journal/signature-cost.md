@@ -25,7 +25,7 @@ as the callers do. Medians of eight runs, old and new side by side.
 | SHA-256 for digests, signature paths, head hashes and cache fingerprints | 0.8 µs per claim, twice per signature |
 | Cache `2^128 * A` with each key, so that a single verification has 128 doublings | 4.7 µs (19.5 to 14.8) |
 | First weight 1, and a precomputed table of the base point | 51 additions, about 3 µs a batch (counted, not timed alone) |
-| At most 64 terms in one table sum, to stay in the L1 cache | up to 2 µs a signature at 64 (9.4 there against 7.3 at 16) |
+| At most 64 terms in one table sum, for fewer cache misses | up to 2 µs a signature at 64 (9.4 there against 7.3 at 16) |
 | A node caches its own signatures | one verification whenever a certificate holds its receipt |
 
 A short input hashed alone takes 285 ns with BLAKE3 and 148 ns with SHA-256 (119 bytes). Values, record headers and tree

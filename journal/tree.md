@@ -76,8 +76,28 @@ instruction itself. It appears not to retire until its page walk ends, so misses
 shares a page. It gained nothing measurable (8.8 against 9.8 µs in batches of 10,000, and 7.8 against 4.1 µs in batches of 100): the
 bitmaps were a new dependent miss. Measuring the memory system first would have avoided it.
 
-**Not built:** updating in place would skip the new slots and the release, more than half of the misses. Commits cannot use it, because
+**Not kept:** updating in place would skip the new slots and the release, more than half of the misses. Commits cannot use it, because
 the previous version must stay readable, so it would improve only the benchmark and restart.
+
+### Keeping nodes in their slots
+
+The profile of a batch of 10,000 had only 5% in hashing. Path copying had scattered the tree: every new node took a
+random free slot. Now a node with one parent is first moved out to a free slot, and its replacement takes its address.
+Old versions stay readable, the tree keeps the locality of its build, and the slots to be freed are the same few each time.
+Variants ran alternately in one process, in µs of CPU per update in batches of 10,000, unless a row says otherwise:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Replacements take their predecessors' slots | 5.65 | 4.24 | yes |
+| A path for a single key, without a branch on its side | 4.24 | 4.18 | no: within the noise |
+| Sort by eight bytes after the shared prefix, and copy the leaves in key order (16 million leaves) | 3.42 | 3.18 | yes |
+| 256 pending nodes; 32 keys in lockstep; bursts of 256 prefetches (16 million) | 3.18 | 3.22; 3.26; 3.14 | no |
+| Prefetch subtrees of up to 64 leaves by level: µs per proof of 100 keys (4 million, inserted at random) | 59.7 | 39.3 | yes |
+| The same: µs per leaf of an iteration | 0.218 | 0.095 | yes |
+| One flat arena instead of chunks, with more inlining; batches of 100 and 10,000 | 3.11, 2.57 | 2.93, 2.24 | no: each forest would reserve gigabytes of address space |
+| That, and in place without reference counts, as a lower bound | 3.11, 2.57 | 2.57, 1.61 | no: it keeps no old version |
+
+A tree that grows by random inserts has no locality to keep until a restart rebuilds it, so it gains less from the first row.
 
 ## Against QMDB
 
@@ -89,8 +109,16 @@ the previous version must stay readable, so it would improve only the benchmark 
 | The same, at load average 125 | 1.9x | 3.0x | 1.6x |
 | Any, unordered: proves only that a value once existed | 60k against 60k (1.0x) | 223k against 358k (0.6x) | 198k against 352k (0.6x) |
 
-The target of 2x is missed for batches of 10,000; it was 1.2x before the changes above. QMDB appends to a log, so its batches write
-memory sequentially, and it needs one proof per key of a range.
+Those rows predate the slot change and come from a loaded machine. With it:
+
+| QMDB variant | Batch 1 | 100 | 10,000 |
+|---|---|---|---|
+| Current, ordered, on a quiet machine | 105k against 37k (2.8x) | 262k against 174k (1.5x) | 322k against 225k (1.4x) |
+| Any, unordered, at load average 40 | 77k against 67k (1.1x) | 295k against 459k (0.6x) | 374k against 463k (0.8x) |
+
+The target of 2x is missed for batches of 100 and 10,000. We had expected 2.3x for the latter, on the wrong assumption that load
+slows both trees alike: QMDB's batches run twice as fast on a quiet machine. It appends to a log, so they write memory
+sequentially, and it needs one proof per key of a range. Even the lower bound above would give only 1.8x in batches of 100.
 
 ## Proof format
 
@@ -98,4 +126,7 @@ memory sequentially, and it needs one proof per key of a range.
   tests and fuzzers an exact oracle.
 - `limit` alone does not bound a proof: "changed since" without tombstones opens every node above an old live leaf and a new
   tombstone, and returns nothing. A page therefore also ends at 1 MiB.
+- The mean point proof fits 1.2 KB, and the largest of 10,000 has 1,311 bytes. By our estimate, omitting the prefix bytes that a
+  branch determines and coding summaries as differences would save 130 bytes, most of them only if records have one size.
+  The deepest keys would still exceed 1.2 KB, so the verifier was left simple.
 - The log first had shared chunks and 40 bytes a leaf. The store pages old heads to disk instead, so that code was removed.

@@ -16,7 +16,7 @@ use crate::{Hash, PublicKey};
 
 /// From this many terms on, curve25519-dalek sums by Pippenger's method, which needs no tables.
 const MIN_PIPPENGER_TERMS: usize = 190;
-/// The lookup tables of more terms do not fit in the L1 cache.
+/// With more terms, cache misses on their lookup tables cost more than the doublings of a second sum.
 const MAX_STRAUS_TERMS: usize = 64;
 
 static BASEPOINT_TABLE: LazyLock<VartimeEdwardsPrecomputation> =
