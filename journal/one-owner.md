@@ -42,9 +42,9 @@ wait for a CPU and lengthen their rounds.
   listing runs per shard.
 - **A least commit interval of 8 ms, or a least round of 2 ms.** On the shared machine the p99 was 174 and 115 ms against
   114 ms without, which is within its noise. Neither was kept or tried on the quiet machine.
-- **We expected seals to be the main stall.** The log showed 1 to 20 ms from a seal to its announcement.
-- **The nodes never had the huge pages that the tree asks for.** mimalloc's `no_thp` feature disabled them for the whole
-  process. We noticed only as jemalloc replaced it.
+- **We expected seals to be the main stall.** The log showed 1 to 21 ms from a seal to its announcement.
+- **The nodes probably lacked the huge pages that the tree asks for.** By its source, mimalloc without huge pages disables
+  them for the whole process. We noticed only as jemalloc replaced it.
 
 ## Open
 
