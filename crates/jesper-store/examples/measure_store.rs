@@ -18,6 +18,10 @@ use rustix::time::{ClockId, clock_gettime};
 
 const CHECKED_RECORD_COUNT: u64 = 2000;
 
+/// The same allocator as a node.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 3_300_000)]

@@ -3,6 +3,7 @@
 //! Each older block of 256 hashes is one segment log entry that also holds the block's inner nodes.
 //! Memory keeps the blocks' roots, so the log root needs no disk read, and a path at most one.
 
+use std::collections::VecDeque;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,27 +25,39 @@ pub(super) struct HeadLog {
     /// Covers every full block, also those still in memory.
     #[borsh(serialize_with = "serialize_leaves", deserialize_with = "deserialize_leaves")]
     block_roots: PerfectSubtrees,
-    /// The hashes after the last block on disk.
-    #[borsh(serialize_with = "serialize_leaves", deserialize_with = "deserialize_leaves")]
-    recent: PerfectSubtrees,
+    /// The hashes after the last block on disk. No block is empty, and only the last is not full.
+    recent: VecDeque<Block>,
 }
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Block(
+    #[borsh(serialize_with = "serialize_leaves", deserialize_with = "deserialize_leaves")] PerfectSubtrees,
+);
 
 impl HeadLog {
     pub fn get_length(&self) -> u64 {
-        self.get_recent_start() + self.recent.leaf_count()
+        let partial_length = self.recent.back().map_or(0, |Block(last)| last.leaf_count() % BLOCK_LEAF_COUNT);
+        self.block_roots.leaf_count() * BLOCK_LEAF_COUNT + partial_length
     }
 
     pub fn push(&mut self, head_hash: Hash) {
-        self.recent.push(head_hash);
-        if self.recent.leaf_count().is_multiple_of(BLOCK_LEAF_COUNT) {
-            let index = self.recent.leaf_count() / BLOCK_LEAF_COUNT - 1;
-            self.block_roots.push(self.recent.get_node(BLOCK_HEIGHT, index));
+        if self.get_length().is_multiple_of(BLOCK_LEAF_COUNT) {
+            self.recent.push_back(Block::default());
+        }
+        let Block(last) = self.recent.back_mut().expect("the last block has room");
+        last.push(head_hash);
+        if last.leaf_count() == BLOCK_LEAF_COUNT {
+            self.block_roots.push(last.get_node(BLOCK_HEIGHT, 0));
         }
     }
 
     /// Keeps the first `length` hashes, which must include all settled ones.
     pub fn truncate(&mut self, length: u64) {
-        self.recent.truncate(length - self.get_recent_start());
+        let recent_length = length - self.get_recent_start();
+        self.recent.truncate(recent_length.div_ceil(BLOCK_LEAF_COUNT) as usize);
+        if let Some(Block(partial)) = self.recent.get_mut((recent_length / BLOCK_LEAF_COUNT) as usize) {
+            partial.truncate(recent_length % BLOCK_LEAF_COUNT);
+        }
         self.block_roots.truncate(length / BLOCK_LEAF_COUNT);
     }
 
@@ -64,7 +77,7 @@ impl HeadLog {
         let write_nodes = |buffer: &mut Vec<u8>| {
             for height in 0..BLOCK_HEIGHT {
                 for index in 0..BLOCK_LEAF_COUNT >> height {
-                    buffer.extend_from_slice(&self.recent.get_node(height, index));
+                    buffer.extend_from_slice(&self.recent[0].0.get_node(height, index));
                 }
             }
         };
@@ -74,7 +87,7 @@ impl HeadLog {
 
     pub fn evict_block(&mut self, location: u64) {
         self.block_locations.push(location);
-        self.recent = self.recent.list_nodes(0).skip(BLOCK_LEAF_COUNT as usize).collect();
+        self.recent.pop_front();
     }
 
     /// Returns the extents of the blocks that none of `others` has inherited from a common parent.
@@ -101,7 +114,11 @@ impl HeadLog {
     fn get_resident_node(&self, height: u32, start: u64) -> Option<Hash> {
         Some(match height.checked_sub(BLOCK_HEIGHT) {
             Some(upper_height) => self.block_roots.get_node(upper_height, start >> height),
-            None => self.recent.get_node(height, start.checked_sub(self.get_recent_start())? >> height),
+            None => {
+                let index = start.checked_sub(self.get_recent_start())?;
+                let Block(block) = &self.recent[(index / BLOCK_LEAF_COUNT) as usize];
+                block.get_node(height, (index % BLOCK_LEAF_COUNT) >> height)
+            }
         })
     }
 }
