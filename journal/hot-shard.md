@@ -63,5 +63,5 @@ to 1,000 keys, and a shard with fewer than 1,024 records is not split for load, 
 
 - The fix was not measured on separate machines or with a network delay.
 - The minimum window is per process, so hundreds of processes can still overload one writer.
-- A node's event loop round has no time limit, so a busy writer can still be taken for a failed one.
+- Rounds had no time limit, so a busy writer could be taken for a failed one. `overload.md` continues from here.
 - One ascending key sequence always goes to one shard. The workload has eight.
