@@ -1,6 +1,6 @@
 # Storage: a segment log against an embedded store
 
-All runs: the 32-core VM with ext4, shared with other builds and tests (load average 35 to 140). Wall
+All runs up to "The write path with 120 nodes on one disk": the 32-core VM with ext4, shared with other builds and tests (load average 35 to 140). Wall
 times varied several-fold, so decisions rest on CPU time and bytes, which the load inflates too.
 
 ## Problem
@@ -83,3 +83,73 @@ Before the SIMD lanes, BLAKE3 took 23% of the samples, tree code more than
 20%, and copies and CRC about 10%. An overwrite adds one `pread` for the previous header. With one
 update per sync, the kernel's `fdatasync` path costs more than everything else together. An index
 transfer does one random `pread` per key at the source.
+
+## The write path with 120 nodes on one disk
+
+The main job wrote 26 KB per 1 KiB update and saturated the disk first. The floor is six members' values and
+headers, 7.9 KB, or 400 MB/s at 50,000 updates a second. The disk takes 1.8 to 1.9 GB/s in large syncs
+(`sync_cost 4 8000000 0 2`). With small ones, latency rose sharply near 30,000 write requests a second.
+
+`experiments/sync-cost`, `sync_cost 120 130000 30000 1`: 120 processes, 520 MB/s in all. One run on a quiet machine.
+
+| Way to write | CPU per sync | Latency | Bytes written per byte |
+|---|---|---|---|
+| Zeros ahead in 4 KiB writes (the earlier way, then up to 64 KiB per batch) | 422 µs | 9.7 ms | 1.90 |
+| Plain append | 261 µs | 1.3 ms | 1.09 |
+| The same without the sync marker | 250 µs | 1.1 ms | 1.09 |
+| **`fallocate` ahead** | 197 µs | 0.8 ms | 1.06 |
+| Recycled file | 159 µs | 0.6 ms | 1.06 |
+| `O_DIRECT`, `O_DSYNC` and `fallocate` | 140 µs | 0.8 ms | 1.06 |
+| `O_DIRECT`, `O_DSYNC` and a recycled file | 123 µs | 0.6 ms | 1.06 |
+
+Direct I/O would save 57 µs on 4,000 syncs a second, a quarter of a core. But every overwrite reads its predecessor's
+header on the main thread, so it needs a cache of our own. Recycling needs free segments, and retained history leaves
+almost none. Both exist only in that experiment. This disk's ext4 has no journal, and zeros gain nothing on it even
+for 2 KiB batches (140 against 126 µs). They remain for small batches because a journaling file system commits each
+conversion of an unwritten extent. That benefit was not measured.
+
+Single runs on the shared machine, unless marked quiet:
+
+| Change | Before | After |
+|---|---|---|
+| Certificates logged once a second per shard, on a writer (calculated) | about 1.2 KB per commit | 1.2 KB a second |
+| Successions in the log instead of the metadata | about 12 MB in each checkpoint and in memory | 16 bytes each |
+| Fewer checkpoints and compactions while the log is busy, and the three fixes of moves below (written per update, main job) | 21 KB at 30,000 a second | 10.3 KB at 20,000 |
+| A value next to its record: system calls per proved value | 2 | 1 |
+| A replaced replica stops following its successor (200 KiB puts a second, three runs) | 678–775 | 1,254–1,403 |
+| Head hashes in separate blocks: longest step on the main thread | 90–99 ms | 2.4 ms |
+| The same: worst restart, 3.3 million records | 5.3–6.9 s | 3.8 s |
+
+Not measured alone: the background thread and its pauses, jitter, evicting checkpoint pages, `O_NOATIME`, a hash map of
+shards, fewer allocations per commit, batched hashes in replay, and keeping a response's buffer. With them, the log's
+thread took 2.8% of the main job's CPU.
+
+### Wrong guesses
+
+- **That zeros and certificates were the amplification.** With both fixed, the main job still wrote 26 KB per update.
+  Checkpoints had grown with the successions, and compaction copied every segment once, because events and a writer's
+  values make a fifth of it garbage. That copy now waits for a quiet log. The price is space: 1.73 bytes per value
+  byte with one update per commit under load, against 1.44 afterwards. An 8 s run now contains no compaction at all,
+  so its 10.3 KB leaves out the deferred copy. A second log for short-lived entries would avoid both costs. It was not
+  built, because each batch would need two syncs.
+- **That copies limited 200 KiB puts.** A third of the written bytes were state transfers that nobody needed.
+  1. A replica that a move had replaced counted as a new learner, and chased the successor for as long as the load lasted.
+  2. A replica 150 ms behind fetched commits that were still in its socket. This was fixed first, and its gain was
+     within the noise of the other two.
+  3. `--shards` did not wait for moves inside a lab, so those ran during the measurement.
+- **That erasing a dropped shard's tail was harmless.** It counted as a purge, so each move forced a checkpoint and a compaction.
+- **That the allocator caused the 90 ms step.** Evicting a block of head hashes rehashed all later ones. Logging
+  certificates once a second made that quadratic.
+- **That evicting synced pages would speed up large puts.** Fresh page cache pages cost this VM up to 4 ms per MB, but
+  the rate was 749 a second with eviction and 808 without (quiet, before the fixes above).
+- **That a 32-bit checksum could locate a flipped bit.** One torn 4 MiB value in 128 would pass for repairable.
+
+### Ranges
+
+After the change above, reading the 100 records is still about 18% of a range's CPU, checksums 3%, copies in user space
+11%, and the client's hashes 6%. Memory-mapped segments would remove most of the first item. They were rejected because
+an unreadable sector would kill the node with SIGBUS instead of causing one repair. A cache of decoded records would
+help only key sets as small as the benchmark's. Neither was built.
+
+etcd's range rate depends on its build and its garbage collector: 4,600–6,900 a second with conda-forge's 3.4.16, 10,900
+with Debian's 3.4.23, and 13,800 with that and `GOGC=800` (quiet, one run each). `compare etcd` now sets `GOGC`.
