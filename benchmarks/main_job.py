@@ -25,7 +25,7 @@ def main() -> None:
     for rate in options.rates:
         command = [options.binary, "--json", "run", options.workload, "--labs=60", "--value-size=1024"]
         command += [f"--shards={options.shards}", f"--preload={options.preload}", f"--rate={rate}"]
-        command += ["--warmup=3s", f"--duration={options.seconds}s", f"--seed={random.getrandbits(16)}"]
+        command += ["--warmup=10s", f"--duration={options.seconds}s", f"--seed={random.getrandbits(16)}"]
         report = json.loads(subprocess.check_output(command + bench_options))
         print(f"{rate}/s: {format_report(report)}", flush=True)
 
