@@ -60,6 +60,10 @@ a whole shard in the same way, so I fixed the system and removed that condition.
 Another 60,000 seeds found two stalls. My branch selection aimed at a head below a later term that two replicas held (seed
 101775), and a replica without a vote complained about a node, although it could not approve the exclusion (135296).
 
+Two runs of 100,000 seeds then found one bug each. Evidence with one id stopped different shards on different nodes, so the
+id now covers the stopped range (23928). And comparing unlogged heads in pairs produced 60 items for one term, which
+displaced another term's evidence (42588).
+
 ## Model
 
 `model/src/forced_seals/` has five honest replicas, of which up to four are destroyed. It omits liars, the owner's index,

@@ -40,8 +40,10 @@ impl Simulation {
             let status = core.get_status();
             self.trace_event(|| {
                 format!(
-                    "state Node({index}) incarnation {} suspects {:?}",
-                    status.member.incarnation, status.suspicions
+                    "state Node({index}) incarnation {} evidence {} suspects {:?}",
+                    status.member.incarnation,
+                    status.evidence.len(),
+                    status.suspicions
                 )
             });
             for shard in status.shards {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Descriptor, Hash, Head, LabId, Membership, NodeId, RecordHeader, Signable, Signed, Term,
-    Verifier, VerifyError, hash_object,
+    BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeId, RecordHeader, Signable,
+    Signed, Term, Verifier, VerifyError, hash_object,
 };
 
 /// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
@@ -63,7 +63,8 @@ impl Evidence {
             Self::Fork(fork) => {
                 let mut hashes = fork.list_conflicting_hashes();
                 hashes.sort_unstable();
-                hash_object("jesper.fork", &hashes)
+                // Nodes keep one item per id, so items with one id must stop the same shards.
+                hash_object("jesper.fork", &(hashes, fork.compute_stopped_range()))
             }
             Self::FalseAudit(audit) => hash_object("jesper.false-audit", &audit.statement.payload),
         }
@@ -98,11 +99,17 @@ impl Fork {
 
     /// Returns whether this fork stops a shard whose latest head has `term`. A later term resumes it.
     pub fn stops_shard(&self, descriptor: &Descriptor, term: Term) -> bool {
-        let overlaps = |branch: &Branch| {
-            branch.descriptor.owner == descriptor.owner && branch.descriptor.range.overlaps(&descriptor.range)
-        };
-        // Evidence with one id can cite a later head of any successor, and must stop the same shards.
-        term == self.term() && self.branches.iter().any(overlaps)
+        (term, descriptor.owner) == (self.term(), self.branches[0].descriptor.owner)
+            && self.compute_stopped_range().overlaps(&descriptor.range)
+    }
+
+    /// Returns the union of the branches' overlapping ranges. One branch can be in an ancestor of the other's shard.
+    pub fn compute_stopped_range(&self) -> KeyRange {
+        let [first, second] = self.branches.each_ref().map(|branch| &branch.descriptor.range);
+        KeyRange {
+            start: first.start.clone().min(second.start.clone()),
+            end: first.end.clone().zip(second.end.clone()).map(|(first, second)| first.max(second)),
+        }
     }
 
     fn list_conflicting_hashes(&self) -> [Hash; 2] {

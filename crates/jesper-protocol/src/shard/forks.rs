@@ -127,7 +127,12 @@ impl LocalShard {
         first: &Signed<Head>,
         second: &Signed<Head>,
     ) {
-        if first.payload != second.payload && is_enforced(Rule::CompareHeads) {
+        // One item per pair of heads would displace the evidence of other terms from the bounded evidence set.
+        let is_known = || {
+            let mut forks = gossip.list_evidence().filter_map(|(evidence, _)| evidence.as_fork());
+            forks.any(|fork| fork.stops_shard(self.descriptor(), first.counter.term))
+        };
+        if first.payload != second.payload && is_enforced(Rule::CompareHeads) && !is_known() {
             publish_fork(context, gossip, [first.clone(), second.clone()], Conflict::SameCounter);
         }
     }

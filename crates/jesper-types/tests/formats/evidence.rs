@@ -36,6 +36,22 @@ fn all_forms_of_one_fork_have_one_id() {
 }
 
 #[test]
+fn forks_that_stop_different_ranges_have_different_ids() {
+    let fixture = Fixture::new();
+    let create_branch = |range| {
+        let descriptor = Descriptor { range, ..fixture.shard.descriptor.clone() };
+        let head = Head { shard: descriptor.compute_id(), ..fixture.create_write(&[], "value").0 };
+        Branch { descriptor, head: fixture.sign(head.signer, head) }
+    };
+    let [child_id, parent_id] = [KeyRange::prefix(b"a"), KeyRange::full()].map(|range| {
+        let branches = [KeyRange::prefix(b"a"), range].map(create_branch);
+        let conflict = Conflict::Log { head_hash: [1; 32], path: Vec::new() };
+        Evidence::Fork(Box::new(Fork { branches, conflict })).compute_id()
+    });
+    assert_ne!(child_id, parent_id);
+}
+
+#[test]
 fn honest_heads_are_not_evidence() {
     let fixture = Fixture::new();
     let (first, _) = fixture.create_write(&[], "first");

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use jesper_client::{Error, ProofClaim, ReadOptions, RecordClient, Verified};
-use jesper_types::{Conflict, Evidence, KeyRange, Membership, Timestamp};
+use jesper_types::{Conflict, Evidence, Membership, Timestamp};
 use serde::Serialize;
 use serde_json::json;
 
@@ -146,12 +146,7 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bo
         let owner = client.get_membership().get_lab_name(&evidence.offender());
         return Err(ExitCode::Denied.with_message(format!("only the owner, {owner}, can resume its shards")));
     }
-    // Evidence stops every shard that overlaps either branch, and one branch can be the other's ancestor.
-    let [first, second] = fork.branches.each_ref().map(|branch| &branch.descriptor.range);
-    let range = KeyRange {
-        start: first.start.clone().min(second.start.clone()),
-        end: first.end.clone().zip(second.end.clone()).map(|(first, second)| first.max(second)),
-    };
+    let range = fork.compute_stopped_range();
     let (mut resumed_ids, mut running_ids) = (BTreeSet::new(), BTreeSet::new());
     for _ in 0..MAX_RESUME_PASSES {
         let mut shards = client.list_shards(client.lab(), &range).await?;
