@@ -61,7 +61,7 @@ to 1,000 keys, and a shard with fewer than 1,024 records is not split for load, 
 
 ## Open
 
-- The fix was not measured on separate machines or with a network delay.
+- `scaling.md` has the later runs on separate machines. They also removed the minimum of 1,024 records.
 - The minimum window is per process, so hundreds of processes can still overload one writer.
 - Rounds had no time limit, so a busy writer could be taken for a failed one. `overload.md` continues from here.
 - One ascending key sequence always goes to one shard. The workload has eight.

@@ -14,12 +14,51 @@ They are single runs, and several changes went in together, so few gains are iso
 | 1,000 | Half of the busiest owner's writes refused | 5,000 appends/s hit one shard at once, which then hardly split | A ramp in the benchmark; see `hot-shard.md` | 5% of its writes refused |
 | 1,000 | Five clients ran out of file descriptors | The benchmark connected every lab that it writes for to all 3,000 nodes | Only reading labs connect | Gone |
 
-## The remaining bottleneck
+The first 1,000-machine run had 6,200 shards, and 21 machines lost their links. It saved 44,290 of 45,000 offered
+updates/s at a p50 of 141 ms, with 31 of 55 owners within the p99 target, and 82,960 of 90,000 at 217 ms. It loaded 47 GB
+at 1.0 GB/s. The fullest node held 2.6 times the mean, and fork evidence took up to 17 s.
+
+## The bottleneck after the first round
 
 Nothing that was measured grows with the pool except the busiest owner's load. Its hottest key alone gets about 650
 updates/s at peak, and no split divides a key. The writer of that key shares one core with two other nodes, the rest of
 its own shards and the tunnel. Placement ignores load, so nothing moves the other shards away. Two things were not built:
 choosing a lab's writers by load, and sending several clients' writes in one request.
+
+## Second round
+
+The cheapest decisive test was the busiest lab alone at its real size: 80 nodes on 26 machines (`--first-lab-nodes 80`),
+with 416 shards. At 25,000 updates/s it first refused 4.3%. After the first five changes below it refused nothing, at a
+p99 of 286 to 335 ms. The gains of delegation and pacing were not isolated.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Nodes stalled for 20 s | A redirect carried up to 1,024 successions | It covers one key, with at most 32 |
+| A hot key's queue grew | The check for retried writes admitted one per commit, and walked the chain again each time (1.3 s) | Several per commit, and a cached walk |
+| A small hot shard never split | A minimum of 1,024 records, and a split key chosen by record count | The split key comes from sampled writes |
+| One machine saturated beside idle ones | Writers were not chosen by load | Delegation at 75% CPU |
+| A machine saturates at 5,000 to 6,000 packets/s | The tunnel costs 65 to 80 µs a packet | The commit interval follows the CPU load |
+| Fullest node at 2.6 times the mean | 10 replicas a node, placed at random | 42 a node, and moves within the lab, which cut the maximum from 62 to 53 |
+| A restarted machine never recovered | It ran handshakes for about 4,000 queued connections whose dialers had given up | Closed connections are skipped |
+| Bulk load at 193 MB/s | Keys in shard order loaded few shards at once | Scattered keys: about 1 GB/s |
+| Idle CPU 0.86%, directory nodes 1.06% | Timers of idle shards | One tick a second: 0.73% and 0.94% |
+
+No clear gain: sleeping 0 to 25 ms between rounds, and other reference intervals for pacing. Considered and not built: a relay
+per site, placement groups, lazy replicas, lower weights for busy labs, and handing a sealed shard's queue to its successors.
+
+### The second 1,000-machine run failed
+
+With 24,981 shards, 108 machines had missing network links within two minutes, before any load but the splits, and about 265
+later. They did not recover, and a restart with 6,000 shards on the same machines missed its start. The cause is not established.
+The likely one is that 42 random replicas per node make nearly every pair of machines communicate, and this network
+builds a tunnel per pair on demand. Placement groups would bound the peers per node. The rehearsal on 300 machines
+had a tenth of the pairs and could not show this.
+
+### Open: restarted machines can stay saturated
+
+In the last 300-machine run, 4 machines had no idle time for three minutes after all their nodes restarted. They carried
+about 4,500 packets/s, connections to them timed out, and the two node logs that were read had no warning. Skipping closed connections was
+therefore not enough. The untested guess is that handshakes and catch-up time out and start again faster than one core finishes them.
 
 ## Mistakes in the runs
 
@@ -27,3 +66,4 @@ choosing a lab's writers by load, and sending several clients' writes in one req
 - Distributing one command took four minutes, so the scheduled peak run missed its start. The repeat left time for only
   45 s at twice the peak and an eighth of the bulk data, and none for a second outage run after a ramp.
 - Shards that were forked while their lab was killed were never resumed, which failed later clients' set-up.
+- The second 1,000-machine run quadrupled the shard count in one step. Raising it gradually would have left a usable network.

@@ -70,6 +70,16 @@ fn hosts_with_one_seed_create_the_same_pool_and_disjoint_nodes() {
 }
 
 #[test]
+fn first_lab_nodes_sets_the_size_of_one_lab() {
+    let directory = TempDir::new().unwrap();
+    let arguments = ["dev", "up", "--no-start", "--dir=pool", "--labs=6", "--first-lab-nodes=5"];
+    run_jesper(directory.path(), &arguments).assert_success();
+    let nodes = run_jesper(directory.path(), &["dev", "status", "--dir=pool", "--json"]).parse_json_lines();
+    let first_lab_count = nodes.iter().filter(|node| node["node"].to_string().contains("lab-00.")).count();
+    assert_eq!((first_lab_count, nodes.len()), (5, 15));
+}
+
+#[test]
 fn invalid_layouts_are_refused_and_create_nothing() {
     let directory = TempDir::new().unwrap();
     let cases = [
