@@ -56,7 +56,7 @@ had a tenth of the pairs and could not show this.
 
 ### Open: restarted machines can stay saturated
 
-In the last 300-machine run, 4 machines had no idle time for three minutes after all their nodes restarted. They carried
+In the last 300-machine run, three machines had no idle time for three minutes after all their nodes restarted. Two of them carried
 about 4,500 packets/s, connections to them timed out, and the two node logs that were read had no warning. Skipping closed connections was
 therefore not enough. The untested guess is that handshakes and catch-up time out and start again faster than one core finishes them.
 
