@@ -58,7 +58,9 @@ had a tenth of the pairs and could not show this.
 
 In the last 300-machine run, three machines had no idle time for three minutes after all their nodes restarted. Two of them carried
 about 4,500 packets/s, connections to them timed out, and the two node logs that were read had no warning. Skipping closed connections was
-therefore not enough. The untested guess is that handshakes and catch-up time out and start again faster than one core finishes them.
+therefore not enough. After 98 s, one sampled node on each had used only 6 to 8 s of CPU, less than its healthy neighbors,
+and two of them still had over 30 shards catching up. About 30% of the time was steal time, and most of the rest was spent outside the
+nodes. The untested guess is congestion collapse of the tunnel, sustained by peers that reconnect and by repeated catch-up.
 
 ## Mistakes in the runs
 
