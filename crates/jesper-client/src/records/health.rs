@@ -22,6 +22,8 @@ const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
 pub(super) struct NodeHealth {
     pub round_trip: LatencyEstimate,
     failure_count: AtomicU64,
+    /// Added to the round trip when replicas are ordered, but not to hedge delays.
+    penalty_us: AtomicU64,
     /// The time of the last request or failure.
     used_at: AtomicU64,
     /// The time of the last reply to a write or a probe, for any shard.
@@ -71,8 +73,11 @@ impl NodeHealth {
         let idle_time = now.saturating_sub(self.used_at.load(Relaxed));
         let failure_count = self.failure_count.load(Relaxed);
         let is_avoided = idle_time < BASE_AVOIDANCE_US << failure_count;
-        let latency =
-            if idle_time < ESTIMATE_LIFETIME_US { self.round_trip.latency.load(Relaxed) } else { 0 };
+        let latency = if idle_time < ESTIMATE_LIFETIME_US {
+            self.round_trip.latency.load(Relaxed) + self.penalty_us.load(Relaxed)
+        } else {
+            0
+        };
         (if is_avoided { failure_count } else { 0 }, latency)
     }
 
@@ -80,7 +85,14 @@ impl NodeHealth {
         self.used_at.store(now, Relaxed);
     }
 
+    /// Adds the time for which an abandoned request stayed unanswered. Such a request yields no latency sample, so a
+    /// node that often stalls would otherwise keep the rank of its fast replies.
+    pub fn add_penalty(&self, elapsed_us: u64) {
+        self.penalty_us.fetch_add(elapsed_us, Relaxed);
+    }
+
     pub fn record_success(&self) {
+        self.penalty_us.store(self.penalty_us.load(Relaxed) * 7 / 8, Relaxed);
         // Halving keeps a node that votes but fails to serve data mostly avoided.
         let _ = self.failure_count.fetch_update(Relaxed, Relaxed, |count| (count > 0).then_some(count / 2));
     }
@@ -139,6 +151,21 @@ impl RequestBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hedged_replica_stays_last_after_its_avoidance_until_its_estimate_expires() {
+        let replicas: [Arc<NodeHealth>; REPLICA_COUNT] = Default::default();
+        replicas[1..].iter().for_each(|health| health.round_trip.record_latency(200));
+        replicas[0].record_failure(0);
+        let get_order = |now| {
+            replicas[1..].iter().for_each(|health| health.record_request(now));
+            order_replicas(&replicas, false, now, 0)
+        };
+        assert_eq!(get_order(ESTIMATE_LIFETIME_US / 2)[0], 0);
+        replicas[0].add_penalty(3000);
+        assert_eq!(get_order(ESTIMATE_LIFETIME_US / 2)[REPLICA_COUNT - 1], 0);
+        assert_eq!(get_order(ESTIMATE_LIFETIME_US)[0], 0);
+    }
 
     #[test]
     fn chunks_are_spread_over_the_near_replicas() {

@@ -231,7 +231,11 @@ impl<'a, E: Environment> Fetch<'a, E> {
                 false => index == call.purpose.voter_index,
             };
             for index in (0..REPLICA_COUNT).filter(is_at_fault) {
-                self.exchange.route.replica_health[index].record_failure(self.exchange.now);
+                let health = &self.exchange.route.replica_health[index];
+                health.record_failure(self.exchange.now);
+                if served.is_some() && !self.request.is_chunk() {
+                    health.add_penalty(self.exchange.now.saturating_sub(call.sent_at));
+                }
             }
         }
     }
