@@ -45,3 +45,9 @@ The limit was then raised to 25%, because the busiest node of the main job needs
 
 A window for reads. One per shard would not bind, since a lab has few reads open per shard. One per client would let a
 single slow owner throttle its reads of all others. Reads therefore keep their offered rate under overload and displace writes.
+
+## Result
+
+Both targets were missed (`docs/performance.md`). The 12 s runs above hid a further decline after the twelfth second, whose
+cause is unknown, and 788 terms still started in 20 s. The cause of the other labs' tail in a burst was not isolated
+either. In one run it came from a few owners, so the nodes that hold the burst's hot shards, and its splits, are suspects.

@@ -84,3 +84,11 @@ With one replica stopped by SIGSTOP and 16 operations in flight, p99 in ms, heal
 | 3 | 7.2, 8.4 | 22.2, 26.0 |
 
 The healthy figures of run 2 suggest that the machine was briefly quiet, so its ratios may show load rather than the fault.
+
+## A replica that stalls
+
+With one replica stopped for 90 ms of every 100, get p99 rose from 3.0 to 6.7 ms and from 4.3 to 94 ms. By the code, a
+hedged request left no latency sample, so the replica regained its rank after each short avoidance, and its slow pages
+could raise the shared hedge delay. The time that such a request stayed unanswered now counts against the replica's rank.
+Adding it to the round trip itself also delayed later hedges, which a test caught. The gain is unmeasured: the only
+machine available had a fault-free p99 of 80 ms.
