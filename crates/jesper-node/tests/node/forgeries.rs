@@ -191,7 +191,7 @@ async fn lying_replicas_never_cause_a_wrong_answer() {
     let lies: [fn(&mut Page, &Page); 3] = [
         |page, old_page| *page = old_page.clone(),
         |page, _| page.records.clear(),
-        |page, _| page.records[0].value = Some("forged".into()),
+        |page, _| page.records.iter_mut().for_each(|record| record.value = Some("forged".into())),
     ];
     for (lie, liar_count) in lies.into_iter().flat_map(|lie| [(lie, 1), (lie, 5)]) {
         for (index, old_page) in (1..6).zip(std::iter::repeat(old_page.clone())) {
