@@ -19,6 +19,8 @@ it passes each exported proof to `jesper verify` and compares the proved version
 | P5: a fork yields transferable evidence within 30 s | `late evidence`, `lost evidence`, `offline verification` |
 | An honest lab is never convicted | `honest lab convicted` |
 | Progress with two replicas, the writer or the owner down; audits; repair; reported loss | `test_faults.py` |
+| A full disk refuses puts, keeps serving reads and loses nothing; a write refused for overload applies at most once | The checks above, under those faults |
+| A rolling restart fails no request | No `refused` status in the history |
 | A pool can be founded, extended, drained and restarted from the manual | By hand, below |
 
 Not checked here: privacy, quotas, sandboxes, snapshots, purges and the S3 gateway, which have only their own tests.
@@ -75,6 +77,51 @@ One replica was made slow (stopped for 90 ms of every 100), paused and killed in
 at about 950 operations a second. Nothing was refused. The p99 was at most 1.16 times that of the preceding window for
 puts, and 1.24 times for gets, in the eight of nine pairs whose output was kept. By mistake, a second process with that
 replica's key ran on a client machine and got the same faults. On one overloaded machine the ratios were 0.7 to 4.4.
+
+## Repeated after the performance work
+
+The write path, admission control, TLS records, forced seals and writer handover had all changed. Sixteen two-core
+virtual machines again ran one node each, with `split_record_count=2000`, the same lying lab and the same forking lab.
+Four more recorded about 1,300 operations a second, with values up to 200 KiB. The release build had no LTO. The checker
+allowed 100 ms of clock skew.
+
+The recorder's read-back shows only a key's latest version. A one-off script therefore added write-once keys and the burst,
+and afterwards compared the hash of every saved put, reading overwritten ones with `jesper get --version`.
+
+| Seconds | Fault |
+|---|---|
+| 9 to 14 | Power loss on four machines, including both of one lab |
+| 19 to 26 | A partition through every lab but the liars', with clients on each side and the liars on both |
+| 31 to 37 | A one-way partition of four machines |
+| 43 to 47 | Power loss on all 16 |
+| 54 | One disk wiped |
+| 63 to 82 | A full file system on four machines, and from second 70 on all |
+| 88 to 93 | One node paused |
+| 97 | Both disks of one lab wiped |
+| 106 to 116 | Disks limited to 200 operations a second, 10,000 more puts a second for 4 s, then power loss on all 16 (2 s later at e42589f) |
+
+| Commit | Faults | Operations, with the final reads | Saved puts | Lost or changed | Forks | Violations |
+|---|---|---|---|---|---|---|
+| e42589f | The table | 322,996 | 129,911 | 0 | 32 | None |
+| e42589f | Rolling restart | 114,436 | 46,388 | 0 | 0 | None |
+| 21604e5 | The table | 323,256 | 129,020 | 0 | 33 | None |
+| 21604e5 | Rolling restart | 114,425 | 46,153 | 0 | 0 | None |
+| 21604e5 | All file systems full for 35 s, with a power loss and restart of all 16 in that time | 96,214 | 14,672 | 0 | 11 | None |
+
+Each rolling restart sent SIGTERM to the 16 honest nodes 3 s apart, each after `jesper status` said `healthy`. None of the 77,377
+and 77,495 requests of the load failed, tasks included.
+
+In the third run, 517 of 2,043 tasks were submitted more than once, and four complete recounts agreed. Evidence reached
+every lab that the observer could reach within 1.2 s (1.9 s in the first run); labs behind a partition were not timed.
+Eight altered copies of that history each failed the checker: a lost write, a stale read, a forged value, two receipts, an
+omitted key, an inflated count, a convicted honest lab and late evidence.
+
+Not fixed: after about 10 s of completely full file systems, most refusals say that the writer "is overloaded" and do not
+name the disk. That was 9,687 of the 19,775 refused puts in the last run. Up to 3% of the gets in the 5 s after that run's
+restart were refused, and none in the other 9 s until space was freed.
+
+No run destroyed three replicas of a shard, so forced seals are covered only by `test_faults.py` and the simulator. The
+median server was about half idle, so these runs say nothing about recovery on saturated machines.
 
 ## One machine
 
