@@ -40,7 +40,7 @@ The 5 ms floor was dropped because it delays closed-loop clients on an idle mach
 backend's gain is unmeasured. mimalloc's own gain was not isolated; it raised the nodes' peak memory by 12%.
 
 On a quiet host the combined gain is smaller: 13% less CPU, and a worse p99 during a cold start
-(`docs/performance.md`). The likely cause, not confirmed, is the generator: it now opens thousands of connections on
+(339 to 364 ms against `baseline`'s 86 to 110 ms, three runs each). The likely cause, not confirmed, is the generator: it now opens thousands of connections on
 ten threads instead of 32, and that burst also lengthens the nodes' rounds.
 
 A runtime per client thread lowered the generator's CPU from 154 to 134 µs per update (one owner; the pools differed).
@@ -69,7 +69,7 @@ different nodes of one pool in the same run, which cancels the noise.
 
 | Change | Own gain | Kept |
 |---|---|---|
-| Commit short queues every fourth round, all shards together | See the last section | yes |
+| Commit short queues every fourth round, all shards together | 3.5 updates per commit at 30,000 a second, against about 2.4 computed for 30 ms rounds. Not measured alone | yes |
 | Queues of 32 or more writes skip that wait | Without it the busiest shard's median was 60 ms above the others', probably because a 500 KB commit needs several rounds to cross a socket. With it the owners' p99 were equal | yes |
 | Settle every 10 s instead of 2 s, in one batch for all shards | 0.61 cores at 20,000 a second before, 0.27 at 30,000 after | yes |
 | Decrypt records in the shared read buffer | TLS 1.2 cores at 20,000 a second before, 0.6 at 30,000 after | yes |
@@ -90,3 +90,29 @@ Considered and not built:
 Wrong guesses: we first dismissed the allocators, because a checkpoint in one profile hid the difference. We also took
 the growing put latency at 35,000 a second for a lack of CPU. The same run on tmpfs showed that it was the disk:
 compaction rewrote every segment, because a writer's freed values are a sixth of the log (`storage.md`).
+
+## All changes together
+
+Three alternating runs on a quiet machine, against the code before the second profile. They include the changes to the
+store, the client, the tasks and the generator's warm-up. The new generator also no longer shares verified signatures
+between labs, which is why its clients cost more.
+
+`run peak --labs 60 --shards 2000 --preload 120000 --value-size 1024 --warmup 4s --duration 8s --rate 30000`
+
+| | Before | After |
+|---|---|---|
+| Put p99 | 1,589 / 1,040 / 573 ms | 184 / 174 / 160 ms |
+| Get p99 | 1,802 / 1,294 / 467 ms | 89 / 82 / 70 ms |
+| CPU seconds of nodes | 204 / 183 / 167 | 137 / 139 / 139 |
+| CPU seconds of clients | 46 / 47 / 47 | 56 / 58 / 56 |
+| Written | 4.8 / 6.0 / 6.1 GB | 2.3 / 2.3 / 2.4 GB |
+
+The first run of the old code reported 11 violations, whose text was not kept. It took 36 s longer than the others, which
+matches the timeout of listings that stay unreadable after a run. No run of the new code reported one.
+
+## Remaining gaps
+
+At 50,000 a second the budget is 640 µs per update, and about 780 µs are used. The profile is flat. The largest parts are
+the eight packets of each read, the ten of each commit, and the 60 tallies that each verify every receipt. When the load
+rises suddenly, members exchange reports and verify each other's certificates (1.5 cores in one profile), and the busiest
+owner's write window closes and reopens slowly. Neither was fixed.
