@@ -124,3 +124,12 @@ fn a_silent_writer_is_replaced_later_if_it_has_reported_overload() {
     run_operation(&client, client.put(create_key("a"), "value"), react).unwrap();
     assert_eq!(client.environment().get_time() - started_at, 3_600_000 + 2 * ROUND_TRIP_US);
 }
+
+#[test]
+fn retries_after_overload_refusals_stay_within_the_budget() {
+    let mut load = OpenLoop::new(&FakePool::new());
+    let refuse = |_: &Request| Response::Refused(Refusal::Overloaded { retry_after_ms: 1 });
+    let (counts, write_count) = (load.run_steps(200, usize::MAX, refuse), 200 * WRITES_PER_STEP);
+    assert!(counts.refused_later > write_count / 2, "{counts:?}");
+    assert!(counts.requests <= write_count + 1000, "{counts:?}");
+}
