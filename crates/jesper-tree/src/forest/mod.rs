@@ -114,6 +114,11 @@ impl Forest {
         root.0.map_or_else(Summary::default, |id| self.nodes.get_summary(id))
     }
 
+    /// Returns the number of inner nodes on the longest path of `root`, which is at most [`crate::MAX_DEPTH`].
+    pub fn get_height(&self, root: Root) -> usize {
+        root.0.map_or(0, |id| self.nodes.get_height(id))
+    }
+
     fn find_leaf(&self, root: Root, key: &[u8]) -> Option<NodeId> {
         Some(self.nodes.find_nearest_leaf(root.0?, key)).filter(|&id| self.nodes.get_key(id) == key)
     }

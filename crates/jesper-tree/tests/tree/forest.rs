@@ -28,6 +28,7 @@ fn update_past_the_depth_limit_names_the_key_and_changes_nothing() {
     let model = create_chain(MAX_DEPTH + 1);
     let (mut forest, root) = build_forest(&model);
     let used_bytes = forest.get_used_bytes();
+    assert_eq!([Root::EMPTY, root].map(|root| forest.get_height(root)), [0, MAX_DEPTH]);
     // These insert below, in the middle of and above the longest path.
     for key in ["a".repeat(MAX_DEPTH + 2), "aaab".into(), "A".into()] {
         let result =
