@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     liveness::Liveness,
     message::{PeerMessage, ShardMessage},
+    unlogged_heads::UnloggedHeads,
 };
 
 const TIERS_KEY: &[u8] = b"tiers";
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
     pub ledger: Ledger,
+    pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
@@ -93,6 +95,7 @@ impl Context {
             directory: Directory::new(&membership),
             large_commit_times: Default::default(),
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
+            unlogged_heads: UnloggedHeads::load(&ledger, now),
             membership,
             ledger,
             liveness: Liveness::default(),

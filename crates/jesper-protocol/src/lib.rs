@@ -10,6 +10,7 @@ mod liveness;
 pub mod message;
 mod rollback;
 mod shard;
+mod unlogged_heads;
 
 pub use self::core::Core;
 pub use context::Output;

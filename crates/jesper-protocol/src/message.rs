@@ -22,8 +22,10 @@ pub enum PeerMessage {
     Leaving,
     RequestLineage(ShardId),
     Lineage(Vec<Arc<Succession>>),
-    /// A head that a client reported to a node that does not hold its shard.
-    CompareHead(Box<Signed<Head>>),
+    /// Heads that the sender holds outside its logs.
+    CompareHeads(Vec<Signed<Head>>),
+    /// The counters and hashes of those that the sender now holds too, or of whose term it has fork evidence.
+    ConfirmHeads(Vec<(Counter, Hash)>),
     /// The sender's own log position, or the receiver's highest one that the sender remembers.
     Position(Arc<Signed<LogPosition>>),
     Audit(ShardId, AuditMessage),

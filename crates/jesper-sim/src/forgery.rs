@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
     Ancestor, Commit, CommitBody, Counter, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart,
     wire::{Request, ResumePolicy},
@@ -12,6 +13,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Call},
     config::Threat,
+    network::{Endpoint, Packet, Payload},
     simulation::Simulation,
     workload::create_key,
 };
@@ -110,23 +112,41 @@ impl Simulation {
 
     /// Gives two replicas different heads with a counter that no log reaches, and checks that evidence spreads.
     pub fn fork_future_commit(&mut self, target: &Target) -> CheckResult {
-        let Head { counter: Counter { term, sequence }, .. } = *target.last_head;
         let replicas =
             Vec::from_iter(self.list_targets().into_iter().filter(|other| other.shard == target.shard));
         let Some(replicas) = replicas.choose_multiple_array::<_, 2>(&mut self.rng) else { return Ok(()) };
         self.statistics.increment("fault: ForkOfFutureCommit");
         for Target { node, .. } in replicas {
             self.trace_event(|| format!("fault ForkOfFutureCommit of {:?} on Node({node})", target.shard));
-            let counter = Counter { term, sequence: sequence + FUTURE_SEQUENCE_OFFSET };
-            let head =
-                Head { shard: target.shard, counter, batch_root: self.rng.random(), ..*target.last_head };
-            let head = self.get_signer_key(&head).sign(self.verifier.pool(), head);
-            self.submit_request(
-                node,
-                Request::Deliver(Arc::new(Commit { head, body: CommitBody::Write(Vec::new()) })),
-            );
+            let commit = self.create_future_commit(target, 0);
+            if self.rng.random() {
+                self.submit_request(node, Request::Deliver(commit));
+            } else {
+                self.send_as_writer(node, commit);
+            }
         }
-        self.check_fork_evidence(term)
+        self.check_fork_evidence(target.last_head.counter.term)
+    }
+
+    /// Returns an owner-signed commit with a random root, at a sequence that no log reaches plus `offset`.
+    pub fn create_future_commit(&mut self, target: &Target, offset: u64) -> Arc<Commit> {
+        let Counter { term, sequence } = target.last_head.counter;
+        let counter = Counter { term, sequence: sequence + FUTURE_SEQUENCE_OFFSET + offset };
+        let head = Head { shard: target.shard, counter, batch_root: self.rng.random(), ..*target.last_head };
+        let head = self.get_signer_key(&head).sign(self.verifier.pool(), head);
+        Arc::new(Commit { head, body: CommitBody::Write(Vec::new()) })
+    }
+
+    /// Sends `commit` to node `index` on the connection of its signer.
+    pub fn send_as_writer(&mut self, index: usize, commit: Arc<Commit>) {
+        let source = Endpoint::Node(self.node_indexes[&commit.head.signer.node]);
+        let message =
+            PeerMessage::Shard(commit.head.shard, ShardMessage::Append { commit, certificate: None });
+        self.send_packet(Packet {
+            source,
+            destination: Endpoint::Node(index),
+            payload: Payload::Peer(message),
+        });
     }
 
     /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.

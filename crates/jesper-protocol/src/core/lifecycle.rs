@@ -158,7 +158,6 @@ impl Core {
         parent.settle_seal(context, succession);
         parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
-        let unlogged_heads = std::mem::take(&mut parent.unlogged_heads);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
         parent.close(context, &moved);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -171,7 +170,6 @@ impl Core {
         }
         for shard in successors {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
-            local.unlogged_heads = unlogged_heads.clone();
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
             if !is_recovering {
                 local.skip_recovery();

@@ -9,6 +9,7 @@ use crate::{
     balancer::measure_load,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
+    unlogged_heads::HeadSource,
 };
 
 impl Core {
@@ -27,17 +28,6 @@ impl Core {
             self.activate_successions();
         }
         self.inbox = inbox;
-    }
-
-    /// Compares `head` with every local log that shares history with its shard.
-    pub(super) fn compare_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
-        let shard = self.context.directory.get_shard(&head.shard)?.clone();
-        let Descriptor { owner, range, .. } = &shard.descriptor;
-        let mut related = self
-            .shards
-            .values_mut()
-            .filter(|local| local.descriptor().owner == *owner && local.descriptor().range.overlaps(range));
-        related.find_map(|local| local.compare_reported_head(&mut self.context, &mut self.gossip, head))
     }
 
     fn process_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -63,7 +53,8 @@ impl Core {
                 Err(_) => self.gossip.request_membership(context, from),
                 Ok(()) => {}
             },
-            PeerMessage::CompareHead(head) => drop(self.compare_head(&head)),
+            PeerMessage::CompareHeads(heads) => self.handle_forwarded_heads(from, heads),
+            PeerMessage::ConfirmHeads(keys) => self.handle_confirmed_heads(from, &keys),
             PeerMessage::Position(position) => {
                 if self.rollback.handle_position(context, from, position) {
                     self.take_new_incarnation();
@@ -119,7 +110,9 @@ impl Core {
             ShardMessage::Prepare { .. } | ShardMessage::Fetch(_) => None,
             _ => return,
         };
-        head.and_then(|head| self.compare_head(head));
+        if let Some(head) = head {
+            self.accept_head(from, head, HeadSource::Direct(from.lab));
+        }
         let successions = self.context.directory.list_descendants(
             &shard.id,
             &shard.descriptor.range,

@@ -1,6 +1,7 @@
 //! The node's event loop body. Inputs only record state; [`Core::flush`] then verifies, commits and
 //! signs in batches across all shards.
 
+mod head_exchange;
 mod lifecycle;
 mod messages;
 mod requests;
@@ -43,6 +44,7 @@ pub struct Core {
     balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
+    head_exchange: head_exchange::HeadExchange,
     shards: BTreeMap<ShardId, LocalShard>,
     inbox: Vec<(NodeId, PeerMessage)>,
     /// The shards that the next flush must advance.
@@ -76,6 +78,7 @@ impl Core {
             auditor: Auditor::default(),
             balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
+            head_exchange: Default::default(),
             shards: BTreeMap::new(),
             inbox: Vec::new(),
             dirty: BTreeSet::new(),
@@ -111,6 +114,7 @@ impl Core {
         if is_tick {
             self.handle_tick();
         }
+        self.exchange_heads(is_tick);
         for evidence in self.gossip.take_new_evidence() {
             self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
         }
@@ -150,7 +154,11 @@ impl Core {
     /// Returns the time at which [`Self::flush`] must run even without input.
     pub fn next_timeout(&self) -> Timestamp {
         let deadline = if self.has_background_work { Some(self.context.now + MILLISECOND) } else { None };
-        deadline.into_iter().chain(self.shard_deadline).fold(self.ticked_at + TICK_INTERVAL, u64::min)
+        deadline
+            .into_iter()
+            .chain(self.shard_deadline)
+            .chain(self.get_forwarding_deadline())
+            .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
 
     pub fn ledger(&self) -> &Ledger {

@@ -5,7 +5,7 @@ use std::{fmt::Display, sync::Arc};
 use jesper_types::{wire::*, *};
 
 use super::Core;
-use crate::{context::Context, gossip::Gossip, message::PeerMessage, shard::LocalShard};
+use crate::{context::Context, gossip::Gossip, shard::LocalShard};
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
@@ -67,7 +67,9 @@ impl Core {
                 Some(Response::Done)
             }
             Request::ReportHead(head) => {
-                Some(Response::Evidence(self.report_head(&head).into_iter().collect()))
+                let response = Response::Evidence(self.compare_head(&head).into_iter().collect());
+                self.acknowledge_head(token, principal.lab(), &head, response);
+                None
             }
             Request::ReportEvidence(evidence) => {
                 self.gossip.publish_evidence(&mut self.context, evidence).map_err(refuse_as_invalid)?;
@@ -76,7 +78,12 @@ impl Core {
             Request::ListEvidence => {
                 Some(Response::Evidence(self.list_evidence().map(|(evidence, _)| evidence.clone()).collect()))
             }
-            Request::Deliver(commit) => Some(self.deliver_commit(commit)?),
+            Request::Deliver(commit) => {
+                let response =
+                    self.deliver_commit(principal.lab(), &commit).unwrap_or_else(Response::Refused);
+                self.acknowledge_head(token, principal.lab(), &commit.head, response);
+                None
+            }
             Request::Split { shard, key } => {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
                 let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
@@ -132,38 +139,15 @@ impl Core {
         self.find_shard(id, &shard.descriptor.range)
     }
 
-    /// Compares `head` locally, or forwards it to the replicas if this node does not hold its shard.
-    fn report_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
-        let evidence = self.compare_head(head);
-        if evidence.is_none() && !self.shards.contains_key(&head.shard) {
-            let context = &mut self.context;
-            let descriptor = &context.directory.get_shard(&head.shard)?.descriptor;
-            head.verify_signer(descriptor, &context.membership, &context.verifier).ok()?;
-            for replica in
-                context.directory.find_shard(&descriptor.owner, &descriptor.range.start)?.descriptor.replicas
-            {
-                context.send(replica.node, PeerMessage::CompareHead(Box::new(head.clone())));
-            }
-        }
-        evidence
-    }
-
-    fn deliver_commit(&mut self, commit: Arc<Commit>) -> Result<Response, Refusal> {
-        if let Some(evidence) = self.report_head(&commit.head) {
+    fn deliver_commit(&mut self, sender: LabId, commit: &Arc<Commit>) -> Result<Response, Refusal> {
+        if let Some(evidence) = self.compare_head(&commit.head) {
             return Err(Refusal::Forked(evidence));
         }
         self.dirty.insert(commit.head.shard);
         let (local, context, gossip) = self.find_shard(&commit.head.shard, &KeyRange::full())?;
-        let result = local.handle_commit(context, gossip, commit.clone());
-        let is_logged = local.has_commit(context, &commit);
-        if !is_logged
-            && commit.head.verify_signer(local.descriptor(), &context.membership, &context.verifier).is_ok()
-        {
-            // No predecessor of a delivered commit is in transit, and this node may stop before its next comparison.
-            local.forward_head(context, &commit.head);
-        }
+        let result = local.handle_commit(context, gossip, sender, commit.clone());
         result.inspect_err(|_| context.counters.rejected_commits += 1).map_err(refuse_as_invalid)?;
-        if is_logged { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
+        if local.has_head(context, &commit.head) { Ok(Response::Done) } else { Err(Refusal::CatchingUp) }
     }
 }
 

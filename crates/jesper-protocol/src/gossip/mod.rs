@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp, VerifyError};
+use jesper_types::{Descriptor, Evidence, LabId, NodeId, ShardId, Term, Timestamp, VerifyError};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::ForwardedMembership;
@@ -128,6 +128,12 @@ impl Gossip {
     /// Returns the evidence, sorted by id, each with the time at which this node first held it.
     pub(crate) fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
         self.evidence.iter()
+    }
+
+    /// Returns the evidence of a fork in `term` that overlaps the shard of `descriptor`.
+    pub(crate) fn find_fork(&self, descriptor: &Descriptor, term: Term) -> Option<&Evidence> {
+        let mut items = self.list_evidence().map(|(evidence, _)| evidence);
+        items.find(|evidence| evidence.as_fork().is_some_and(|fork| fork.stops_shard(descriptor, term)))
     }
 
     /// Returns the evidence stored since the last call.

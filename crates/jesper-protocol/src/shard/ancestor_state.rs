@@ -14,8 +14,8 @@ impl LocalShard {
         let head = succession.certificate.head();
         self.cancel_fetch(context);
         if !self.has_head(context, head) {
-            self.remember_tail(context, 0);
             self.settle_tail(context);
+            self.keep_tail_heads(context, 0);
             if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
                 .contains(&head.counter.sequence)
             {

@@ -87,10 +87,10 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn buffer_commit(&mut self, context: &mut Context, gossip: &mut Gossip, commit: Arc<Commit>) {
+    pub(super) fn buffer_commit(&mut self, context: &mut Context, commit: Arc<Commit>) {
         self.note_gap(context, commit.head.counter);
-        if let Some(buffered) = self.catch_up.buffer.get(&commit.head.counter) {
-            return self.compare_head_pair(context, gossip, &buffered.head, &commit.head);
+        if self.catch_up.buffer.contains_key(&commit.head.counter) {
+            return;
         }
         let catch_up = &mut self.catch_up;
         catch_up.buffered_bytes += count_value_bytes(&commit);
@@ -252,7 +252,7 @@ impl LocalShard {
                 && let Some(head) =
                     self.get_state(context).last_head().filter(|_| !self.has_base(context)).cloned()
             {
-                self.forward_head(context, &head);
+                self.forward_head(context, head);
             }
             self.catch_up.failed_at = context.now;
         } else if was_transfer {
@@ -314,13 +314,15 @@ impl LocalShard {
             {
                 return Err(Rejection::Conflict.to_string());
             }
-            self.remember_tail(context, 0);
             if self.is_below_base(Some(counter)) {
                 store_ancestor_state(context, &self.shard.id, &target);
             }
             context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
         }
         context.counters.transferred_bytes += page.byte_count() as u64;
+        if page.is_last {
+            self.keep_tail_heads(context, 0);
+        }
         let had_base = self.has_base(context);
         let is_complete =
             context.ledger.import_page(&self.shard.id, page).map_err(|error| error.to_string())?;

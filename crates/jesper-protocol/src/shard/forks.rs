@@ -9,59 +9,19 @@ use jesper_types::{
 };
 
 use super::LocalShard;
-use crate::{SECOND, context::Context, gossip::Gossip, message::PeerMessage};
-
-const MAX_UNLOGGED_HEADS: usize = 32;
-const UNLOGGED_HEAD_LIFETIME: u64 = 30 * SECOND;
-const UNLOGGED_HEAD_INTERVAL: u64 = 2 * SECOND;
-/// A commit that arrives ahead of the log usually enters it within this time.
-const FIRST_COMPARISON_DELAY: u64 = SECOND / 2;
-
-/// Owner-signed heads that recently left the log or could not enter it. Each may be one side of a fork.
-#[derive(Clone, Default)]
-pub(crate) struct UnloggedHeads(Vec<UnloggedHead>);
-
-#[derive(Clone)]
-struct UnloggedHead {
-    head: Signed<Head>,
-    source: HeadSource,
-    added_at: Timestamp,
-    compared_at: Option<Timestamp>,
-}
-
-/// Each source has its own limit, so that heads from other nodes cannot displace those from the log.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum HeadSource {
-    /// Its sender also informs the other replicas.
-    Report,
-    /// Another replica may know the signer.
-    UnknownSigner,
-    Commit,
-    Tail,
-}
-
-impl UnloggedHeads {
-    pub(super) fn add_head(&mut self, head: &Signed<Head>, source: HeadSource, now: Timestamp) {
-        if let Some(known) = self.0.iter_mut().find(|known| known.head == *head) {
-            known.source = known.source.max(source);
-        } else if self.0.iter().filter(|known| known.source == source).count() < MAX_UNLOGGED_HEADS {
-            self.0.push(UnloggedHead { head: head.clone(), source, added_at: now, compared_at: None });
-        }
-    }
-}
+use crate::{context::Context, gossip::Gossip, message::PeerMessage, unlogged_heads::HeadSource};
 
 impl LocalShard {
-    /// Publishes and returns evidence if `head`, of this shard or an ancestor, contradicts the log.
+    /// Publishes and returns evidence if `head`, of this shard or an ancestor, contradicts the log or an unlogged head.
     pub fn compare_head(
         &mut self,
         context: &mut Context,
         gossip: &mut Gossip,
         head: &Signed<Head>,
     ) -> Option<Evidence> {
-        for UnloggedHead { head: known, .. } in &self.unlogged_heads.0 {
-            if (known.shard, known.counter) == (head.shard, head.counter) {
-                self.compare_head_pair(context, gossip, known, head);
-            }
+        if let Some(evidence) = compare_with_unlogged_heads(context, gossip, head) {
+            self.add_evidence(context, &evidence);
+            return Some(evidence);
         }
         let Counter { term, sequence } = head.counter;
         let state = self.get_state(context);
@@ -89,21 +49,6 @@ impl LocalShard {
         Some(evidence)
     }
 
-    /// As [`Self::compare_head`], and remembers a head that is ahead of the log for later comparisons.
-    pub fn compare_reported_head(
-        &mut self,
-        context: &mut Context,
-        gossip: &mut Gossip,
-        head: &Signed<Head>,
-    ) -> Option<Evidence> {
-        if head.counter.sequence >= self.get_state(context).next_sequence()
-            && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
-        {
-            self.unlogged_heads.add_head(head, HeadSource::Report, context.now);
-        }
-        self.compare_head(context, gossip, head)
-    }
-
     pub fn add_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
         let Some(fork) = evidence.as_fork() else { return };
         if !fork.stops_shard(self.descriptor(), fork.term()) || self.find_fork(fork.term()).is_some() {
@@ -119,66 +64,23 @@ impl LocalShard {
         }
     }
 
-    /// Publishes evidence if two heads with one counter, neither of them in the log, differ.
-    pub(super) fn compare_head_pair(
-        &self,
-        context: &mut Context,
-        gossip: &mut Gossip,
-        first: &Signed<Head>,
-        second: &Signed<Head>,
-    ) {
-        // One item per pair of heads would displace the evidence of other terms from the bounded evidence set.
-        let is_known = || {
-            let mut forks = gossip.list_evidence().filter_map(|(evidence, _)| evidence.as_fork());
-            forks.any(|fork| fork.stops_shard(self.descriptor(), first.counter.term))
-        };
-        if first.payload != second.payload && is_enforced(Rule::CompareHeads) && !is_known() {
-            publish_fork(context, gossip, [first.clone(), second.clone()], Conflict::SameCounter);
-        }
-    }
-
-    /// Remembers the tail's heads from `first_sequence` on, which are about to leave the log.
-    pub(super) fn remember_tail(&mut self, context: &Context, first_sequence: u64) {
+    /// Keeps the tail's heads from `first_sequence` on, which are about to leave the log.
+    pub(super) fn keep_tail_heads(&self, context: &mut Context, first_sequence: u64) {
         let state = self.get_state(context);
         let sequences = first_sequence.max(self.get_settled_length(context))..state.next_sequence();
-        for head in sequences.filter_map(|sequence| state.get_tail_head(sequence)) {
-            self.unlogged_heads.add_head(head, HeadSource::Tail, context.now);
+        for head in Vec::from_iter(sequences.filter_map(|sequence| state.get_tail_head(sequence).cloned())) {
+            context.keep_head(&head, HeadSource::Log);
         }
     }
 
-    /// Compares the unlogged heads with the log, and has the co-replicas do the same.
-    pub(super) fn tick_forks(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        if self.catch_up.is_importing() {
-            return;
-        }
-        let mut entries = std::mem::take(&mut self.unlogged_heads.0);
-        entries.retain_mut(|UnloggedHead { head, source, added_at, compared_at }| {
-            let (start, delay) = compared_at
-                .map_or((*added_at, FIRST_COMPARISON_DELAY), |time| (time, UNLOGGED_HEAD_INTERVAL));
-            if !context.has_elapsed(start, delay) {
-                return true;
-            }
-            *compared_at = Some(context.now);
-            self.compare_head(context, gossip, head);
-            if self.has_head(context, head) || self.find_fork(head.counter.term).is_some() {
-                return false;
-            }
-            if *source != HeadSource::Report {
-                self.forward_head(context, head);
-            }
-            !context.has_elapsed(*added_at, UNLOGGED_HEAD_LIFETIME)
-        });
-        self.unlogged_heads.0 = entries;
-    }
-
-    pub fn forward_head(&self, context: &mut Context, head: &Signed<Head>) {
+    /// Has the other replicas compare `head`, which is in this node's log, with theirs.
+    pub(super) fn forward_head(&self, context: &mut Context, head: Signed<Head>) {
         // After a move, the other side of the fork may be known only to another replaced replica.
         let replicas =
             context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);
-        let peers: BTreeSet<_> =
-            replicas.map(|replica| replica.node).chain(self.list_peers(context)).collect();
-        for peer in peers {
-            context.send(peer, PeerMessage::CompareHead(Box::new(head.clone())));
+        for peer in BTreeSet::from_iter(replicas.map(|replica| replica.node).chain(self.list_peers(context)))
+        {
+            context.send(peer, PeerMessage::CompareHeads(vec![head.clone()]));
         }
     }
 
@@ -223,6 +125,32 @@ impl LocalShard {
             .map(Refusal::Forked)
             .or_else(|| self.is_divergent.then(divergence))
     }
+}
+
+/// Publishes and returns evidence if an unlogged head has the counter of `head` and differs from it.
+pub(crate) fn compare_with_unlogged_heads(
+    context: &mut Context,
+    gossip: &mut Gossip,
+    head: &Signed<Head>,
+) -> Option<Evidence> {
+    let find_descriptor = |head: &Head| {
+        let descriptor = &context.directory.get_shard(&head.shard)?.descriptor;
+        let signer = head.signer.node;
+        (signer.lab == descriptor.owner && context.membership.is_known_node(&signer)).then_some(descriptor)
+    };
+    // Both halves of a split continue the same term, so their counters coincide.
+    let (other, descriptor) = context.unlogged_heads.list_heads_at(head.counter).find_map(|other| {
+        let (first, second) = (find_descriptor(head)?, find_descriptor(other)?);
+        let is_fork = other.payload != head.payload
+            && first.owner == second.owner
+            && first.range.overlaps(&second.range);
+        (is_fork && is_enforced(Rule::CompareHeads)).then_some((other, first))
+    })?;
+    // One item per pair of heads would displace the evidence of other terms from the bounded evidence set.
+    if let Some(known) = gossip.find_fork(descriptor, head.counter.term) {
+        return Some(known.clone());
+    }
+    publish_fork(context, gossip, [other.clone(), head.clone()], Conflict::SameCounter)
 }
 
 fn publish_fork(

@@ -34,6 +34,7 @@ use jesper_types::{
     *,
 };
 
+pub(crate) use self::forks::compare_with_unlogged_heads;
 use self::{
     catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
     reads::WaitingRead, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
@@ -55,7 +56,6 @@ pub(crate) struct LocalShard {
     history_cursors: Vec<reads::HistoryCursor>,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
-    pub unlogged_heads: forks::UnloggedHeads,
     is_divergent: bool,
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
@@ -83,7 +83,6 @@ impl LocalShard {
             waiting_reads: Vec::new(),
             history_cursors: Vec::new(),
             forks: Vec::new(),
-            unlogged_heads: Default::default(),
             is_divergent: false,
             leadership: Leadership::default(),
             delegation: None,
@@ -111,7 +110,7 @@ impl LocalShard {
                 if let Some(notice) = certificate {
                     self.handle_certificate_notice(context, from, &notice);
                 }
-                if let Err(error) = self.handle_commit(context, gossip, commit) {
+                if let Err(error) = self.handle_commit(context, gossip, from.lab, commit) {
                     tracing::debug!(shard = ?self.shard.id, %error, "rejected a commit");
                     context.counters.rejected_commits += 1;
                     self.send_report(context, from);
@@ -160,7 +159,6 @@ impl LocalShard {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
         self.tick_comparison(context);
         self.tick_catch_up(context);
-        self.tick_forks(context, gossip);
         self.tick_tail(context, gossip);
         self.tick_reads(context);
         self.tick_queue(context);
@@ -262,7 +260,7 @@ impl LocalShard {
         self.has_base(context) || self.are_base_holders_gone(context)
     }
 
-    fn has_head(&self, context: &Context, head: &Head) -> bool {
+    pub fn has_head(&self, context: &Context, head: &Head) -> bool {
         context.ledger.get_head_hash(&self.shard.id, head.counter.sequence) == Some(head.compute_hash())
     }
 

@@ -10,7 +10,6 @@ use jesper_types::{
 
 use super::{
     LocalShard,
-    forks::HeadSource,
     validation::{Rejection, opens_term},
 };
 use crate::{
@@ -18,6 +17,7 @@ use crate::{
     context::{Context, Statement},
     gossip::Gossip,
     message::{CertificateNotice, ShardMessage, count_value_bytes},
+    unlogged_heads::HeadSource,
 };
 
 /// Verifying a certificate costs more than replaying a small commit, so the tail settles in batches.
@@ -53,11 +53,15 @@ impl LocalShard {
         &mut self,
         context: &mut Context,
         gossip: &mut Gossip,
+        sender: LabId,
         commit: Arc<Commit>,
     ) -> Result<(), Rejection> {
         let result = self.verify_head_signer(context, gossip, &commit.head);
-        if let Err(VerifyError::UnknownSigner(_)) = result {
-            self.unlogged_heads.add_head(&commit.head, HeadSource::UnknownSigner, context.now);
+        // Another replica may know the signer.
+        if let Err(VerifyError::UnknownSigner(signer)) = result
+            && context.verifier.verify(&signer.key, &commit.head).is_ok()
+        {
+            context.keep_head(&commit.head, HeadSource::Direct(sender));
         }
         result?;
         self.compare_head(context, gossip, &commit.head);
@@ -66,8 +70,8 @@ impl LocalShard {
             return Err(Rejection::Replayed);
         }
         let result = self.replay_or_buffer_commit(context, gossip, &commit);
-        if result.is_err() {
-            self.unlogged_heads.add_head(&commit.head, HeadSource::Commit, context.now);
+        if self.get_state(context).get_tail_head(commit.head.counter.sequence) != Some(&commit.head) {
+            context.keep_head(&commit.head, HeadSource::Direct(sender));
         }
         result
     }
@@ -92,18 +96,12 @@ impl LocalShard {
                 None => state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
             };
         if !continues_log {
-            self.unlogged_heads.add_head(&commit.head, HeadSource::Commit, context.now);
-            self.buffer_commit(context, gossip, commit.clone());
+            self.buffer_commit(context, commit.clone());
             return Ok(());
         }
         self.replay_commit(context, gossip, commit, None, &[])?;
         self.replay_buffered_commits(context, gossip);
         Ok(())
-    }
-
-    /// Returns whether `commit` is in the log.
-    pub fn has_commit(&self, context: &Context, commit: &Commit) -> bool {
-        self.has_head(context, &commit.head)
     }
 
     /// Returns the member index under which this node may now receipt the head, whose commit is durable.
@@ -148,6 +146,11 @@ impl LocalShard {
         }
         if self.find_fork(term).is_some() && !self.is_owner(context) {
             return Err(Rejection::Forked);
+        }
+        if context.unlogged_heads.is_log_share_full(self.descriptor().owner, context.now)
+            && !self.is_owner(context)
+        {
+            return Err(Rejection::TooManyAbandonedCommits);
         }
         let byte_count = count_value_bytes(commit);
         if !self.disk_space.admit_commit(context, byte_count as u64) {
@@ -210,6 +213,7 @@ impl LocalShard {
     pub(super) fn discard_copy(&mut self, context: &mut Context) {
         self.cancel_fetch(context);
         self.exports.cancel_all(context);
+        self.keep_tail_heads(context, 0);
         self.tail = Tail::default();
         let keeps_values = !self.is_owner(context);
         context.ledger.drop_shard(&self.shard.id);
@@ -219,7 +223,7 @@ impl LocalShard {
     pub(super) fn truncate_tail(&mut self, context: &mut Context, next_sequence: u64) {
         self.cancel_import(context);
         self.stop_writer(context, "a later term replaced the commit");
-        self.remember_tail(context, next_sequence);
+        self.keep_tail_heads(context, next_sequence);
         context.ledger.truncate_tail(&self.shard.id, next_sequence);
         self.tail.certified.take_if(|certified| certified.head.counter.sequence >= next_sequence);
         self.tail.requested_sequence = 0;

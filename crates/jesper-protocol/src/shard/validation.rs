@@ -27,6 +27,8 @@ pub(crate) enum Rejection {
     Conflict,
     #[error("the owner forked the shard")]
     Forked,
+    #[error("the owner has recently abandoned too many receipted commits")]
+    TooManyAbandonedCommits,
     #[error("the disk is full")]
     DiskFull,
     #[error("the owner is over its storage quota")]

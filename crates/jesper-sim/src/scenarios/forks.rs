@@ -86,7 +86,7 @@ pub fn start_term_without_promises(
     simulation.finish_run()
 }
 
-fn select_target(simulation: &mut Simulation, index: usize) -> Target {
+pub(super) fn select_target(simulation: &mut Simulation, index: usize) -> Target {
     simulation.config.threat = Threat::LyingOwner;
     simulation.list_targets().into_iter().find(|target| target.node == index).expect("the replica is running")
 }

@@ -13,6 +13,7 @@ mod overload;
 mod quorums;
 mod seals;
 mod transfers;
+mod unlogged_heads;
 
 use jesper_client::ReadOptions;
 use jesper_protocol::PeerMessage;
@@ -95,6 +96,11 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,
     forks::start_term_without_promises,
+    unlogged_heads::stop_holder_of_unlogged_head,
+    unlogged_heads::restart_isolated_holder_of_unlogged_head,
+    unlogged_heads::hide_fork_among_invalid_heads,
+    unlogged_heads::report_fork_after_invalid_heads,
+    unlogged_heads::report_head_to_isolated_replica,
     extreme_owner::fork_after_split_at_long_key,
     extreme_owner::prepare_with_invented_incarnations,
     extreme_owner::propose_to_exclude_invented_nodes,
