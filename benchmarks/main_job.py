@@ -36,8 +36,8 @@ def format_report(report: Report) -> str:
     refused_count = sum(summary["counts"].get("refused", 0) for summary in operations.values())
     latencies = ", ".join(
         f"{name} {summary['p50_us'] / 1000:.0f}/{summary['p99_us'] / 1000:.0f}"
-        for name, summary in operations.items()
-        if name != "delete"
+        for name, summary in (operations | report["outage"]).items()
+        if not name.startswith("delete")
     )
     cpu_times = "+".join(f"{report[side]['cpu_seconds'] * 1e6 / saved_count:.0f}" for side in ("nodes", "clients"))
     commit_count = report["nodes"]["background"]["signed_commits"]

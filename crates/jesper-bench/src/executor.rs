@@ -39,13 +39,16 @@ impl Executor for PoolExecutor {
     }
 
     async fn execute_line(&self, line: &TraceLine) -> Outcome {
-        let mut outcome = Outcome::default();
-        let Err(error) = self.try_execute(line, &mut outcome).await else { return outcome };
-        match (error.downcast_ref(), error.downcast_ref()) {
-            (Some(ObjectError::Record(jesper_client::Error::Forked(_))), _)
-            | (_, Some(jesper_client::Error::Forked(_))) => Outcome { status: Status::Forked, ..outcome },
-            _ => Outcome { sha256: outcome.sha256, ..Outcome::from_refusal(&error) },
+        let (mut outcome, had_quorum) = (Outcome::default(), self.has_quorum(line));
+        if let Err(error) = self.try_execute(line, &mut outcome).await {
+            outcome = match (error.downcast_ref(), error.downcast_ref()) {
+                (Some(ObjectError::Record(jesper_client::Error::Forked(_))), _)
+                | (_, Some(jesper_client::Error::Forked(_))) => Outcome { status: Status::Forked, ..outcome },
+                _ => Outcome { sha256: outcome.sha256, ..Outcome::from_refusal(&error) },
+            };
         }
+        outcome.has_quorum = had_quorum.into_iter().chain(self.has_quorum(line)).min();
+        outcome
     }
 }
 
@@ -145,6 +148,11 @@ impl PoolExecutor {
         };
         record_write(&saved?, outcome);
         Ok(())
+    }
+
+    fn has_quorum(&self, line: &TraceLine) -> Option<bool> {
+        let owner = self.pool.get_client(line.get_owner()).ok()?.lab();
+        self.pool.outage.has_quorum(self.pool.get_observer(), owner, line)
     }
 
     fn get_session(&self, line: &TraceLine) -> Result<Arc<Client>> {

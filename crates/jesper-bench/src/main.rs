@@ -7,6 +7,7 @@ mod executor;
 mod forks;
 mod liar;
 mod measurement;
+mod outage;
 mod overlap;
 mod phases;
 mod pool;

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use crate::outage::Outage;
 use crate::resources::{SENT_BYTES_COUNTER, UsageSamples};
 use crate::threads::{ClientThreads, ThreadAssignment, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
@@ -46,6 +47,7 @@ pub struct Pool {
     /// By thread and lab index, created on first use.
     thread_clients: Vec<Vec<OnceLock<Client>>>,
     node_usage: Mutex<UsageSamples>,
+    pub outage: Outage,
     /// This process created the pool, so it had no records.
     pub is_new: bool,
     /// Declared after `dev_pool`, so that the nodes stop before their files are removed.
@@ -155,11 +157,16 @@ impl Pool {
     pub async fn apply_fault(self: &Arc<Self>, fault: &Fault) -> Result<()> {
         let (pool, Fault { action, selection }) = (self.clone(), fault.clone());
         let apply = move || {
-            let nodes = pool.select_nodes(selection)?;
+            let selected = pool.select_nodes(selection)?;
+            let nodes =
+                Vec::from_iter(pool.dev_pool.nodes().iter().filter(|node| selected.contains(&node.id)));
             if action == FaultAction::Kill {
                 pool.sample_nodes(nodes.iter().copied());
             }
-            Ok(match action {
+            if matches!(action, FaultAction::Kill | FaultAction::Pause) {
+                pool.outage.add_nodes(&selected);
+            }
+            match action {
                 FaultAction::Kill => {
                     // Pausing returns at once, so the nodes fail together although each kill waits.
                     nodes.iter().copied().try_for_each(DevNode::pause)?;
@@ -169,7 +176,11 @@ impl Pool {
                 FaultAction::Resume => nodes.into_iter().try_for_each(DevNode::resume),
                 FaultAction::Wipe => nodes.into_iter().try_for_each(DevNode::wipe),
                 FaultAction::Restart => pool.dev_pool.start_nodes(nodes),
-            }?)
+            }?;
+            if matches!(action, FaultAction::Restart | FaultAction::Resume) {
+                pool.outage.remove_nodes(&selected);
+            }
+            Ok(())
         };
         tokio::task::spawn_blocking(apply).await?
     }
@@ -208,6 +219,7 @@ impl Pool {
             thread_clients: vec![vec![OnceLock::new(); configs.len()]; thread_count],
             configs,
             node_usage: Mutex::default(),
+            outage: Outage::default(),
             is_new: false,
             _temporary_directory: None,
         })
@@ -220,10 +232,10 @@ impl Pool {
         samples.clone()
     }
 
-    /// Selects among all nodes of the pool, so that every machine agrees, and returns the local ones.
-    fn select_nodes(&self, selection: NodeSelection) -> Result<Vec<&DevNode>> {
+    /// Selects among all nodes of the pool, so that every machine agrees.
+    fn select_nodes(&self, selection: NodeSelection) -> Result<Vec<NodeId>> {
         let membership = self.get_observer().get_membership();
-        let selected = match selection {
+        Ok(match selection {
             NodeSelection::Lab { target_lab } => {
                 membership.list_lab_nodes(&self.get_client(target_lab)?.lab())
             }
@@ -237,8 +249,7 @@ impl Pool {
                 );
                 nodes
             }
-        };
-        Ok(self.dev_pool.nodes().iter().filter(|node| selected.contains(&node.id)).collect())
+        })
     }
 }
 

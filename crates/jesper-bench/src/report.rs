@@ -32,6 +32,8 @@ pub struct Report {
     pub evidence: BTreeMap<String, Distribution>,
     /// With `--burst`: its updates, and the other labs' updates and reads before it and in it.
     pub burst: BTreeMap<String, Distribution>,
+    /// The operations on records during an outage, by whether their shard had a quorum.
+    pub outage: BTreeMap<String, Distribution>,
     pub tasks: Option<TaskCounts>,
     /// Only the nodes of a dev pool on this machine.
     pub nodes: ResourceUsage,
@@ -92,6 +94,15 @@ impl Report {
             if trace.is_update() {
                 report.owners.entry(trace.lab).or_default().add_sample(status, latency_us);
             }
+            if let Some(has_quorum) = outcome.has_quorum {
+                // Without a quorum, a refusal is the expected outcome, so its real latency counts.
+                let (suffix, latency_us) = if has_quorum {
+                    ("with quorum", latency_us)
+                } else {
+                    ("without quorum", compute_latency(entry, 0))
+                };
+                report.outage.entry(format!("{name} {suffix}")).or_default().add_sample(status, latency_us);
+            }
             if let (Action::Put(put), Status::Ok) = (&trace.action, status) {
                 report.saved_value_bytes += put.size;
             }
@@ -109,7 +120,11 @@ impl Report {
                 report.error_examples.entry(name.into()).or_default().merge_part(vec![error.clone()]);
             }
         }
-        let groups = report.timeline.values_mut().chain([&mut report.operations, &mut report.evidence]);
+        let groups = report.timeline.values_mut().chain([
+            &mut report.operations,
+            &mut report.evidence,
+            &mut report.outage,
+        ]);
         groups
             .flat_map(BTreeMap::values_mut)
             .chain(report.owners.values_mut())
@@ -168,6 +183,7 @@ impl Merge for Report {
         self.timeline.merge_part(other.timeline);
         self.evidence.merge_part(other.evidence);
         self.burst.merge_part(other.burst);
+        self.outage.merge_part(other.outage);
         if let Some(counts) = other.tasks {
             let tasks = self.tasks.get_or_insert_default();
             tasks.accepted += counts.accepted;
@@ -228,11 +244,11 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let headings =
             ["ok", "absent", "refused", "forked", "answers/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
-        writeln!(formatter, "{:20}{}", "", headings.map(|heading| format!("{heading:>10}")).concat())?;
+        writeln!(formatter, "{:22}{}", "", headings.map(|heading| format!("{heading:>10}")).concat())?;
         let slowest_owner = self.owners.iter().max_by_key(|(_, distribution)| distribution.p99_us);
         let rows = (self.operations.iter().map(|(name, row)| (name.clone(), row)))
             .chain(slowest_owner.map(|(owner, row)| (format!("slowest owner ({owner})"), row)))
-            .chain(self.burst.iter().map(|(name, row)| (name.clone(), row)))
+            .chain(self.burst.iter().chain(&self.outage).map(|(name, row)| (name.clone(), row)))
             .chain(self.evidence.iter().map(|(stage, row)| (format!("evidence {stage}"), row)));
         for (name, row) in rows {
             let counts = [Status::Ok, Status::Absent, Status::Refused, Status::Forked]
@@ -241,7 +257,7 @@ impl fmt::Display for Report {
             let counts = counts.map(|count| format!("{count:10}")).concat();
             let latencies = [row.p50_us, row.p99_us, row.p999_us, row.max_us]
                 .map(|us| format!("{:10.1}", us as f64 / 1e3));
-            writeln!(formatter, "{name:20}{counts}{rate:10.0}{}", latencies.concat())?;
+            writeln!(formatter, "{name:22}{counts}{rate:10.0}{}", latencies.concat())?;
         }
         let saved_rate = self.saved_value_bytes as f64 / 1e6 / self.duration_seconds;
         writeln!(

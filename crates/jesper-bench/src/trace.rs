@@ -126,6 +126,8 @@ pub struct Outcome {
     pub credited_worker: Option<usize>,
     /// For a delivered `equivocate`.
     pub evidence: Option<Box<EvidenceTimes>>,
+    /// For an operation on records that started or finished in an outage, whether enough of its shard's members ran.
+    pub has_quorum: Option<bool>,
     pub error: Option<String>,
 }
 
@@ -197,17 +199,22 @@ impl TraceLine {
         }
     }
 
-    pub fn get_namespace(&self) -> Option<&str> {
+    /// Returns the namespace and the name of the operation's key, or of a range's start.
+    pub fn get_key(&self) -> Option<(&str, &str)> {
         match &self.action {
-            Action::Put(Put { namespace, .. })
-            | Action::Equivocate(Put { namespace, .. })
-            | Action::Range(Range { namespace, .. })
-            | Action::Delete { namespace, .. }
-            | Action::Get { namespace, .. }
-            | Action::History { namespace, .. }
-            | Action::Resume { namespace, .. } => Some(namespace),
+            Action::Put(Put { namespace, key, .. })
+            | Action::Equivocate(Put { namespace, key, .. })
+            | Action::Range(Range { namespace, start: key, .. })
+            | Action::Delete { namespace, key }
+            | Action::Get { namespace, key, .. }
+            | Action::History { namespace, key, .. }
+            | Action::Resume { namespace, key } => Some((namespace, key)),
             Action::Task { .. } | Action::Fault(_) => None,
         }
+    }
+
+    pub fn get_namespace(&self) -> Option<&str> {
+        self.get_key().map(|(namespace, _)| namespace)
     }
 
     pub fn is_update(&self) -> bool {

@@ -68,6 +68,7 @@ fn replay_runs_every_operation_and_check_detects_a_changed_answer() {
         run_for_json(&directory, "replay trace --dir pool --concurrency 1 --history history --timeout 60s");
     assert_eq!(report["tasks"], json!({"accepted": 1, "recounted": 1, "unread_shards": 0}));
     assert_eq!(report["evidence"]["all_labs"]["counts"], json!({"ok": 1}));
+    assert_eq!(Vec::from_iter(report["outage"].as_object().unwrap().keys()), ["put with quorum"]);
     assert!(report["nodes"]["network_sent_bytes"].as_u64().unwrap() > 3 * 3_000_000);
     assert!(report["nodes"]["background"]["checkpoints"].is_u64());
     let history = fs::read_to_string(directory.path().join("history")).unwrap();

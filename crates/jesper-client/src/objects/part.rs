@@ -145,8 +145,11 @@ impl Upload {
             part_id,
             index: index as u32,
         });
-        let find_shard =
-            |name| records.find_known_shard(records.lab(), &self.chunk_keys.build_chunk_key(name));
+        let find_shard = |name| {
+            records
+                .find_known_shard(records.lab(), &self.chunk_keys.build_chunk_key(name))
+                .map(|shard| shard.id)
+        };
         let mut name = names.next().expect("there is a stripe");
         let mut failed_shards = Vec::new();
         loop {

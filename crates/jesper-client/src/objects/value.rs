@@ -113,7 +113,10 @@ impl Object {
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
         let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
         let Client { upload_records, chunk_windows, .. } = &self.client;
-        let window = (Direction::Download, upload_records.find_known_shard(self.info.owner, &key));
+        let window = (
+            Direction::Download,
+            upload_records.find_known_shard(self.info.owner, &key).map(|shard| shard.id),
+        );
         let get = Box::pin(upload_records.get(self.info.owner, &key, options));
         // An index chunk has no task of its own, and a caller that stops polling must not occupy the window.
         let page = if reference.is_index {

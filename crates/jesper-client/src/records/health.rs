@@ -9,8 +9,8 @@ use jesper_types::{REPLICA_COUNT, Timestamp};
 
 /// An estimate this old is ignored once, so that one request measures the node again.
 const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
-/// A node is avoided for this time after a failure. It doubles with each consecutive failure.
-const BASE_AVOIDANCE_US: u64 = 100_000;
+/// The time between two probes of an avoided node is this value, doubled for each of its failures.
+const BASE_PROBE_INTERVAL_US: u64 = 100_000;
 const MAX_FAILURE_COUNT: u64 = 7;
 /// Replicas whose round trips differ by much less than this serve equal shares of a download.
 const CHUNK_TRANSFER_US: u64 = 20_000;
@@ -21,9 +21,8 @@ const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
 #[derive(Default)]
 pub(super) struct NodeHealth {
     pub round_trip: LatencyEstimate,
+    /// Reads avoid the node while this is above 0. Only its replies lower it, never the passage of time.
     failure_count: AtomicU64,
-    /// Added to the round trip when replicas are ordered, but not to hedge delays.
-    penalty_us: AtomicU64,
     /// The time of the last request or failure.
     used_at: AtomicU64,
     /// The time of the last reply to a write or a probe, for any shard.
@@ -70,29 +69,28 @@ pub(super) fn order_replicas(
 impl NodeHealth {
     /// Returns the count of recent failures, and the round trip or 0 if it is unknown.
     fn estimate_cost(&self, now: Timestamp) -> (u64, u64) {
-        let idle_time = now.saturating_sub(self.used_at.load(Relaxed));
-        let failure_count = self.failure_count.load(Relaxed);
-        let is_avoided = idle_time < BASE_AVOIDANCE_US << failure_count;
-        let latency = if idle_time < ESTIMATE_LIFETIME_US {
-            self.round_trip.latency.load(Relaxed) + self.penalty_us.load(Relaxed)
-        } else {
-            0
-        };
-        (if is_avoided { failure_count } else { 0 }, latency)
+        let is_current = self.get_idle_time(now) < ESTIMATE_LIFETIME_US;
+        (self.get_failure_count(), if is_current { self.round_trip.latency.load(Relaxed) } else { 0 })
+    }
+
+    fn get_idle_time(&self, now: Timestamp) -> u64 {
+        now.saturating_sub(self.used_at.load(Relaxed))
+    }
+
+    pub fn get_failure_count(&self) -> u64 {
+        self.failure_count.load(Relaxed)
+    }
+
+    pub fn needs_probe(&self, now: Timestamp) -> bool {
+        let failure_count = self.get_failure_count();
+        failure_count > 0 && self.get_idle_time(now) >= BASE_PROBE_INTERVAL_US << failure_count
     }
 
     pub fn record_request(&self, now: Timestamp) {
         self.used_at.store(now, Relaxed);
     }
 
-    /// Adds the time for which an abandoned request stayed unanswered. Such a request yields no latency sample, so a
-    /// node that often stalls would otherwise keep the rank of its fast replies.
-    pub fn add_penalty(&self, elapsed_us: u64) {
-        self.penalty_us.fetch_add(elapsed_us, Relaxed);
-    }
-
     pub fn record_success(&self) {
-        self.penalty_us.store(self.penalty_us.load(Relaxed) * 7 / 8, Relaxed);
         // Halving keeps a node that votes but fails to serve data mostly avoided.
         let _ = self.failure_count.fetch_update(Relaxed, Relaxed, |count| (count > 0).then_some(count / 2));
     }
@@ -151,21 +149,6 @@ impl RequestBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_hedged_replica_stays_last_after_its_avoidance_until_its_estimate_expires() {
-        let replicas: [Arc<NodeHealth>; REPLICA_COUNT] = Default::default();
-        replicas[1..].iter().for_each(|health| health.round_trip.record_latency(200));
-        replicas[0].record_failure(0);
-        let get_order = |now| {
-            replicas[1..].iter().for_each(|health| health.record_request(now));
-            order_replicas(&replicas, false, now, 0)
-        };
-        assert_eq!(get_order(ESTIMATE_LIFETIME_US / 2)[0], 0);
-        replicas[0].add_penalty(3000);
-        assert_eq!(get_order(ESTIMATE_LIFETIME_US / 2)[REPLICA_COUNT - 1], 0);
-        assert_eq!(get_order(ESTIMATE_LIFETIME_US)[0], 0);
-    }
 
     #[test]
     fn chunks_are_spread_over_the_near_replicas() {

@@ -32,7 +32,7 @@ use std::{
     time::Duration,
 };
 
-use jesper_types::{ClientConfig, Key, LabId, Membership, ShardId, Succession, Timestamp, Verifier};
+use jesper_types::{ClientConfig, Key, LabId, Membership, Shard, ShardId, Succession, Timestamp, Verifier};
 
 pub use changes::ChangeCursor;
 pub use control::Location;
@@ -131,8 +131,8 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Returns the newest shard for `key` that this client knows, without a request.
-    pub fn find_known_shard(&self, owner: LabId, key: &Key) -> Option<ShardId> {
-        self.view().find_route(&owner, key.as_bytes()).map(|route| route.shard.id)
+    pub fn find_known_shard(&self, owner: LabId, key: &Key) -> Option<Arc<Shard>> {
+        self.view().read_directory(|directory| directory.find_shard(&owner, key.as_bytes()).cloned())
     }
 
     /// Returns the successions from the owner's first shard to `shard`.

@@ -51,6 +51,35 @@ fn silent_replica_is_hedged_and_then_avoided() {
 }
 
 #[test]
+fn silent_replicas_delay_only_the_first_reads_and_serve_again_after_answering_probes() {
+    let mut pool = FakePool::new();
+    for silent_count in [1, 2] {
+        let client = create_client(&pool);
+        // Returns the number of delayed reads, and of the requests for a vote and for a page to replica 0.
+        let mut run_reads = |read_count, silent_count| {
+            let (mut delayed_count, mut request_counts) = (0, [0; 2]);
+            for _ in 0..read_count {
+                let started_at = client.environment().get_time();
+                let react = |node, request: &Request| {
+                    let index = pool.get_member_index(node);
+                    request_counts[usize::from(matches!(request, Request::Read(_)))] += u32::from(index == 0);
+                    if index < silent_count { Reaction::Ignore } else { pool.respond(request).into() }
+                };
+                read_value(&client, "a", ReadOptions::default(), react).unwrap();
+                delayed_count += u32::from(client.environment().get_time() - started_at > ROUND_TRIP_US);
+            }
+            (delayed_count, request_counts)
+        };
+        assert!(run_reads(20, silent_count).0 > 0);
+        let (delayed_count, [probe_count, page_count]) = run_reads(1000, silent_count);
+        assert_eq!((delayed_count, page_count), (0, 0));
+        assert!((1..10).contains(&probe_count), "{probe_count}");
+        let (delayed_count, [_, page_count]) = run_reads(700, 0);
+        assert!(delayed_count == 0 && page_count > 0, "{delayed_count} delayed reads, {page_count} pages");
+    }
+}
+
+#[test]
 fn inflated_vote_cannot_block_reads() {
     let mut pool = FakePool::new();
     for liar_index in 0..REPLICA_COUNT {

@@ -1,5 +1,6 @@
 //! Reads one page from one shard: one replica serves the data while three more members vote.
 
+mod hedging;
 mod plan;
 mod reply;
 mod request;
@@ -18,7 +19,7 @@ use super::{
     Environment, ProvedPage, RecordClient,
     exchange::{Event, Exchange},
     heads::CachedHead,
-    health::order_replicas,
+    health::{NodeHealth, order_replicas},
     view::Route,
 };
 use crate::{Answer, Error, Result};
@@ -35,7 +36,7 @@ impl<E: Environment> RecordClient<E> {
         self.shared.retry_budget.record_operation();
         let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
         let result = fetch.run().await;
-        fetch.record_overdue_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
+        fetch.record_unanswered_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
             Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
         }
@@ -48,6 +49,8 @@ struct Fetch<'a, E: Environment> {
     request: PageRequest<'a>,
     /// The replicas in descriptor order, then the signers of served heads.
     voters: Vec<Voter>,
+    /// Parallel to the signers in `voters`.
+    signer_health: Vec<Arc<NodeHealth>>,
     /// Replica indexes, healthiest first.
     order: [usize; REPLICA_COUNT],
     /// `None` until a latency is known.
@@ -85,6 +88,8 @@ enum CallState {
     /// The hedge delay passed before any vote arrived, or while the hedge budget was exhausted.
     Late,
     Overdue,
+    /// The request only tests whether an avoided replica answers in time again.
+    Probe,
 }
 
 impl<'a, E: Environment> Fetch<'a, E> {
@@ -104,6 +109,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
         Self {
             request,
             voters: route.shard.descriptor.replicas.map(Voter::new).into(),
+            signer_health: Vec::new(),
             order,
             // The slowest replica does not set the delay, so it is hedged even if it is always slow.
             hedge_delay: reply_times
@@ -122,8 +128,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
     }
 
     async fn run(&mut self) -> Result<Option<ProvedPage>> {
+        self.send_requests();
+        self.send_probes();
         loop {
-            self.send_requests();
             let mut event = self.exchange.wait_for_event(self.compute_wake_time()).await;
             // Replies usually arrive together, and one round of planning then covers them all.
             loop {
@@ -131,6 +138,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
                     Event::Sealed => return Ok(None),
                     Event::Deadline => return Err(self.create_error()),
                     Event::Wake => self.mark_overdue_calls(),
+                    Event::Reply(call, result) if call.purpose.state == CallState::Probe => {
+                        self.handle_probe_reply(&call, result)
+                    }
                     Event::Reply(call, result) => {
                         if let Err(answer) = self.handle_reply(&call, result).await {
                             self.handle_failure(call.purpose.voter_index, answer)?;
@@ -146,6 +156,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
                 }
                 return Ok(self.page.take());
             }
+            self.send_requests();
         }
     }
 }

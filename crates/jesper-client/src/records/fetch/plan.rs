@@ -4,23 +4,18 @@
 //! succeed, and sends only what is still missing. Hedging, retries and waiting for a newer head all
 //! follow from that rule. A vote stays valid for the whole read, so a hot key cannot starve it.
 
-use std::sync::Arc;
-
 use jesper_types::{
-    Counter, Member, REPLICA_COUNT, Term, Timestamp,
+    Counter, Member, REPLICA_COUNT, Term,
     wire::{Freshness, ReadRequest, Request},
 };
 
 use super::{CallState, Fetch, Purpose, Voter};
-use crate::records::{Environment, exchange::Call, health::NodeHealth, quorum::compute_required_counter};
+use crate::records::{Environment, quorum::compute_required_counter};
 
-const MIN_HEDGE_DELAY_US: u64 = 2_000;
-/// The hedge delay before any latency is known.
-const DEFAULT_HEDGE_DELAY_US: u64 = 250_000;
-/// With an exhausted budget, a request is hedged after this many hedge delays.
-const UNBUDGETED_DELAY_FACTOR: u64 = 8;
+/// The signer votes in place of a replica that has over this many failures more. It is the shard's busiest member.
+const SIGNER_RANK_OFFSET: u64 = 1;
 
-impl<'a, E: Environment> Fetch<'a, E> {
+impl<E: Environment> Fetch<'_, E> {
     pub(super) fn is_page_acceptable(&self) -> bool {
         let get_required = || self.compute_required_counter(|index| self.voters[index].vote);
         self.page
@@ -55,12 +50,12 @@ impl<'a, E: Environment> Fetch<'a, E> {
         (REPLICA_COUNT..self.voters.len()).find(|&index| Some(self.voters[index].member) == self.get_signer())
     }
 
-    fn list_expected_calls(&self) -> impl Iterator<Item = &Purpose> {
+    pub(super) fn list_expected_calls(&self) -> impl Iterator<Item = &Purpose> {
         self.exchange
             .calls
             .iter()
             .map(|call| &call.purpose)
-            .filter(|purpose| purpose.state != CallState::Overdue)
+            .filter(|purpose| matches!(purpose.state, CallState::Expected | CallState::Late))
     }
 
     pub(super) fn list_calls_to(&self, index: usize) -> impl Iterator<Item = &Purpose> {
@@ -77,12 +72,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
         }
         while self.needs_more_votes() {
             let Some(index) = self.select_voter() else { break };
-            let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
-            let request = match self.request.ignores_fork {
-                true => Request::SavedFreshness { shard, range },
-                false => Request::Freshness { shard, range },
-            };
-            self.send_request(index, request, None);
+            self.request_vote(index, CallState::Expected);
         }
         if let Some(page) = &self.page
             && let Some(required) = self.predict_required_counter()
@@ -92,12 +82,21 @@ impl<'a, E: Environment> Fetch<'a, E> {
         }
     }
 
+    pub(super) fn request_vote(&mut self, voter_index: usize, state: CallState) {
+        let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
+        let request = match self.request.ignores_fork {
+            true => Request::SavedFreshness { shard, range },
+            false => Request::Freshness { shard, range },
+        };
+        self.send_request(request, Purpose { voter_index, min_counter: None, state });
+    }
+
     /// More votes are needed for a quorum, or to bypass a newer commit that no replica serves in time.
     fn needs_more_votes(&self) -> bool {
         let Some(required) = self.predict_required_counter() else { return true };
         let is_stalled = || {
             self.voters.iter().any(|voter| voter.failure.is_some())
-                || self.list_expected_calls().count() < self.exchange.calls.len()
+                || self.exchange.calls.iter().any(|call| call.purpose.state == CallState::Overdue)
         };
         self.page.as_ref().is_some_and(|page| required > page.head.head.counter && is_stalled())
     }
@@ -109,13 +108,20 @@ impl<'a, E: Environment> Fetch<'a, E> {
                 && voter.retry_at <= fetch.exchange.now
                 && fetch.list_calls_to(index).next().is_none()
         };
-        if let Some(index) = self.order.into_iter().find(|&index| can_vote(self, index)) {
-            return Some(index);
+        let replica_index = self.order.into_iter().find(|&index| can_vote(self, index));
+        if replica_index.is_some_and(|index| self.get_health(index).get_failure_count() <= SIGNER_RANK_OFFSET)
+        {
+            return replica_index;
         }
-        if self.find_signer_index().is_none() {
-            self.voters.push(Voter::new(self.get_signer()?));
+        if let Some(signer) = self.get_signer().filter(|_| self.find_signer_index().is_none()) {
+            self.voters.push(Voter::new(signer));
+            self.signer_health.push(self.exchange.client.view().get_health(signer.node));
         }
-        self.find_signer_index().filter(|&index| can_vote(self, index))
+        let signer_index = self.find_signer_index().filter(|&index| can_vote(self, index));
+        replica_index.into_iter().chain(signer_index).min_by_key(|&index| {
+            self.get_health(index).get_failure_count()
+                + SIGNER_RANK_OFFSET * u64::from(index >= REPLICA_COUNT)
+        })
     }
 
     /// Asks one replica for a page at `min_counter` or later, unless a page is already expected.
@@ -153,90 +159,13 @@ impl<'a, E: Environment> Fetch<'a, E> {
             watermark_sequence: self.request.watermark.map(|head| head.counter.sequence),
             known_head: self.known_head.as_ref().map(|head| head.hash),
         };
-        self.send_request(index, Request::Read(request), Some(min_counter));
+        let purpose =
+            Purpose { voter_index: index, min_counter: Some(min_counter), state: CallState::Expected };
+        self.send_request(Request::Read(request), purpose);
     }
 
-    fn send_request(&mut self, voter_index: usize, request: Request, min_counter: Option<Counter>) {
-        if let Some(health) = self.get_health(voter_index) {
-            health.record_request(self.exchange.now);
-        }
-        let purpose = Purpose { voter_index, min_counter, state: CallState::Expected };
-        self.exchange.send_request(self.voters[voter_index].member.node, request, purpose);
-    }
-
-    pub(super) fn get_health(&self, voter_index: usize) -> Option<&'a NodeHealth> {
-        self.exchange.route.replica_health.get(voter_index).map(Arc::as_ref)
-    }
-
-    fn compute_hedge_time(&self, call: &Call<Purpose>) -> Timestamp {
-        let delay = self.hedge_delay.unwrap_or(DEFAULT_HEDGE_DELAY_US).max(MIN_HEDGE_DELAY_US);
-        let delay = delay + call.purpose.min_counter.map_or(0, |_| self.page_delay);
-        match call.purpose.state {
-            CallState::Expected => call.sent_at + delay,
-            CallState::Late => call.sent_at + delay * UNBUDGETED_DELAY_FACTOR,
-            CallState::Overdue => Timestamp::MAX,
-        }
-    }
-
-    pub(super) fn compute_wake_time(&self) -> Timestamp {
-        let hedge_times = self.exchange.calls.iter().map(|call| self.compute_hedge_time(call));
-        let retry_times =
-            self.voters.iter().map(|voter| voter.retry_at).filter(|&time| time > self.exchange.now);
-        hedge_times.chain(retry_times).min().unwrap_or(self.exchange.now + DEFAULT_HEDGE_DELAY_US)
-    }
-
-    pub(super) fn mark_overdue_calls(&mut self) {
-        // No member is expected to reply, which is also what replaced members look like.
-        if self.list_expected_calls().next().is_none() {
-            self.exchange.start_discovery();
-        }
-        // If all members are late, the cause is load or the network, and one more request cannot help.
-        let is_straggler = !self.request.needs_quorum || self.vote_latency.is_some();
-        for index in 0..self.exchange.calls.len() {
-            if self.compute_hedge_time(&self.exchange.calls[index]) <= self.exchange.now {
-                let state = &mut self.exchange.calls[index].purpose.state;
-                let is_hedged = *state == CallState::Late
-                    || (is_straggler && self.exchange.client.view().hedge_budget.try_spend());
-                *state = if is_hedged { CallState::Overdue } else { CallState::Late };
-            }
-        }
-    }
-
-    pub(super) fn record_latency(&mut self, call: &Call<Purpose>) {
-        let latency = self.exchange.now.saturating_sub(call.sent_at);
-        let Some(health) = self.get_health(call.purpose.voter_index) else { return };
-        health.record_success();
-        if call.purpose.min_counter.is_some() {
-            let (page_delay, _) = self.request.get_page_delay(self.exchange.client.view());
-            let round_trip =
-                self.vote_latency.or(self.request.needs_quorum.then_some(latency)).or(self.hedge_delay);
-            return page_delay.record_latency(latency.saturating_sub(round_trip.unwrap_or(0)));
-        }
-        health.round_trip.record_latency(latency);
-        if self.vote_latency.is_none() {
-            self.hedge_delay = Some(self.hedge_delay.unwrap_or(2 * latency).max(latency + latency / 4));
-            let late_calls =
-                self.exchange.calls.iter_mut().filter(|call| call.purpose.state == CallState::Late);
-            late_calls.for_each(|call| call.purpose.state = CallState::Expected);
-        }
-        self.vote_latency = self.vote_latency.max(Some(latency));
-    }
-
-    pub(super) fn record_overdue_calls(&self, served: Option<Counter>) {
-        let is_unserved = |counter: Option<Counter>| served.is_some() && counter > served;
-        for call in self.exchange.calls.iter().filter(|call| call.purpose.state == CallState::Overdue) {
-            // A wait for a commit that the quorum did not need is the fault of those who reported it.
-            let is_at_fault = |&index: &usize| match is_unserved(call.purpose.min_counter) {
-                true => is_unserved(self.voters[index].vote.map(|vote| vote.counter)),
-                false => index == call.purpose.voter_index,
-            };
-            for index in (0..REPLICA_COUNT).filter(is_at_fault) {
-                let health = &self.exchange.route.replica_health[index];
-                health.record_failure(self.exchange.now);
-                if served.is_some() && !self.request.is_chunk() {
-                    health.add_penalty(self.exchange.now.saturating_sub(call.sent_at));
-                }
-            }
-        }
+    fn send_request(&mut self, request: Request, purpose: Purpose) {
+        self.get_health(purpose.voter_index).record_request(self.exchange.now);
+        self.exchange.send_request(self.voters[purpose.voter_index].member.node, request, purpose);
     }
 }

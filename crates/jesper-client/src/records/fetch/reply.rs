@@ -76,10 +76,10 @@ impl<E: Environment> Fetch<'_, E> {
     pub(super) fn handle_failure(&mut self, voter_index: usize, answer: Answer) -> Result<()> {
         let is_violation =
             matches!(&answer, Answer::Invalid(violation) if !violation.needs_membership_refresh());
-        match self.get_health(voter_index) {
-            Some(health) if is_violation => health.record_violation(self.exchange.now),
-            Some(health) if !blames_caller_or_owner(&answer) => health.record_failure(self.exchange.now),
-            _ => {}
+        if is_violation {
+            self.get_health(voter_index).record_violation(self.exchange.now);
+        } else if !blames_caller_or_owner(&answer) {
+            self.get_health(voter_index).record_failure(self.exchange.now);
         }
         // A member that reports a fork votes again once the term that resumes the shard reaches it.
         let is_final = is_violation || blames_caller(&answer);

@@ -1,0 +1,74 @@
+//! Predicts from the placement which operations an outage makes impossible. It uses no node's or client's verdict.
+
+use std::collections::BTreeSet;
+
+use jesper_client::RecordClient;
+use jesper_types::{Descriptor, Key, LabId, Membership, NodeId, QUORUM_SIZE};
+use parking_lot::RwLock;
+
+use crate::trace::TraceLine;
+
+/// The nodes that the trace's faults have killed or paused, on any machine.
+#[derive(Default)]
+pub struct Outage(RwLock<BTreeSet<NodeId>>);
+
+impl Outage {
+    pub fn add_nodes(&self, nodes: &[NodeId]) {
+        self.0.write().extend(nodes);
+    }
+
+    pub fn remove_nodes(&self, nodes: &[NodeId]) {
+        self.0.write().retain(|node| !nodes.contains(node));
+    }
+
+    /// Returns whether the running members of a shard suffice for `line`, or `None` if all nodes run or it has no key.
+    /// A range counts for the shard of its start.
+    pub fn has_quorum(&self, client: &RecordClient, owner: LabId, line: &TraceLine) -> Option<bool> {
+        let down_nodes = Some(self.0.read()).filter(|nodes| !nodes.is_empty())?;
+        let (namespace, name) = line.get_key()?;
+        let shard = client.find_known_shard(owner, &Key::new(namespace, name).ok()?)?;
+        Some(has_quorum(&client.get_membership(), &shard.descriptor, &down_nodes, line.is_update()))
+    }
+}
+
+fn has_quorum(
+    membership: &Membership,
+    descriptor: &Descriptor,
+    down_nodes: &BTreeSet<NodeId>,
+    is_update: bool,
+) -> bool {
+    let is_up = |node: &NodeId| !down_nodes.contains(node);
+    let replica_count = descriptor.replicas.iter().filter(|replica| is_up(&replica.node)).count();
+    if replica_count >= QUORUM_SIZE {
+        return !is_update || membership.list_lab_nodes(&descriptor.owner).iter().any(is_up);
+    }
+    // Three replicas cannot replace a writer that is down.
+    replica_count + 1 == QUORUM_SIZE && membership.list_writers(descriptor).first().is_some_and(is_up)
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::GeneratedPool;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_needs_four_replicas_or_three_and_its_writer_and_an_update_needs_the_owner() {
+        let membership = GeneratedPool::new(1, &[2; 7], Default::default()).membership;
+        let descriptor = membership.list_first_descriptors().next().unwrap();
+        for (down_replica_count, down_writer_count, expected) in [
+            (2, 0, [true, true]),
+            (1, 1, [true, true]),
+            (1, 2, [true, false]),
+            (2, 1, [false, false]),
+            (3, 0, [false, false]),
+        ] {
+            let replicas = descriptor.replicas[..down_replica_count].iter().map(|replica| replica.node);
+            let writers = membership.list_writers(descriptor).into_iter().take(down_writer_count);
+            let down_nodes = replicas.chain(writers).collect();
+            let actual =
+                [false, true].map(|is_update| has_quorum(&membership, descriptor, &down_nodes, is_update));
+            assert_eq!(actual, expected);
+        }
+    }
+}
