@@ -4,7 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use jesper_client::RecordClient;
-use jesper_types::{Acceptance, NodeId, SecretKey, Signable, Signature, Signed, WorkReceipt, WorkResult};
+use jesper_types::{
+    Acceptance, NodeId, SecretKey, Signable, Signature, SignatureChain, Signed, WorkReceipt, WorkResult,
+};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -17,6 +19,7 @@ pub(crate) struct Countersigner {
     client: RecordClient,
     key: SecretKey,
     open_batch: Mutex<Batch>,
+    chain: Mutex<SignatureChain>,
 }
 
 struct Batch {
@@ -27,7 +30,7 @@ struct Batch {
 impl Countersigner {
     pub fn new(client: RecordClient, key: SecretKey) -> Arc<Self> {
         let open_batch = Mutex::new(Batch { acceptances: Vec::new(), due_at: Instant::now() });
-        Arc::new(Self { client, key, open_batch })
+        Arc::new(Self { client, key, open_batch, chain: Mutex::default() })
     }
 
     pub async fn countersign_result(
@@ -62,9 +65,8 @@ impl Countersigner {
         let digests = Vec::from_iter(
             acceptances.iter().map(|(acceptance, _)| acceptance.compute_digest(verifier.pool())),
         );
-        for ((_, sender), signature) in
-            acceptances.into_iter().zip(verifier.sign_digests(&self.key, &digests))
-        {
+        let signatures = self.chain.lock().sign_digests(verifier, &self.key, &digests);
+        for ((_, sender), signature) in acceptances.into_iter().zip(signatures) {
             // The receiver is gone only while the node stops.
             let _ = sender.send(signature);
         }

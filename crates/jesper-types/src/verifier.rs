@@ -128,7 +128,7 @@ impl Verifier {
 }
 
 impl Claim {
-    fn new(key: PublicKey, root: Hash, bytes: [u8; 64]) -> Self {
+    pub(crate) fn new(key: PublicKey, root: Hash, bytes: [u8; 64]) -> Self {
         let hasher = Sha256::new().chain_update(key.0).chain_update(root).chain_update(bytes);
         Self { key, root, bytes, fingerprint: hasher.finalize().into() }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Claim, Hash, Key, LabId, MAX_SIGNATURE_PATH_LENGTH, Membership, NodeId, PoolId, RECEIPTS_NAMESPACE,
-    SecretKey, Signable, Signature, Signed, TierTable, Verifier, decode,
+    SecretKey, Signable, Signature, Signed, SignedDigest, TierTable, Verifier, decode,
 };
 
 /// The hash of a job's immutable specification.
@@ -157,10 +157,20 @@ impl WorkReceipt {
 
     /// Returns the worker's and the requester's claim, for [`Verifier::verify_batch`].
     pub fn create_claims(&self, verifier: &Verifier) -> [Claim; 2] {
-        let Signed { payload, signature } = &self.acceptance;
+        self.list_signed_digests(verifier.pool()).map(|item| item.create_claim())
+    }
+
+    /// Returns the worker's and the requester's signature, for [`Verifier::verify_chained`].
+    pub fn list_signed_digests(&self, pool: &PoolId) -> [SignedDigest<'_>; 2] {
+        let Signed { payload: acceptance @ Acceptance { result, acceptor, .. }, signature } =
+            &self.acceptance;
         [
-            verifier.create_claim(&payload.result.worker.key, &payload.result, &self.worker_signature),
-            verifier.create_claim(&payload.acceptor.key, payload, signature),
+            SignedDigest {
+                key: &result.worker.key,
+                digest: result.compute_digest(pool),
+                signature: &self.worker_signature,
+            },
+            SignedDigest { key: &acceptor.key, digest: acceptance.compute_digest(pool), signature },
         ]
     }
 

@@ -51,7 +51,7 @@ pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     Ok(scanner.state.into_inner().create_report())
 }
 
-/// Verifies records of the `_receipts` namespace of `owner`, with one batch for all signatures.
+/// Verifies records of the `_receipts` namespace of `owner`, with one batch for the ends of all signature chains.
 pub fn verify_receipt_records(
     owner: LabId,
     records: &[Record],
@@ -67,9 +67,9 @@ pub fn verify_receipt_records(
         )
     };
     let receipts: Vec<_> = records.iter().map(parse_record).collect();
-    if verifier
-        .verify_batch(receipts.iter().flatten().flat_map(|receipt| receipt.create_claims(verifier)).collect())
-    {
+    let signatures =
+        receipts.iter().flatten().flat_map(|receipt| receipt.list_signed_digests(verifier.pool()));
+    if verifier.verify_chained(&Vec::from_iter(signatures)) {
         return receipts;
     }
     let verify_singly = |receipt: WorkReceipt| receipt.verify_signatures(verifier).map(|()| receipt);

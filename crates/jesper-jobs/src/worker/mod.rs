@@ -17,7 +17,9 @@ use futures::{
     future::{RemoteHandle, Shared},
 };
 use jesper_client::{Consistency, ReadOptions, RecordClient};
-use jesper_types::{LabId, NodeId, SecretKey, TaskId, WorkResult, WorkerSettings};
+use jesper_types::{
+    LabId, NodeId, SecretKey, Signable, SignatureChain, Signed, TaskId, WorkResult, WorkerSettings,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -46,6 +48,8 @@ pub(crate) struct Worker {
     slots: Arc<Semaphore>,
     max_unaccepted_results: u32,
     accounts: Mutex<HashMap<LabId, CreditAccount>>,
+    /// One per requester, because a tally verifies one requester's receipts together.
+    chains: Mutex<HashMap<LabId, SignatureChain>>,
     leases: Mutex<HashMap<LeaseKey, ActiveLease>>,
 }
 
@@ -85,6 +89,7 @@ impl Worker {
             slots: Arc::new(Semaphore::new(slot_count as usize)),
             max_unaccepted_results: settings.max_unaccepted_results,
             accounts: Mutex::default(),
+            chains: Mutex::default(),
             leases: Mutex::default(),
         })
     }
@@ -198,6 +203,13 @@ impl Worker {
         )
     }
 
+    fn sign_result(&self, payload: WorkResult) -> Signed<WorkResult> {
+        let (verifier, mut chains) = (self.client.verifier(), self.chains.lock());
+        let (chain, digest) =
+            (chains.entry(payload.task.requester).or_default(), payload.compute_digest(verifier.pool()));
+        Signed { payload, signature: chain.sign_digests(verifier, &self.key, &[digest]).remove(0) }
+    }
+
     async fn run_task(
         self: Arc<Self>,
         requester: LabId,
@@ -229,7 +241,7 @@ impl Worker {
                         .into(),
                     output_size: output.len() as u64,
                 };
-                let result = Box::new(self.key.sign(self.client.verifier().pool(), result));
+                let result = Box::new(self.sign_result(result));
                 (
                     LeaseState::Succeeded {
                         result,
