@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use bytes::{Buf, Bytes};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::endpoint::LinkGuard;
@@ -32,21 +34,19 @@ pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
     let mut connection = Connection {
         stream,
         decoder: FrameDecoder::default(),
-        dispatcher: Dispatcher { guard, is_dialer, has_hello: false, session: None },
+        dispatcher: Dispatcher { guard, is_dialer, has_hello: false, session: None, next_runtime: None },
         unsent: Bytes::new(),
         has_recent_traffic: false,
     };
-    let reason = connection.transfer_frames().await;
-    let reason = connection.dispatcher.guard.close(reason);
-    let _ = match reason {
-        NetError::Violation(rejection) => {
-            tracing::debug!(%rejection, "rejected a connection");
-            connection.dispatcher.guard.shared.counters.rejected_connections.fetch_add(1, Relaxed);
-            timeout(LINGER_TIMEOUT, connection.send_final_frame(Kind::Reject, rejection)).await
+    match connection.transfer_frames().await {
+        Ok(runtime) => {
+            // Dropping the set cancels the moved connection together with this task.
+            let mut task = JoinSet::new();
+            task.spawn_on(connection.run_after_move(), &runtime);
+            task.join_next().await;
         }
-        NetError::Idle => timeout(LINGER_TIMEOUT, connection.send_final_frame(Kind::IdleClose, ())).await,
-        _ => return,
-    };
+        Err(reason) => connection.close(reason).await,
+    }
 }
 
 struct Connection {
@@ -59,25 +59,33 @@ struct Connection {
 }
 
 impl Connection {
-    async fn transfer_frames(&mut self) -> NetError {
+    async fn run_after_move(mut self) {
+        let reason = self.transfer_frames().await.expect_err("only the hello moves a connection");
+        self.close(reason).await;
+    }
+
+    /// Returns the runtime on which the connection must continue, or the reason for closing it.
+    async fn transfer_frames(&mut self) -> Result<Handle, NetError> {
         let idle_period = if self.dispatcher.is_dialer { IDLE_PERIOD } else { 3 * IDLE_PERIOD };
         let mut timer = pin!(sleep(HELLO_TIMEOUT));
         loop {
             tokio::select! {
                 biased;
-                result = poll_fn(|context| self.poll_quantum(context)) => match result {
-                    Ok(()) => {
-                        self.dispatcher.guard.shared.counters.has_backlog.store(true, Relaxed);
-                        tokio::task::yield_now().await;
+                result = poll_fn(|context| self.poll_quantum(context)) => {
+                    result?;
+                    if let Some(runtime) = self.dispatcher.next_runtime.take() {
+                        self.stream.move_to_runtime(&runtime)?;
+                        return Ok(runtime);
                     }
-                    Err(error) => return error,
-                },
+                    self.dispatcher.guard.shared.counters.has_backlog.store(true, Relaxed);
+                    tokio::task::yield_now().await;
+                }
                 () = &mut timer => {
                     if !self.dispatcher.has_hello {
-                        return NetError::ConnectionLost(format!("no hello within {HELLO_TIMEOUT:?}"));
+                        return Err(NetError::ConnectionLost(format!("no hello within {HELLO_TIMEOUT:?}")));
                     }
                     if !self.has_recent_traffic && !self.dispatcher.guard.link.has_pending_requests() {
-                        return NetError::Idle;
+                        return Err(NetError::Idle);
                     }
                     self.has_recent_traffic = false;
                     timer.as_mut().reset(Instant::now() + idle_period);
@@ -86,7 +94,7 @@ impl Connection {
         }
     }
 
-    /// Reads and writes until both would block. Ready means that a quantum is used up and more work remains.
+    /// Reads and writes until both would block. Ready means that work remains after a quantum or before a move.
     fn poll_quantum(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
         let mut read_bytes = 0;
         while read_bytes < IO_QUANTUM_BYTES {
@@ -94,9 +102,15 @@ impl Connection {
             let Poll::Ready(length) = self.stream.poll_read(context, consume)? else { break };
             read_bytes += length;
         }
+        if self.dispatcher.next_runtime.is_some() {
+            return Poll::Ready(Ok(()));
+        }
 
         let link = &self.dispatcher.guard.link;
-        link.register_waker(context.waker())?;
+        // The link would keep this task's waker, and the hello can move an accepted connection to another task.
+        if self.dispatcher.is_dialer || self.dispatcher.has_hello {
+            link.register_waker(context.waker())?;
+        }
         let mut written_bytes = 0;
         while self.stream.poll_flush(context)?.is_ready() && written_bytes < IO_QUANTUM_BYTES {
             if self.unsent.is_empty() {
@@ -115,6 +129,19 @@ impl Connection {
         if read_bytes.max(written_bytes) < IO_QUANTUM_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
+    async fn close(&mut self, reason: NetError) {
+        let reason = self.dispatcher.guard.close(reason);
+        let _ = match reason {
+            NetError::Violation(rejection) => {
+                tracing::debug!(%rejection, "rejected a connection");
+                self.dispatcher.guard.shared.counters.rejected_connections.fetch_add(1, Relaxed);
+                timeout(LINGER_TIMEOUT, self.send_final_frame(Kind::Reject, rejection)).await
+            }
+            NetError::Idle => timeout(LINGER_TIMEOUT, self.send_final_frame(Kind::IdleClose, ())).await,
+            _ => return,
+        };
+    }
+
     async fn send_final_frame(&mut self, kind: Kind, payload: impl BorshSerialize) -> Result<(), NetError> {
         let mut plaintext = Vec::from(std::mem::take(&mut self.unsent));
         append_frame(&mut plaintext, kind, 0, measure_payload(&payload)?, &payload);
@@ -131,6 +158,8 @@ struct Dispatcher {
     has_hello: bool,
     /// Absent on a client endpoint, which receives only responses.
     session: Option<Box<dyn Session>>,
+    /// Set from the hello until the connection has moved.
+    next_runtime: Option<Handle>,
 }
 
 impl Dispatcher {
@@ -141,6 +170,7 @@ impl Dispatcher {
             self.session = Some(handler.authorize(&self.guard.key, &hello.credential)?);
         }
         if !self.is_dialer {
+            self.next_runtime = self.session.as_mut().and_then(|session| session.bind_lane(hello.lane));
             self.guard.link.send_frame(Kind::Hello, 0, &shared.build_hello(hello.lane))?;
         }
         if let Some(instance_id) = hello.instance_id {

@@ -210,7 +210,7 @@ impl LinkGuard {
         }
         let previous = slots.insert(slot_key, Slot::Established { link: self.link.clone(), instance_id });
         // The node is reachable again, so the other lane's backoff ends too.
-        for lane in [Lane::Control, Lane::Bulk] {
+        for lane in [Lane::Control, Lane::Bulk, Lane::Service] {
             if matches!(slots.get(&(self.key, lane)), Some(Slot::Failed { .. })) {
                 slots.remove(&(self.key, lane));
             }

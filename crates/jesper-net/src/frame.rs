@@ -21,6 +21,8 @@ pub(crate) const HEADER_BYTES: usize = 9;
 pub enum Lane {
     Control,
     Bulk,
+    /// Calls of a node's services, which another thread answers.
+    Service,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

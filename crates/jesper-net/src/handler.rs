@@ -1,6 +1,8 @@
 //! The callbacks through which a node receives traffic. They run on the connection's task and must not block.
 
-use crate::{KeyBytes, NetError, Rejection, Responder};
+use tokio::runtime::Handle;
+
+use crate::{KeyBytes, Lane, NetError, Rejection, Responder};
 
 /// Decides who may connect, and observes link failures.
 pub trait Handler: Send + Sync + 'static {
@@ -13,6 +15,12 @@ pub trait Handler: Send + Sync + 'static {
 
 /// Receives the frames of one authorized connection, in order. An error closes the connection.
 pub trait Session: Send + 'static {
+    /// Called first on an accepted connection. The connection moves to the returned runtime, although the frames
+    /// that arrived with its hello are still handled on the accepting one.
+    fn bind_lane(&mut self, _lane: Lane) -> Option<Handle> {
+        None
+    }
+
     fn handle_message(&mut self, payload: &[u8]) -> Result<(), Rejection>;
 
     fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection>;

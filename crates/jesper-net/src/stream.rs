@@ -14,6 +14,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 use crate::NetError;
 use crate::records::{RecordLayer, split_off_record};
@@ -61,6 +62,13 @@ impl SecureStream {
             unsent: Default::default(),
             counters,
         }
+    }
+
+    /// Registers the socket with `runtime` instead, so that its input wakes only that runtime's thread.
+    pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _context = runtime.enter();
+        self.socket = TcpStream::from_std(SockRef::from(&self.socket).try_clone()?.into())?;
+        Ok(())
     }
 
     /// Reads the socket once, passes the plaintext to `consume`, and returns the count of bytes read.

@@ -202,15 +202,9 @@ impl<I: Interceptor> Driver<I> {
     ) {
         self.pacer.record_event(&principal.key());
         self.next_token += 1;
-        match self.interceptor.intercept_request(self.next_token, request) {
-            Some(Request::Service { name, payload }) if name == jesper_jobs::SERVICE_NAME => {
-                self.services.handle_call(principal, payload, responder);
-            }
-            Some(request) => {
-                self.responders.insert(self.next_token, (responder, principal.lab(), now));
-                self.core.handle_request(now, self.next_token, &principal, request);
-            }
-            None => {}
+        if let Some(request) = self.interceptor.intercept_request(self.next_token, request) {
+            self.responders.insert(self.next_token, (responder, principal.lab(), now));
+            self.core.handle_request(now, self.next_token, &principal, request);
         }
     }
 

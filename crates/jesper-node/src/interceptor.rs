@@ -1,4 +1,4 @@
-//! The hook through which an embedding program observes or rewrites a node's traffic.
+//! The hook through which an embedding program observes or rewrites the traffic of a node's core.
 
 use jesper_protocol::PeerMessage;
 use jesper_types::NodeId;
@@ -19,7 +19,7 @@ pub trait Interceptor: Send + 'static {
         Some(request)
     }
 
-    /// `token` is that of the request. Responses of services do not pass through the core or this method.
+    /// `token` is that of the request.
     fn intercept_response(&mut self, token: u64, response: Response) -> Option<Response> {
         Some(response)
     }

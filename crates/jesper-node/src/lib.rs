@@ -1,7 +1,8 @@
 //! A node process: drives [`jesper_protocol::Core`] with real sockets, a disk and the system clock.
 //!
-//! It has three threads. The caller's thread runs the core and all sockets, so a message reaches the core
-//! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance.
+//! It has three threads. The caller's thread runs the core and its sockets, so a message reaches the core
+//! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance,
+//! with the sockets of their calls.
 
 mod admission;
 mod batching;
@@ -79,8 +80,8 @@ impl Node {
         }
         let core = open_core(&config)?;
         let inbox = Arc::new(Inbox::default());
-        let authenticator = Authenticator::new(core.membership().clone(), inbox.clone());
         let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
+        let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
         let identity = Identity::new(
             config.secret_key.seed(),
             core.membership().pool_id().0,

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use bytes::Bytes;
 use jesper_admin::NodeConfig;
 use jesper_client::{Client, NetEnvironment, RecordClient, run_maintenance_service};
-use jesper_jobs::{JobService, ServiceContext};
+use jesper_jobs::{JobService, SERVICE_NAME, ServiceContext};
 use jesper_net::Responder;
 use jesper_protocol::Core;
-use jesper_types::wire::{Refusal, Response};
+use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{LabId, Membership, Principal};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -29,11 +29,12 @@ const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 /// Added to the node's nice value. On a contended core, such a thread gets a tenth of the core thread's time.
 const NICE_INCREMENT: i32 = 10;
 
+#[derive(Clone)]
 pub struct Services {
-    runtime: Handle,
+    pub runtime: Handle,
     pub client: RecordClient,
     jobs: JobService,
-    call_permits: BTreeMap<LabId, Arc<Semaphore>>,
+    call_permits: Arc<Mutex<BTreeMap<LabId, Arc<Semaphore>>>>,
 }
 
 /// Dropping it stops the services.
@@ -68,18 +69,22 @@ impl Services {
         })?;
         handle.spawn(jobs.clone().run());
         handle.spawn(run_maintenance_service(client, config.get_node_id()));
-        let services = Self { runtime: handle.clone(), client: records, jobs, call_permits: BTreeMap::new() };
+        let services = Self { runtime: handle.clone(), client: records, jobs, call_permits: Arc::default() };
         Ok((services, runtime))
     }
 
-    pub fn handle_call(&mut self, principal: Principal, payload: Bytes, responder: Responder) {
-        let permits = self
-            .call_permits
-            .entry(principal.lab())
-            .or_insert_with(|| Semaphore::new(CALL_PERMITS_PER_LAB).into());
-        let Ok(permit) =
-            permits.clone().try_acquire_many_owned(1 + (payload.len() / BYTES_PER_PERMIT) as u32)
-        else {
+    /// Answers a request that arrived on the service lane.
+    pub fn handle_call(&self, principal: Principal, request: Request, responder: Responder) {
+        let payload = match request {
+            Request::Service { name, payload } if name == SERVICE_NAME => payload,
+            _ => {
+                let message = format!("the service lane accepts only calls of the service {SERVICE_NAME:?}");
+                return responder.send_response(&Response::Refused(Refusal::Invalid(message)));
+            }
+        };
+        let create_permits = || Semaphore::new(CALL_PERMITS_PER_LAB).into();
+        let permits = self.call_permits.lock().entry(principal.lab()).or_insert_with(create_permits).clone();
+        let Ok(permit) = permits.try_acquire_many_owned(1 + (payload.len() / BYTES_PER_PERMIT) as u32) else {
             return responder.send_response(&Response::Refused(Refusal::Overloaded {
                 retry_after_ms: OVERLOAD_RETRY_MS,
             }));

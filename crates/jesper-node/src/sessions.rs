@@ -1,23 +1,27 @@
 //! Authenticates connections against the current membership, and decodes their frames into events.
+//! Calls of services bypass the core, so that they do not wait for its rounds.
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use jesper_net::{Handler, KeyBytes, NetError, Rejection, Responder, Session};
+use jesper_net::{Handler, KeyBytes, Lane, NetError, Rejection, Responder, Session};
 use jesper_types::{Membership, Principal, PublicKey, decode};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::inbox::{Event, Inbox};
+use crate::services::Services;
 
 #[derive(Clone)]
 pub struct Authenticator {
     membership: watch::Sender<Arc<Membership>>,
     inbox: Arc<Inbox>,
+    services: Arc<Services>,
 }
 
 impl Authenticator {
-    pub fn new(membership: Arc<Membership>, inbox: Arc<Inbox>) -> Self {
-        Self { membership: watch::Sender::new(membership), inbox }
+    pub fn new(membership: Arc<Membership>, inbox: Arc<Inbox>, services: Services) -> Self {
+        Self { membership: watch::Sender::new(membership), inbox, services: Arc::new(services) }
     }
 
     /// A connection whose key `membership` revokes is closed at its next frame.
@@ -30,7 +34,8 @@ impl Handler for Authenticator {
     fn authorize(&self, key: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
         let membership = self.membership.subscribe();
         let principal = authenticate_key(&membership.borrow(), PublicKey(*key), credential)?;
-        Ok(Box::new(MemberSession { principal, membership, inbox: self.inbox.clone() }))
+        let (inbox, services) = (self.inbox.clone(), self.services.clone());
+        Ok(Box::new(MemberSession { principal, membership, inbox, services, is_service_lane: false }))
     }
 
     fn handle_link_down(&self, key: &KeyBytes, error: &NetError) {
@@ -43,6 +48,9 @@ struct MemberSession {
     principal: Principal,
     membership: watch::Receiver<Arc<Membership>>,
     inbox: Arc<Inbox>,
+    services: Arc<Services>,
+    /// Such a connection runs on another thread, so nothing would bound what it adds to `inbox`.
+    is_service_lane: bool,
 }
 
 impl MemberSession {
@@ -57,7 +65,15 @@ impl MemberSession {
 }
 
 impl Session for MemberSession {
+    fn bind_lane(&mut self, lane: Lane) -> Option<Handle> {
+        self.is_service_lane = lane == Lane::Service;
+        self.is_service_lane.then(|| self.services.runtime.clone())
+    }
+
     fn handle_message(&mut self, payload: &[u8]) -> Result<(), Rejection> {
+        if self.is_service_lane {
+            return Err(Rejection::Malformed("a peer message arrived on the service lane".into()));
+        }
         let message = self.decode_authenticated(payload)?;
         let node = self
             .principal
@@ -70,7 +86,11 @@ impl Session for MemberSession {
     fn handle_request(&mut self, payload: &[u8], responder: Responder) -> Result<(), Rejection> {
         let request = self.decode_authenticated(payload)?;
         let (principal, byte_count) = (self.principal, payload.len());
-        self.inbox.push_event(Event::Request { principal, request, responder, byte_count });
+        if self.is_service_lane {
+            self.services.handle_call(principal, request, responder);
+        } else {
+            self.inbox.push_event(Event::Request { principal, request, responder, byte_count });
+        }
         Ok(())
     }
 }

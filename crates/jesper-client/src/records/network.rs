@@ -132,7 +132,7 @@ fn select_lane(request: &Request) -> Lane {
             read.query.limit > MAX_CONTROL_PAGE_VALUES
                 || read.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
         }
-        Request::Service { payload, .. } => payload.len() > MAX_CONTROL_PAYLOAD_BYTES,
+        Request::Service { .. } => return Lane::Service,
         _ => false,
     };
     if is_bulk { Lane::Bulk } else { Lane::Control }

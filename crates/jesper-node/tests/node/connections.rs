@@ -3,7 +3,7 @@
 use jesper_client::RecordClient;
 use jesper_net::{Endpoint, Identity, Lane, NetError, Rejection, Target};
 use jesper_protocol::PeerMessage;
-use jesper_types::wire::Request;
+use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{SecretKey, decode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -41,4 +41,26 @@ async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_fr
     assert!(matches!(decode(&frame[5..]), Ok(Rejection::FrameTooLarge { size: 0x4000_0000, .. })));
 
     assert_eq!(client.put(create_key("k"), "value").await.unwrap().header.version, 1);
+}
+
+#[tokio::test]
+async fn service_lane_carries_only_service_calls() {
+    let pool = TestPool::start(1).await;
+    let (node, member) = (pool.get_node(0), pool.load_node_config(1));
+    let client = RecordClient::new(member.load_membership().unwrap(), member.lab, &member.secret_key);
+    let (membership, endpoint) = (client.get_membership(), client.environment().endpoint());
+    let target = Target { key: node.id.key.0, address: membership.get_node_address(&node.id).unwrap() };
+
+    assert_error_contains(
+        client.call_service(node.id, "jobs", vec![0xff; 1 << 20]).await,
+        "malformed jobs request",
+    );
+    assert_error_contains(client.call_service(node.id, "other", "").await, "only calls of the service");
+    let response = endpoint.send_request(target, Lane::Service, &Request::Status).await.unwrap();
+    assert!(matches!(decode(&response), Ok(Response::Refused(Refusal::Invalid(_)))));
+    endpoint.send_message(target, Lane::Service, &PeerMessage::Leaving).unwrap();
+    assert_error_contains(
+        client.call_service(node.id, "jobs", "").await,
+        "peer message arrived on the service lane",
+    );
 }
