@@ -98,7 +98,7 @@ impl Context {
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             membership,
             ledger,
-            liveness: Liveness::default(),
+            liveness: Liveness::new(node.lab),
             counters: Counters::default(),
             outputs: VecDeque::new(),
             statements: VecDeque::new(),

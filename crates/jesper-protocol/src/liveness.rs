@@ -1,9 +1,9 @@
 //! The failure detector. It only selects whom to ask and when to fail over; safety never depends on it.
 //! Peers are probed on demand, so its cost does not grow with the pool.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 
-use jesper_types::{NodeId, Timestamp};
+use jesper_types::{LabId, NodeId, ShardId, Timestamp};
 
 use crate::{MILLISECOND, SECOND};
 
@@ -15,11 +15,13 @@ const MAX_PING_INTERVAL_TICKS: u64 = 32;
 /// Messages from a peer that announced its shutdown do not mark it as up for this long.
 const SHUTDOWN_DURATION: u64 = SECOND;
 
-#[derive(Default)]
 pub(crate) struct Liveness {
+    own_lab: LabId,
     last_contacts: foldhash::HashMap<NodeId, Timestamp>,
     probes: BTreeMap<NodeId, Probe>,
-    /// Rises whenever a peer goes down or comes back.
+    /// Per peer, the shards that have requested a report from it since the given last contact.
+    report_requests: foldhash::HashMap<NodeId, (Option<Timestamp>, foldhash::HashSet<ShardId>)>,
+    /// Rises whenever a node of this lab goes down or comes back.
     pub generation: u64,
 }
 
@@ -28,15 +30,22 @@ struct Probe {
     tick_count: u64,
     down_since: Option<Timestamp>,
     left_at: Option<Timestamp>,
+    /// Whether the peer's state was read since the last ping.
+    is_observed: Cell<bool>,
 }
 
 impl Liveness {
+    pub fn new(own_lab: LabId) -> Self {
+        let (last_contacts, probes, report_requests) = Default::default();
+        Self { own_lab, last_contacts, probes, report_requests, generation: 0 }
+    }
+
     pub fn record_contact(&mut self, node: NodeId, now: Timestamp) {
         if let Some(probe) = self.probes.get(&node) {
             if probe.left_at.is_some_and(|left_at| now.abs_diff(left_at) < SHUTDOWN_DURATION) {
                 return;
             }
-            self.generation += u64::from(probe.down_since.is_some());
+            self.generation += u64::from(probe.down_since.is_some() && node.lab == self.own_lab);
             self.probes.remove(&node);
         }
         self.last_contacts.insert(node, now);
@@ -44,7 +53,7 @@ impl Liveness {
 
     pub fn record_failure(&mut self, node: NodeId, now: Timestamp) {
         let probe = self.probes.entry(node).or_default();
-        self.generation += u64::from(probe.down_since.is_none());
+        self.generation += u64::from(probe.down_since.is_none() && node.lab == self.own_lab);
         probe.down_since.get_or_insert(now);
         self.last_contacts.remove(&node);
     }
@@ -68,33 +77,71 @@ impl Liveness {
     }
 
     pub fn get_down_since(&self, node: &NodeId) -> Option<Timestamp> {
-        self.probes.get(node)?.down_since
+        let probe = self.probes.get(node)?;
+        probe.is_observed.set(true);
+        probe.down_since
     }
 
     /// Returns whether the caller must send the first ping.
     pub fn start_probe(&mut self, node: NodeId, now: Timestamp) -> bool {
-        let is_needed = !self.has_recent_contact(&node, now) && !self.probes.contains_key(&node);
+        let running_probe = self.probes.get(&node).inspect(|probe| probe.is_observed.set(true));
+        let is_needed = running_probe.is_none() && !self.has_recent_contact(&node, now);
         if is_needed {
             self.probes.insert(node, Probe::default());
         }
         is_needed
     }
 
-    /// Returns the peers to ping again.
+    /// Returns whether `shard` may request a report from `node`, which it may once between two of the node's messages.
+    /// A slow peer therefore gets fewer requests, not more (journal/scaling.md).
+    pub fn admit_report_request(&mut self, node: NodeId, shard: ShardId) -> bool {
+        let last_contact = self.get_last_contact(&node);
+        let requests = self.report_requests.entry(node).or_default();
+        if requests.0 != last_contact {
+            *requests = (last_contact, Default::default());
+        }
+        requests.1.insert(shard)
+    }
+
+    /// Returns the peers to ping again. A down node of another lab is pinged only while its state is in use, so
+    /// its former peers do not all reconnect when it restarts.
     pub fn handle_tick(&mut self, now: Timestamp) -> Vec<NodeId> {
         let mut targets = Vec::new();
         for (node, probe) in &mut self.probes {
             probe.tick_count += 1;
             if probe.tick_count >= PROBE_TIMEOUT_TICKS && probe.down_since.is_none() {
                 probe.down_since = Some(now);
-                self.generation += 1;
+                self.generation += u64::from(node.lab == self.own_lab);
             }
             if probe.tick_count > 1
                 && (probe.tick_count.is_power_of_two() || probe.tick_count % MAX_PING_INTERVAL_TICKS == 0)
+                && (probe.is_observed.take() || probe.down_since.is_none() || node.lab == self.own_lab)
             {
                 targets.push(*node);
             }
         }
         targets
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::{GeneratedPool, PoolSettings};
+
+    use super::*;
+
+    #[test]
+    fn down_peer_is_pinged_only_if_it_is_observed_or_in_the_own_lab() {
+        let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
+        let nodes @ [own, observed, _] = [0, 1, 2].map(|index| pool.labs[index].get_node(0));
+        let mut liveness = Liveness::new(own.lab);
+        nodes.into_iter().for_each(|node| liveness.record_failure(node, 0));
+        let mut targets = Vec::new();
+        for _ in 0..MAX_PING_INTERVAL_TICKS {
+            assert_eq!(liveness.get_down_since(&observed), Some(0));
+            targets.extend(liveness.handle_tick(0));
+        }
+        assert_eq!(nodes.map(|node| targets.contains(&node)), [true, true, false]);
+        assert_eq!(liveness.generation, 1);
     }
 }

@@ -33,6 +33,8 @@ pub struct ProvedPage {
     pub proof: Proof,
     /// The records of proved leaves past `covered`.
     pub(crate) excess_records: Vec<Record>,
+    /// The live records of the whole shard.
+    pub(crate) shard_live_count: u64,
 }
 
 /// How a page's records relate to its proved leaves.
@@ -105,6 +107,7 @@ impl ProvedPage {
             query,
             proof,
             excess_records: Vec::new(),
+            shard_live_count: proved.summary().live_count,
         })
     }
 

@@ -1,12 +1,8 @@
 //! Point and range reads: routing, consistency levels and watermarks around single-page fetches.
 
-use std::{pin::pin, sync::Arc};
+use std::{future::poll_fn, sync::Arc, task::Poll};
 
-use futures::{
-    Stream, StreamExt, TryStreamExt,
-    future::{Either, ready, select},
-    stream,
-};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::maybe_done, stream};
 use jesper_types::{
     Counter, Key, KeyRange, LabId, Query, Timestamp,
     wire::{Content, MAX_PAGE_ENTRIES},
@@ -14,6 +10,10 @@ use jesper_types::{
 
 use super::{Environment, ProvedPage, RecordClient, fetch::PageRequest, view::Route};
 use crate::{Error, Result, Verified};
+
+const MAX_PREFETCHED_SHARDS: usize = 3;
+/// A scan rarely leaves a shard that holds more than this many times its limit, so it prefetches nothing there.
+const MAX_PREFETCHED_SHARD_PAGES: u64 = 200;
 
 /// How current a read must be. Every level is proved and never goes below the session's watermark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -96,8 +96,7 @@ impl<E: Environment> RecordClient<E> {
         Box::pin(batches.try_flatten())
     }
 
-    /// Returns one or two consecutive pages. Over wide-area links, a short scan that may cross into
-    /// the next shard reads that shard at the same time.
+    /// Returns consecutive pages, at least one, which are read concurrently.
     async fn read_next_pages(
         &self,
         owner: LabId,
@@ -105,29 +104,60 @@ impl<E: Environment> RecordClient<E> {
         limit: u32,
         options: ReadOptions,
     ) -> Result<Vec<Verified<ProvedPage>>> {
-        let route = self.find_route(owner, &range.start).await?;
-        let first = pin!(self.read_range(owner, range, limit, options));
-        let prefetches = limit <= MAX_PAGE_ENTRIES && route.is_distant() == Some(true);
-        let Some(start) =
-            route.shard.descriptor.range.end.as_ref().filter(|end| prefetches && range.contains(end))
-        else {
-            return Ok(vec![first.await?]);
-        };
-        let remainder = KeyRange { start: start.clone(), end: range.end.clone() };
-        let (first, second) =
-            match select(first, Box::pin(self.read_range(owner, &remainder, limit, options))).await {
-                Either::Left((first, second)) => (first?, Either::Left(second)),
-                Either::Right((second, first)) => (first.await?, Either::Right(ready(second))),
-            };
-        let missing_count = limit as usize - first.records.len();
-        if missing_count == 0 || first.next_start.as_ref() != Some(start) {
-            return Ok(vec![first]);
+        let starts = self.list_prefetch_starts(self.find_route(owner, &range.start).await?, range, limit);
+        if starts.is_empty() {
+            return Ok(vec![self.read_range(owner, range, limit, options).await?]);
         }
-        let mut second = second.await?.into_inner();
-        if second.records.len() > missing_count {
-            second.truncate_at(missing_count);
+        let mut reads = Vec::new();
+        for start in [&range.start].into_iter().chain(&starts) {
+            let range = KeyRange { start: start.clone(), end: range.end.clone() };
+            let read = async move { self.read_range(owner, &range, limit, options).await };
+            reads.push(Box::pin(maybe_done(read)));
         }
-        Ok(vec![first, Verified::new(second)])
+        let (mut pages, mut missing_count) = (Vec::new(), limit as usize);
+        for index in 0..reads.len() {
+            // `FuturesOrdered` would need wakers, which `ManualEnvironment` does not call.
+            let next_page = poll_fn(|context| {
+                reads[index..].iter_mut().for_each(|read| _ = read.poll_unpin(context));
+                reads[index].as_mut().take_output().map_or(Poll::Pending, Poll::Ready)
+            });
+            let mut page = next_page.await?.into_inner();
+            if page.records.len() > missing_count {
+                page.truncate_at(missing_count);
+            }
+            missing_count -= page.records.len();
+            let is_last = missing_count == 0 || page.next_start.as_ref() != starts.get(index);
+            pages.push(Verified::new(page));
+            if is_last {
+                break;
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Returns the first keys of the shards after `route` that a short scan over wide-area links may reach.
+    fn list_prefetch_starts(&self, mut route: Arc<Route>, range: &KeyRange, limit: u32) -> Vec<Vec<u8>> {
+        let mut starts = Vec::new();
+        let mut missing_count = u64::from(limit);
+        let mut live_count = route.get_live_count().unwrap_or(missing_count);
+        if limit > MAX_PAGE_ENTRIES
+            || live_count > missing_count * MAX_PREFETCHED_SHARD_PAGES
+            || route.is_distant() != Some(true)
+        {
+            return starts;
+        }
+        while missing_count > 0
+            && starts.len() < MAX_PREFETCHED_SHARDS
+            && let Some(start) = route.shard.descriptor.range.end.clone().filter(|end| range.contains(end))
+            && let Some(next) = self.view().find_route(&route.shard.descriptor.owner, &start)
+        {
+            // A shard that was never read is assumed to be as large as the one before it.
+            live_count = next.get_live_count().unwrap_or(live_count);
+            missing_count = missing_count.saturating_sub(live_count);
+            starts.push(start);
+            route = next;
+        }
+        starts
     }
 
     pub(super) async fn read_query(
@@ -171,6 +201,7 @@ impl<E: Environment> RecordClient<E> {
                 continue;
             }
             self.advance_watermark(&route, &range.start, &page.head, watermark, deadline).await?;
+            route.set_live_count(page.shard_live_count);
             page.is_stale = !needs_quorum;
             page.next_start = page.covered.end.as_ref().filter(|end| range.contains(end)).cloned();
             return Ok(page);

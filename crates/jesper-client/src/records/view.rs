@@ -1,7 +1,10 @@
 //! What a client process knows about the pool: the membership, the verified lineages, and per-shard
 //! caches. Locks here are never held during signature verification.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use foldhash::HashMap;
 use jesper_types::{
@@ -48,6 +51,8 @@ pub(super) struct Route {
     pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
     pub next_discovery_at: AtomicU64,
     pub write_window: WriteWindow,
+    /// `u64::MAX` before the first read.
+    live_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -137,6 +142,15 @@ impl PoolView {
 }
 
 impl Route {
+    /// Returns the shard's number of live records at its last read.
+    pub fn get_live_count(&self) -> Option<u64> {
+        Some(self.live_count.load(Relaxed)).filter(|&count| count != u64::MAX)
+    }
+
+    pub fn set_live_count(&self, count: u64) {
+        self.live_count.store(count, Relaxed);
+    }
+
     /// Returns whether a replica is across a wide-area link, or `None` before any has been measured.
     pub fn is_distant(&self) -> Option<bool> {
         let round_trips = self.replica_health.iter().filter_map(|health| health.round_trip.get_minimum());
@@ -159,6 +173,7 @@ impl Routes {
             heads: HeadCache::default(),
             last_writer: Mutex::new(None),
             next_discovery_at: AtomicU64::new(0),
+            live_count: AtomicU64::new(u64::MAX),
             shard,
         };
         self.by_shard.entry(route.shard.id).or_insert_with(|| Arc::new(route)).clone()

@@ -102,16 +102,14 @@ impl LocalShard {
     }
 
     pub(super) fn send_probe(&self, context: &mut Context, to: NodeId) {
-        self.send(context, to, ShardMessage::Probe(self.build_report(context)));
+        self.send_probes(context, [to]);
     }
 
     /// Probes the other replicas and the last writer.
     pub(super) fn probe_members(&mut self, context: &mut Context) {
         (self.comparison.sent_at, self.comparison.probed_all_at) = (context.now, context.now);
-        self.send_to_peers(context, &ShardMessage::Probe(self.build_report(context)));
-        if let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node) {
-            self.send_probe(context, signer);
-        }
+        let signer = self.get_voting_head(context).map(|head| head.signer.node);
+        self.send_probes(context, self.list_peers(context).into_iter().chain(signer));
     }
 
     pub(super) fn has_probed_within(&self, context: &Context, duration: u64) -> bool {
@@ -120,8 +118,11 @@ impl LocalShard {
 
     pub(super) fn handle_learn(&mut self, context: &mut Context) {
         self.comparison.learn_requested_at = context.now;
-        self.comparison.has_learn_request = true;
-        self.probe_members(context);
+        let is_repeated = std::mem::replace(&mut self.comparison.has_learn_request, true);
+        // The writer's own probes show a learner its gaps. A standby gets none.
+        if !is_repeated || self.is_owner(context) || !self.has_probed_within(context, LEARNER_LEASE / 4) {
+            self.probe_members(context);
+        }
     }
 
     pub(super) fn handle_report(
@@ -190,7 +191,9 @@ impl LocalShard {
         {
             self.comparison.recovery = None;
             self.receipt_last_head(context);
-        } else if context.has_elapsed(self.comparison.sent_at, RECOVERY_PROBE_INTERVAL) {
+        } else if !self.catch_up.is_fetching()
+            && context.has_elapsed(self.comparison.sent_at, RECOVERY_PROBE_INTERVAL)
+        {
             self.probe_members(context);
         }
     }
@@ -275,6 +278,18 @@ impl LocalShard {
             || self.awaits_resumption(context)
             || (self.comparison.has_learn_request || self.is_owner(context))
                 && !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
+    }
+
+    /// A node that has been silent since its last probe gets pings instead, which all shards share.
+    fn send_probes(&self, context: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
+        let report = self.build_report(context);
+        for node in nodes {
+            if context.liveness.admit_report_request(node, self.shard.id) {
+                self.send(context, node, ShardMessage::Probe(report.clone()));
+            } else {
+                context.probe(node);
+            }
+        }
     }
 
     fn build_report(&self, context: &Context) -> Arc<Report> {

@@ -80,6 +80,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     transfers::drain_replica_under_load,
     transfers::delay_large_commits,
     overload::delay_probes_on_busy_machine,
+    overload::recover_with_delayed_input,
     losses::retire_three_replicas,
     losses::retire_four_replicas,
     losses::replace_all_replicas_with_owner_offline,
