@@ -171,7 +171,9 @@ impl Dispatcher {
         }
         if !self.is_dialer {
             self.next_runtime = self.session.as_mut().and_then(|session| session.bind_lane(hello.lane));
-            self.guard.link.send_frame(Kind::Hello, 0, &shared.build_hello(hello.lane))?;
+            if !hello.instance_id.is_some_and(|id| self.guard.replace_dial(hello.lane, id)) {
+                self.guard.link.send_frame(Kind::Hello, 0, &self.guard.shared.build_hello(hello.lane))?;
+            }
         }
         if let Some(instance_id) = hello.instance_id {
             self.guard.register_established(hello.lane, instance_id);

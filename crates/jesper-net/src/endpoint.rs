@@ -8,16 +8,16 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use parking_lot::RwLock;
 use tokio::io::Interest;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
 use crate::frame::{Hello, Kind};
 use crate::link::Link;
 use crate::statistics::Counters;
-use crate::stream::{SecureStream, configure_socket};
+use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket};
 use crate::{Handler, Identity, KeyBytes, Lane, NetError, PROTOCOL_VERSION, PendingResponse, Statistics};
 
 /// The time allowed for name resolution and the TCP and TLS handshakes together.
@@ -77,7 +77,9 @@ impl Endpoint {
     /// Accepts connections until the future is dropped, which closes them.
     pub fn accept_connections(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
         let shared = self.shared.clone();
-        async move {
+        // The cooperative budget would allow only some tens of connections per round of a busy node's event loop.
+        // The backlog would then outlast `HANDSHAKE_TIMEOUT`, and no dial would succeed (journal/scaling.md).
+        unconstrained(async move {
             let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
             let mut tasks = JoinSet::new();
             while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
@@ -92,7 +94,7 @@ impl Endpoint {
                     },
                 }
             }
-        }
+        })
     }
 
     /// Returns whether, since the last call, a connection yielded with more to read or write at once.
@@ -145,7 +147,7 @@ impl Drop for Endpoint {
 
 /// Binds a listener that a restarted process can bind again at once.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -199,6 +201,18 @@ pub(crate) struct LinkGuard {
 }
 
 impl LinkGuard {
+    /// Makes this accepted link replace an unfinished dial to the same node, whose queue starts with a hello.
+    /// A busy node thus gets answers on its own connections, however long its listen backlog is.
+    pub fn replace_dial(&mut self, lane: Lane, instance_id: u64) -> bool {
+        let mut slots = self.shared.slots.write();
+        let Some(slot) = slots.get_mut(&(self.key, lane)) else { return false };
+        let is_replaced = matches!(slot, Slot::Dialing { link, .. } if self.link.take_over_queue(link));
+        if is_replaced {
+            (*slot, self.lane) = (Slot::Established { link: self.link.clone(), instance_id }, Some(lane));
+        }
+        is_replaced
+    }
+
     /// Makes this the link for sending, unless another link to the same process already is.
     pub fn register_established(&mut self, lane: Lane, instance_id: u64) {
         let slot_key = (self.key, *self.lane.get_or_insert(lane));
@@ -263,13 +277,13 @@ impl Drop for LinkGuard {
 
 async fn run_dialer(mut guard: LinkGuard, address: String) {
     let handshake = async {
-        let mut socket = TcpStream::connect(&address).await?;
-        configure_socket(&socket)?;
+        let mut socket = connect_socket(&address).await?;
         let session = guard.shared.identity.connect_tls(&mut socket).await?;
         Ok((session.remote_key, SecureStream::new(socket, session, guard.shared.counters.clone())))
     };
     let result = limit_handshake(handshake).await;
     let reason = match result {
+        Ok(_) if !guard.link.mark_connected() => return,
         Ok((key, stream)) if key == guard.key => return run_connection(stream, guard).await,
         Ok(_) => NetError::WrongKey { address },
         Err(error) => NetError::Unreachable { address, cause: error.to_string() },

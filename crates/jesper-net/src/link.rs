@@ -103,6 +103,8 @@ struct State {
     next_request_id: u32,
     task_waker: Option<Waker>,
     close_reason: Option<NetError>,
+    /// Set once a dialed connection may have sent frames.
+    is_connected: bool,
 }
 
 impl Link {
@@ -139,6 +141,25 @@ impl Link {
         state.pending_requests.insert(request_id, sender);
         wake_task(state);
         Ok(PendingResponse { receiver, registration: Some((self, request_id)) })
+    }
+
+    /// Binds the queue to the connection that was dialed for it. Returns false if the link is closed.
+    pub fn mark_connected(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_connected = true;
+        state.close_reason.is_none()
+    }
+
+    /// Moves the queue and the requests of `dialing` to this unused link, and closes `dialing`. Returns false, and
+    /// changes nothing, if `dialing` is connected or closed.
+    pub fn take_over_queue(&self, dialing: &Self) -> bool {
+        let mut source = dialing.state.lock();
+        if source.is_connected || source.close_reason.is_some() {
+            return false;
+        }
+        let close_reason = Some(NetError::ConnectionLost("an accepted connection replaced the dial".into()));
+        *self.state.lock() = std::mem::replace(&mut *source, State { close_reason, ..State::default() });
+        true
     }
 
     pub fn complete_request(&self, request_id: u32, result: Result<Bytes, NetError>) {

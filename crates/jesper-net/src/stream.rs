@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 
 use crate::NetError;
@@ -26,12 +27,36 @@ pub(crate) const IO_QUANTUM_BYTES: usize = 256 << 10;
 /// A connection fails when sent data stays unacknowledged for this long, as in a partition.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The silence after which the kernel probes whether the remote host still has the connection.
-const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// The silence after which the kernel probes whether the remote host still has the connection. It is as long
+/// as common NAT timeouts allow, because a machine has thousands of idle connections.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(200);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; IO_QUANTUM_BYTES]);
+}
+
+/// Connects to the first address of the `host:port` in `address` that accepts.
+pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other("the host name has no address");
+    for address in lookup_host(address).await? {
+        let connect = async {
+            let socket = create_socket(address)?;
+            // Delayed acknowledgements share packets with the flights of the TLS handshake.
+            #[cfg(target_os = "linux")]
+            SockRef::from(&socket).set_tcp_quickack(false)?;
+            socket.connect(address).await
+        };
+        match connect.await {
+            Ok(socket) => return configure_socket(&socket).map(|()| socket),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
 pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {

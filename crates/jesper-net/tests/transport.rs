@@ -233,3 +233,36 @@ async fn an_idle_link_closes_without_a_link_down_event() {
     assert_eq!(right.receive_message().await, [2]);
     assert!(left.events.is_empty());
 }
+
+#[tokio::test]
+async fn an_accepted_connection_replaces_a_stalled_dial() {
+    let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
+    let stalled_listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let target = Target { key: right.key, address: &stalled_listener.local_addr().unwrap().to_string() };
+    left.endpoint.send_message(target, Lane::Control, &1u8).unwrap();
+    let response = left.endpoint.send_request(target, Lane::Control, &2u8);
+    right.endpoint.send_message(left.get_target(), Lane::Control, &3u8).unwrap();
+    assert_eq!(left.receive_message().await, [3]);
+    drop(stalled_listener);
+    let respond = async {
+        assert_eq!(right.receive_message().await, [1]);
+        right.receive_request().await.1.send_response(&4u8);
+        Ok(())
+    };
+    assert_eq!(tokio::try_join!(response, respond).unwrap().0, [4u8][..]);
+    assert!(left.events.is_empty(), "the failure of the replaced dial was reported");
+}
+
+#[tokio::test]
+async fn a_busy_thread_accepts_its_whole_backlog_in_one_round() {
+    let node = TestNode::start(1).await;
+    // Some systems limit the backlog to 128 connections.
+    let sockets = Vec::from_iter((0..120).map(|_| std::net::TcpStream::connect(&node.address).unwrap()));
+    let metrics = tokio::runtime::Handle::current().metrics();
+    let initial_count = metrics.num_alive_tasks();
+    while metrics.num_alive_tasks() <= initial_count {
+        std::thread::sleep(Duration::from_millis(100));
+        tokio::task::yield_now().await;
+    }
+    assert!(metrics.num_alive_tasks() > sockets.len());
+}
