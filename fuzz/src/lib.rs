@@ -73,7 +73,7 @@ impl Write {
         };
         let counter = Counter { term: Term { number: 1, nonce: 2 }, sequence: LOG.len() };
         let header = mutation.derive_header(None, RecordCounter { commit: counter, index: 0 }, 0).unwrap();
-        let (digest, byte_count) = (header.compute_hash(), header.retained_bytes);
+        let (digest, byte_count) = (header.compute_hash(), header.compute_charge());
         let leaf = Leaf { digest, sequence: counter.sequence, byte_count, is_live: true, location: 0 };
         let (forest, root) = build_tree([(key.as_bytes().to_vec(), leaf)]);
         let head = Head {

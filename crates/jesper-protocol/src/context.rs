@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     liveness::Liveness,
     message::{PeerMessage, ShardMessage},
+    owner_loads::OwnerLoads,
     unlogged_heads::UnloggedHeads,
 };
 
@@ -63,11 +64,14 @@ pub(crate) struct Context {
     tiers: BTreeMap<LabId, usize>,
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: std::collections::BTreeSet<LabId>,
+    pub owner_loads: OwnerLoads,
+    /// Per owner that is far above its quota, the growth that this replica has accepted nevertheless.
+    pub excess_growth: BTreeMap<LabId, u64>,
     /// The bytes that state transfers may still send in this tick.
     pub transfer_budget: i64,
     /// The items of state transfers that the current flush has exported.
     pub exported_item_count: usize,
-    /// The value bytes of all writes that are queued or not yet certified.
+    /// The bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
@@ -107,6 +111,8 @@ impl Context {
             withheld_transfers: BTreeMap::new(),
             move_request_times: BTreeMap::new(),
             penalized_labs: Default::default(),
+            owner_loads: OwnerLoads::default(),
+            excess_growth: BTreeMap::new(),
             transfer_budget: 0,
             exported_item_count: 0,
             pending_write_bytes: 0,
@@ -197,6 +203,10 @@ impl Context {
 
     pub fn get_tier(&self, lab: &LabId) -> usize {
         self.tiers.get(lab).filter(|_| !self.penalized_labs.contains(lab)).copied().unwrap_or(0)
+    }
+
+    pub fn get_quota(&self, lab: &LabId) -> u64 {
+        self.membership.get_storage_quota(self.get_tier(lab))
     }
 
     /// Verifies and stores `succession`. Returns whether it is new.

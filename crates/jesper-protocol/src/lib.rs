@@ -8,6 +8,7 @@ mod core;
 pub mod gossip;
 mod liveness;
 pub mod message;
+mod owner_loads;
 mod rollback;
 mod shard;
 mod unlogged_heads;

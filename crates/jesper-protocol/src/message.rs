@@ -9,7 +9,7 @@ use jesper_types::{status::SuspicionReason, *};
 
 use crate::gossip::GossipMessage;
 
-/// Commits with more value bytes than this use the bulk lane.
+/// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -200,9 +200,7 @@ impl PeerMessage {
     /// Returns whether the message may be large, so that it must not delay small ones.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Shard(_, ShardMessage::Append { commit, .. }) => {
-                count_value_bytes(commit) > BULK_COMMIT_BYTES
-            }
+            Self::Shard(_, ShardMessage::Append { commit, .. }) => commit.count_bytes() > BULK_COMMIT_BYTES,
             Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { index, page, .. }, .. }) => {
                 // A small transfer avoids dialing a second connection. The pages of a longer one must stay in order.
                 *index > 0 || !page.is_last || page.byte_count() > BULK_COMMIT_BYTES
@@ -223,8 +221,4 @@ impl From<&CertifiedHead> for CertificateNotice {
     fn from(certified: &CertifiedHead) -> Self {
         Self { counter: certified.head.counter, receipts: Arc::new(certified.receipts.clone()) }
     }
-}
-
-pub(crate) fn count_value_bytes(commit: &Commit) -> usize {
-    commit.body.mutations().iter().map(|mutation| mutation.value().len()).sum()
 }

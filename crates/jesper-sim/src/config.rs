@@ -1,7 +1,7 @@
 //! The parameters of one run. A seed selects a pool shape, a threat and a subset of the faults, because
 //! runs that differ widely reach more states than runs that all use every fault.
 
-use jesper_types::Limits;
+use jesper_types::{Limits, TierTable};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use strum::VariantArray;
@@ -34,6 +34,7 @@ pub struct Config {
     pub owner_count: usize,
     pub key_count: usize,
     pub limits: Limits,
+    pub tier_table: TierTable,
     pub threat: Threat,
     pub faults: Vec<Fault>,
     /// Whether faults may destroy every copy of a saved write.
@@ -58,6 +59,7 @@ impl Config {
             owner_count: 1,
             key_count: 4,
             limits: Limits::default(),
+            tier_table: TierTable::default(),
             threat: Threat::None,
             faults: Vec::new(),
             has_mass_loss: false,
@@ -108,6 +110,7 @@ impl Config {
                 audit_interval_ms: choose_value(rng, [1000, 5000, 5000]),
                 ..Limits::default()
             },
+            tier_table: TierTable::default(),
             threat,
             faults: Fault::VARIANTS.iter().copied().filter(|_| rng.random_bool(fault_share)).collect(),
             has_mass_loss: false,

@@ -54,7 +54,11 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn start(config: Config, is_tracing: bool) -> CheckResult<Self> {
-        let settings = PoolSettings { limits: config.limits.clone(), ..PoolSettings::default() };
+        let settings = PoolSettings {
+            limits: config.limits.clone(),
+            tier_table: config.tier_table.clone(),
+            ..PoolSettings::default()
+        };
         let pool = GeneratedPool::new(config.seed, &config.node_counts, settings);
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),

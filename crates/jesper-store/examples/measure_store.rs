@@ -38,6 +38,7 @@ struct Arguments {
 struct Benchmark {
     ledger: Ledger,
     value: Bytes,
+    retained_bytes: f64,
 }
 
 fn main() -> Result<()> {
@@ -49,7 +50,8 @@ fn main() -> Result<()> {
     for slot_id in 0..arguments.shard_count {
         ledger.create_shard(&create_descriptor(slot_id, KeyRange::full()), true);
     }
-    let mut benchmark = Benchmark { ledger, value: generate_value(0, arguments.value_bytes) };
+    let mut benchmark =
+        Benchmark { ledger, value: generate_value(0, arguments.value_bytes), retained_bytes: 0.0 };
     let mut keys: Vec<_> = (0..arguments.record_count / arguments.shard_count).collect();
     println!(
         "phase      updates/commit commits/sync  apply_us  total_cpu_us  updates/s  longest_step_ms  disk_ratio"
@@ -138,8 +140,8 @@ impl Benchmark {
         let [apply_us, cpu_us] = [apply_time, get_cpu_time() - initial_cpu_time]
             .map(|time| time.as_secs_f64() * 1e6 / update_count);
         let rate = update_count / started_at.elapsed().as_secs_f64();
-        let value_bytes: u64 = shard_ids.iter().map(|id| self.ledger.get_summary(id).byte_count).sum();
-        let disk_ratio = self.ledger.disk_bytes() as f64 / value_bytes as f64;
+        self.retained_bytes += update_count * self.value.len() as f64;
+        let disk_ratio = self.ledger.disk_bytes() as f64 / self.retained_bytes;
         let step_ms = longest_step.as_secs_f64() * 1e3;
         print!("{name:10} {commit_size:14} {commits_per_sync:12} ");
         println!("{apply_us:9.2} {cpu_us:13.2} {rate:10.0} {step_ms:16.1} {disk_ratio:11.3}");

@@ -59,6 +59,10 @@ impl Key {
         std::str::from_utf8(self.split_parts().0).expect("namespaces are ASCII")
     }
 
+    pub fn is_in_namespace(&self, namespace: &str) -> bool {
+        self.0.get(namespace.len()) == Some(&0) && self.0.starts_with(namespace.as_bytes())
+    }
+
     /// Returns the key within its namespace.
     pub fn name(&self) -> &[u8] {
         self.split_parts().1

@@ -2,6 +2,7 @@
 
 pub mod batch_hash;
 pub mod certificate;
+mod charge;
 pub mod commit;
 pub mod data_keys;
 pub mod descriptor;
@@ -25,6 +26,7 @@ pub mod work;
 
 pub use batch_hash::*;
 pub use certificate::*;
+pub use charge::MAX_HEAD_BYTES;
 pub use commit::*;
 pub use data_keys::*;
 pub use descriptor::*;

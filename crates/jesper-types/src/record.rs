@@ -86,8 +86,10 @@ pub struct RecordHeader {
     pub modified_at: Timestamp,
     /// The sorted, disjoint versions whose values the owner has removed.
     pub removed: Vec<VersionRange>,
-    /// The total `value_size` of the key's retained versions, and the leaf's `byte_count`.
+    /// The total `value_size` of the key's retained versions.
     pub retained_bytes: u64,
+    /// The space that this header and all its predecessors take on a replica. It never decreases.
+    pub chain_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -160,6 +162,7 @@ impl Mutation {
             modified_at: timestamp,
             removed: current.map_or_else(Vec::new, |header| header.removed.clone()),
             retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
+            chain_bytes: current.map_or(0, |header| header.chain_bytes),
         };
         match &self.operation {
             Operation::Put { metadata, .. } if metadata.len() > MAX_METADATA_BYTES => {
@@ -186,6 +189,7 @@ impl Mutation {
                 header.expire_versions(versions, *byte_count).ok_or(MutationError::InvalidExpiry)?;
             }
         }
+        header.chain_bytes += header.count_link_bytes();
         Ok(header)
     }
 }

@@ -208,6 +208,9 @@ pub enum Refusal {
 }
 
 impl Condition {
+    /// No key reaches this version.
+    pub const NEVER: Self = Self::Version(u64::MAX);
+
     /// Returns whether the condition holds for a key whose latest header is `current`.
     pub fn is_met(&self, current: Option<&RecordHeader>) -> bool {
         let is_live = current.is_some_and(|header| header.is_live);

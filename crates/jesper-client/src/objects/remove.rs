@@ -61,9 +61,12 @@ impl Client {
         }
         if let Some(latest) = latest {
             if let Some(upload_id) = Envelope::from_header(latest).upload_id {
-                // Purging an unused chunk key fails for a caller who may delete but not purge.
+                // The writer checks permissions first, so this fails for a caller who may delete but not purge.
                 let probe_key = ChunkKeys::new(key, upload_id).build_key(0, "");
-                self.write_record(&probe_key, Operation::Purge, Condition::Always).await?;
+                match self.write_record(&probe_key, Operation::Purge, Condition::NEVER).await {
+                    Ok(_) | Err(Error::Conflict { .. }) => {}
+                    Err(error) => return Err(error.into()),
+                }
                 // A current value must never lack chunks.
                 version = self
                     .write_record(key, Operation::Delete, Condition::Version(version))

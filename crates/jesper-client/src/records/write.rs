@@ -164,8 +164,9 @@ impl<E: Environment> RecordClient<E> {
             _ => false,
         };
         // Any other failed condition can hold again by the time that an open attempt arrives.
-        let never_applies =
-            is_write_once || matches!(request.condition, Condition::Version(expected) if expected < version);
+        let never_applies = is_write_once
+            || request.condition == Condition::NEVER
+            || matches!(request.condition, Condition::Version(expected) if expected < version);
         if never_applies || (!has_open_attempt && !request.condition.is_met(current)) {
             return Err(Error::Conflict { version });
         }

@@ -247,7 +247,7 @@ impl FakeShard {
     fn build_tree(&self) -> (Forest, Root) {
         let leaves =
             self.chains.values().filter_map(|chain| chain.last()).map(|Record { header, .. }| {
-                let (sequence, byte_count) = (header.counter.commit.sequence, header.retained_bytes);
+                let (sequence, byte_count) = (header.counter.commit.sequence, header.compute_charge());
                 (
                     header.key.as_bytes(),
                     Leaf {

@@ -271,6 +271,7 @@ impl Core {
         self.balancer.handle_tick(context, &self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
+            LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
         }
         if context.has_elapsed(self.active_at, IDLE_TIMEOUT)
             && !context.poll_interval(&mut self.shards_ticked_at, IDLE_TICK_INTERVAL)

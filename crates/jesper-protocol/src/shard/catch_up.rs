@@ -16,7 +16,7 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     gossip::Gossip,
-    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
+    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
 };
 
 /// A gap is usually a commit that is still in transit.
@@ -35,7 +35,7 @@ const MAX_BUFFERED_COMMITS: usize = 1024;
 pub(super) struct CatchUp {
     /// Commits with verified signatures that do not yet continue the log.
     buffer: BTreeMap<Counter, Arc<Commit>>,
-    buffered_bytes: usize,
+    pub buffered_bytes: usize,
     /// A counter that a peer holds and this log lacks, with the time at which that was noticed.
     gap: Option<(Counter, Timestamp)>,
     fetch: Option<Fetch>,
@@ -60,9 +60,13 @@ impl CatchUp {
         self.fetch.as_ref().is_some_and(|fetch| fetch.next_page_index > 0)
     }
 
+    pub fn clear_buffer(&mut self) {
+        while self.pop_commit().is_some() {}
+    }
+
     fn pop_commit(&mut self) -> Option<Arc<Commit>> {
         let (_, commit) = self.buffer.pop_first()?;
-        self.buffered_bytes -= count_value_bytes(&commit);
+        self.buffered_bytes -= commit.count_bytes();
         Some(commit)
     }
 }
@@ -76,7 +80,7 @@ impl LocalShard {
 
     /// Postpones a fetch while large commits arrive. A gap's delay restarts if `commit` is the next one.
     pub(super) fn note_commit_arrival(&mut self, context: &mut Context, commit: &Commit) {
-        if count_value_bytes(commit) <= LARGE_COMMIT_BYTES {
+        if commit.count_bytes() <= LARGE_COMMIT_BYTES {
             return;
         }
         context.large_commit_times.insert(commit.head.signer.node, context.now);
@@ -93,7 +97,7 @@ impl LocalShard {
             return;
         }
         let catch_up = &mut self.catch_up;
-        catch_up.buffered_bytes += count_value_bytes(&commit);
+        catch_up.buffered_bytes += commit.count_bytes();
         catch_up.buffer.insert(commit.head.counter, commit);
         while catch_up.buffered_bytes > MAX_BUFFERED_BYTES || catch_up.buffer.len() > MAX_BUFFERED_COMMITS {
             catch_up.pop_commit();
@@ -292,7 +296,7 @@ impl LocalShard {
         target: TransferTarget,
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
-        if !context.ledger.has_space(page.byte_count() as u64) {
+        if !self.disk_space.has_space(context, page.byte_count() as u64) {
             return Err(Rejection::DiskFull.to_string());
         }
         // Each page restarts the timeout, so empty ones would keep the fetch, and with it a failover, open forever.

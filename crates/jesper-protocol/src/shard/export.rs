@@ -10,7 +10,7 @@ use super::{LocalShard, validation::opens_term};
 use crate::{
     SECOND,
     context::Context,
-    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget, count_value_bytes},
+    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
 };
 
 const MAX_EXPORT_COUNT: usize = 12;
@@ -196,7 +196,7 @@ impl LocalShard {
             } else {
                 Vec::new()
             };
-            byte_count += count_value_bytes(&commit);
+            byte_count += commit.count_bytes();
             commits.push((commit, path));
         }
         FetchReply::Tail { commits, omitted, anchor, certified: self.get_certified(context).cloned() }

@@ -8,9 +8,9 @@ use crate::{MILLISECOND, context::Context};
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 
-#[derive(Default)]
 pub(super) struct DiskSpace {
-    /// The value bytes of the last commit that this replica tried to replay.
+    owner: LabId,
+    /// The size of the last commit that this replica tried to replay.
     needed_bytes: u64,
     /// True while this replica replays commits that the shard cannot certify without it.
     pub may_use_reserve: bool,
@@ -18,17 +18,26 @@ pub(super) struct DiskSpace {
 }
 
 impl DiskSpace {
-    /// Returns whether a commit with `byte_count` value bytes may be replayed.
+    pub fn new(owner: LabId) -> Self {
+        Self { owner, needed_bytes: 0, may_use_reserve: false, probed_at: 0 }
+    }
+
+    /// Returns whether a commit of `byte_count` bytes may be replayed.
     pub fn admit_commit(&mut self, context: &Context, byte_count: u64) -> bool {
-        if byte_count == 0 {
-            return true;
-        }
         self.needed_bytes = byte_count;
-        !self.is_full(context) || self.may_use_reserve && context.ledger.has_reserve_space(byte_count)
+        !self.is_full(context)
+            || self.may_use_reserve
+                && context.ledger.has_reserve_space(byte_count)
+                && context.owner_loads.has_reserve(&self.owner)
     }
 
     pub fn is_full(&self, context: &Context) -> bool {
-        !context.ledger.has_space(self.needed_bytes)
+        !self.has_space(context, self.needed_bytes)
+    }
+
+    /// Returns whether `byte_count` bytes fit on the disk, and the owner is within its limit on this node.
+    pub fn has_space(&self, context: &Context, byte_count: u64) -> bool {
+        context.ledger.has_space(byte_count) && !context.owner_loads.is_past_limit(&self.owner)
     }
 }
 

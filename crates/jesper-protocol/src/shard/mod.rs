@@ -13,6 +13,7 @@ mod full_disk;
 mod leadership;
 mod pacing;
 mod placement;
+mod quota;
 mod reads;
 mod reconfiguration;
 mod replica;
@@ -78,7 +79,7 @@ impl LocalShard {
             tail: Tail::default(),
             comparison: Comparison::new(context.now),
             catch_up: CatchUp::default(),
-            disk_space: Default::default(),
+            disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
             exports: Exports::default(),
             waiting_reads: Vec::new(),
             history_cursors: Vec::new(),

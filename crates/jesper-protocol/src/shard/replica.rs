@@ -16,17 +16,14 @@ use crate::{
     SECOND,
     context::{Context, Statement},
     gossip::Gossip,
-    message::{CertificateNotice, ShardMessage, count_value_bytes},
+    message::{CertificateNotice, ShardMessage},
     unlogged_heads::HeadSource,
 };
 
 /// Verifying a certificate costs more than replaying a small commit, so the tail settles in batches.
 const SETTLE_INTERVAL: u64 = 10 * SECOND;
 const SETTLE_COMMIT_COUNT: u64 = 64;
-const SETTLE_BYTES: usize = 1 << 20;
-/// Bounds the memory that an owner who never sends certificates can occupy.
-const MAX_TAIL_LENGTH: u64 = 1024;
-const MAX_TAIL_BYTES: usize = 128 << 20;
+const SETTLE_BYTES: u64 = 2 << 20;
 const SIZE_REPORT_INTERVAL: u64 = SECOND;
 
 #[derive(Default)]
@@ -42,7 +39,6 @@ pub(super) struct Tail {
     pub has_hot_reads: bool,
     /// The last commit that opens a term or removes values. It settles without waiting for [`SETTLE_INTERVAL`].
     urgent_sequence: Option<u64>,
-    unsettled_bytes: usize,
     settled_at: Timestamp,
     size_reported_at: Timestamp,
 }
@@ -152,27 +148,7 @@ impl LocalShard {
         {
             return Err(Rejection::TooManyAbandonedCommits);
         }
-        let byte_count = count_value_bytes(commit);
-        if !self.disk_space.admit_commit(context, byte_count as u64) {
-            return Err(Rejection::DiskFull);
-        }
-        // An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
-        let tolerance = self.get_quota(context) / 10 + context.membership.limits().split_byte_count;
-        if !self.catch_up.is_fetching()
-            && commit
-                .body
-                .mutations()
-                .iter()
-                .any(|mutation| self.exceeds_quota(context, gossip, mutation, tolerance))
-        {
-            return Err(Rejection::OverQuota);
-        }
-        let tail_length = self.get_state(context).next_sequence() - self.get_settled_length(context);
-        if (tail_length >= MAX_TAIL_LENGTH || self.tail.unsettled_bytes >= MAX_TAIL_BYTES)
-            && !opens_term(commit)
-        {
-            return Err(VerifyError::InvalidRecord("too many commits lack a certificate").into());
-        }
+        self.admit_commit(context, gossip, commit)?;
         if counter.sequence < self.get_state(context).next_sequence() {
             if counter.sequence < self.get_settled_length(context) {
                 return Err(Rejection::Conflict);
@@ -186,7 +162,6 @@ impl LocalShard {
         self.cancel_import(context);
         context.ledger.append_commit(commit)?;
         context.counters.replayed_commits += 1;
-        self.tail.unsettled_bytes += byte_count;
         let is_removal =
             |mutation: &Mutation| matches!(mutation.operation, Operation::Purge | Operation::Expire { .. });
         if opens_term(commit) || commit.body.mutations().iter().any(is_removal) {
@@ -266,7 +241,7 @@ impl LocalShard {
             return self.accept_certificate(context, &certified);
         }
         self.tail.certified = Some(certified);
-        if self.tail.unsettled_bytes >= SETTLE_BYTES
+        if self.get_state(context).tail_bytes() >= SETTLE_BYTES
             || notice.counter.sequence >= self.get_settled_length(context) + SETTLE_COMMIT_COUNT
         {
             self.settle_tail(context);
@@ -292,7 +267,7 @@ impl LocalShard {
         if !certified.head.is_sealed() {
             self.cancel_import(context);
             self.tail.certified.take_if(|known| known.head.counter.sequence <= sequence);
-            (self.tail.unsettled_bytes, self.tail.settled_at) = (0, context.now);
+            self.tail.settled_at = context.now;
             return context.ledger.settle(&self.shard.id, certified);
         }
         for commit in
@@ -356,9 +331,10 @@ impl LocalShard {
         let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
         if is_member
             && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL)
-            && let Some(certified) = self.get_certified(context)
+            // With an unverified certificate, the owner could make directory nodes reject every size.
+            && let Some(settled) = self.get_state(context).settled().filter(|_| self.has_base(context))
         {
-            gossip.report_shard_size(context, &self.shard, certified);
+            gossip.report_shard_size(context, &self.shard, settled);
         }
     }
 

@@ -5,13 +5,11 @@ use jesper_types::{
     *,
 };
 
-use super::LocalShard;
-use crate::{context::Context, gossip::Gossip};
+use super::{LocalShard, write_queue::MAX_COMMIT_MUTATIONS};
+use crate::context::Context;
 
 /// The replicas that must support a term start or approve a seal.
 pub(super) const REPLICA_MAJORITY: usize = 3;
-/// Bytes above its quota up to which an owner can still save work receipts.
-const RECEIPT_RESERVE_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Rejection {
@@ -54,6 +52,10 @@ impl LocalShard {
             return Err(VerifyError::InvalidSeal("only a forced seal may replace the base").into());
         }
         match &commit.body {
+            // No key's charge would cover an empty commit, and a header can be 200 times as large as its mutation.
+            CommitBody::Write(mutations) if !(1..=MAX_COMMIT_MUTATIONS).contains(&mutations.len()) => {
+                Err(VerifyError::InvalidRecord("the commit has no mutations or too many").into())
+            }
             CommitBody::Write(mutations) => {
                 mutations.iter().try_for_each(|mutation| self.validate_work_receipt(context, mutation))
             }
@@ -107,30 +109,6 @@ impl LocalShard {
         )
         .map(drop)
         .map_err(|error| Rejection::InvalidWorkReceipt(error.to_string()))
-    }
-
-    /// Returns whether `mutation` adds bytes to an owner that is more than `tolerance` above its quota.
-    pub(super) fn exceeds_quota(
-        &self,
-        context: &Context,
-        gossip: &Gossip,
-        mutation: &Mutation,
-        tolerance: u64,
-    ) -> bool {
-        let excess = gossip
-            .get_usage(&self.descriptor().owner)
-            .checked_sub(self.get_quota(context).saturating_add(tolerance));
-        matches!(mutation.operation, Operation::Put { .. })
-            && excess.is_some_and(|excess| match mutation.key.namespace() {
-                RECEIPTS_NAMESPACE => excess >= RECEIPT_RESERVE_BYTES,
-                // An empty marker aborts an upload, which must precede the removal of its chunks.
-                jesper_types::UPLOADS_NAMESPACE => !mutation.value().is_empty(),
-                _ => true,
-            })
-    }
-
-    pub(super) fn get_quota(&self, context: &Context) -> u64 {
-        context.membership.get_storage_quota(context.get_tier(&self.descriptor().owner))
     }
 
     /// Checks that `commit` continues the term of `previous`, or validly opens a later one.

@@ -15,9 +15,9 @@ use super::{LocalShard, retries::ChainSearch};
 use crate::{SECOND, context::Context, gossip::Gossip};
 
 const MAX_QUEUE_LENGTH: usize = 8192;
-/// The limit for a node's queued and uncertified values.
+/// The limit for a node's queued and uncertified writes.
 const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
-const MAX_COMMIT_MUTATIONS: usize = 1024;
+pub(super) const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
 const NO_QUORUM_TIMEOUT: u64 = 3 * SECOND;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
@@ -31,6 +31,8 @@ struct QueuedWrite {
     token: u64,
     mutation: Mutation,
     condition: Condition,
+    /// The answer if the write turns out to raise its key's charge.
+    growth_refusal: Option<Box<Refusal>>,
     received_at: Timestamp,
 }
 
@@ -48,7 +50,7 @@ impl WriteQueue {
             || self
                 .0
                 .front()
-                .is_some_and(|write| write.mutation.value().len() * self.0.len() >= MAX_COMMIT_BYTES / 2)
+                .is_some_and(|write| write.mutation.count_bytes() * self.0.len() >= MAX_COMMIT_BYTES / 2)
     }
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
@@ -58,7 +60,7 @@ impl WriteQueue {
     }
 
     fn pop_write(&mut self, context: &mut Context) -> Option<QueuedWrite> {
-        self.0.pop_front().inspect(|write| context.pending_write_bytes -= write.mutation.value().len())
+        self.0.pop_front().inspect(|write| context.pending_write_bytes -= write.mutation.count_bytes())
     }
 }
 
@@ -73,7 +75,7 @@ impl LocalShard {
     ) -> Result<(), Refusal> {
         let WriteRequest { key, operation, request_id, condition, .. } = request;
         let mutation = Mutation { key, operation, author, request_id };
-        let byte_count = mutation.value().len();
+        let byte_count = mutation.count_bytes();
         if !self.descriptor().range.contains(mutation.key.as_bytes()) {
             return Err(Refusal::Invalid("the key lies outside the shard".into()));
         }
@@ -91,23 +93,19 @@ impl LocalShard {
         {
             return Err(Refusal::Overloaded { retry_after_ms: 100 });
         }
-        if byte_count > 0 && !context.ledger.has_space((context.pending_write_bytes + byte_count) as u64) {
-            return Err(Refusal::DiskFull);
-        }
-        if byte_count > 0 {
-            self.check_replica_space(context)?;
-        }
-        if self.exceeds_quota(context, gossip, &mutation, 0) {
-            let owner = self.descriptor().owner;
-            let (usage, quota, tier) =
-                (gossip.get_usage(&owner), self.get_quota(context), context.get_tier(&owner));
-            return Err(Refusal::QuotaExceeded(format!(
-                "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge data or earn the next tier"
-            )));
-        }
+        let growth_refusal = match self.check_growth(context, gossip, &mutation) {
+            Err(refusal) if !mutation.value().is_empty() => return Err(refusal),
+            result => result.err().map(Box::new),
+        };
         context.pending_write_bytes += byte_count;
         self.write_load.record_write(context, mutation.key.as_bytes());
-        self.queue.0.push_back(QueuedWrite { token, mutation, condition, received_at: context.now });
+        self.queue.0.push_back(QueuedWrite {
+            token,
+            mutation,
+            condition,
+            growth_refusal,
+            received_at: context.now,
+        });
         Ok(())
     }
 
@@ -136,7 +134,8 @@ impl LocalShard {
                 .as_ref()
                 .is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
-            let is_conditional = is_write_once || write.condition != Condition::Always;
+            let is_conditional =
+                is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
             let response =
                 if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
                     Some(Response::Refused(Refusal::OutcomeUnknown(
@@ -167,7 +166,7 @@ impl LocalShard {
             }
             key_hashes.insert(key_hash);
             request_ids.insert(mutation.request_id);
-            byte_count += mutation.value().len();
+            byte_count += mutation.count_bytes();
             tokens.push(write.token);
             mutations.push(write.mutation);
         }
@@ -175,7 +174,7 @@ impl LocalShard {
             writer.recent_requests.chain_search = search;
         }
         for write in deferred.into_iter().rev() {
-            context.pending_write_bytes += write.mutation.value().len();
+            context.pending_write_bytes += write.mutation.count_bytes();
             self.queue.0.push_front(write);
         }
         (tokens, mutations)
@@ -237,6 +236,11 @@ impl LocalShard {
         }
         if let Some(version) = conflict {
             return Ok(Some(Response::Conflict { version }));
+        }
+        if let Some(refusal) = &write.growth_refusal
+            && self.measure_growth(context, std::slice::from_ref(mutation))? > 0
+        {
+            return Ok(Some(Response::Refused(Refusal::clone(refusal))));
         }
         Ok(self
             .validate_work_receipt(context, mutation)

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
-    message::{CertificateNotice, ShardMessage, count_value_bytes},
+    message::{CertificateNotice, ShardMessage},
 };
 
 const MAX_PIPELINE_LENGTH: usize = 16;
@@ -169,7 +169,7 @@ impl LocalShard {
         let learners = self.list_learners();
         let writer = self.writer.as_mut().expect("a staged commit is published before any other input");
         let certificate = writer.unsent_certificate.take().map(|(notice, _)| notice);
-        let (byte_count, head_hash) = (count_value_bytes(&commit), commit.head.compute_hash());
+        let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
         writer.pipeline.push_back(PendingCommit {
             commit,

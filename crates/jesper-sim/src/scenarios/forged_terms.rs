@@ -22,7 +22,7 @@ use crate::{
 pub(super) struct ScriptedOwner {
     node_index: usize,
     pub last_head: Signed<Head>,
-    term: Term,
+    pub term: Term,
     pub inbox: Rc<RefCell<Vec<(usize, ShardMessage)>>>,
 }
 
@@ -196,7 +196,7 @@ impl ScriptedOwner {
         simulation.send_packet(Packet { source, destination, payload });
     }
 
-    fn collect_promises(
+    pub fn collect_promises(
         &self,
         simulation: &mut Simulation,
         replicas: &[usize],

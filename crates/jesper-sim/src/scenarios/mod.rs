@@ -11,6 +11,7 @@ mod losses;
 mod obstruction;
 mod overload;
 mod quorums;
+mod quotas;
 mod seals;
 mod transfers;
 mod unlogged_heads;
@@ -35,6 +36,7 @@ use crate::{
 pub struct Scenario {
     pub name: &'static str,
     script: fn(&mut Simulation, Roles) -> CheckResult,
+    config_changes: &'static [fn(&mut Config)],
 }
 
 /// The node indexes of the members of lab 0's first shard.
@@ -46,7 +48,9 @@ struct Roles {
 }
 
 macro_rules! list_scenarios {
-    ($($module:ident::$script:ident,)+) => { &[$(Scenario { name: stringify!($script), script: $module::$script }),+] };
+    ($($module:ident::$script:ident $(after $change:ident)?,)+) => {
+        &[$(Scenario { name: stringify!($script), script: $module::$script, config_changes: &[$($module::$change)?] }),+]
+    };
 }
 
 pub const SCENARIOS: &[Scenario] = list_scenarios![
@@ -68,6 +72,15 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     disks::fill_replica_disks,
     disks::fill_all_disks_under_load,
     disks::lose_all_owner_disks,
+    quotas::exceed_quota_with_tombstones after set_small_quota,
+    quotas::exceed_quota_with_upload_markers after set_small_quota,
+    quotas::hide_size_with_invalid_certificates after set_small_quota,
+    quotas::send_empty_commit,
+    quotas::send_too_many_mutations,
+    quotas::certify_only_oldest_commits,
+    quotas::pad_uncertified_term_starts,
+    quotas::start_terms_without_end after set_small_quota,
+    quotas::remove_records_far_above_quota after set_small_quota,
     seals::fail_over_after_uncertified_seal,
     seals::restart_signer_in_successor,
     seals::certify_seal_in_two_terms,
@@ -114,7 +127,9 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
 
 impl Scenario {
     pub fn run(&self, seed: u64, options: Options) -> CheckResult<Statistics> {
-        run_simulation(Config::new_fault_free(seed), options, |simulation| {
+        let mut config = Config::new_fault_free(seed);
+        self.config_changes.iter().for_each(|change_config| change_config(&mut config));
+        run_simulation(config, options, |simulation| {
             let descriptor = &simulation
                 .membership
                 .get_lab(&simulation.pool.labs[0].id)

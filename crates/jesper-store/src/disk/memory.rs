@@ -9,10 +9,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile, FileInfo};
-
-/// The unit that a power loss keeps or loses whole.
-const SECTOR_BYTES: usize = 512;
+use super::{Disk, DiskFile, FileInfo, SECTOR_BYTES};
 
 /// Clones are handles to the same disk; [`MemoryDisk::copy_disk`] makes an independent one.
 #[derive(Clone)]
@@ -274,7 +271,13 @@ impl DiskFile for MemoryFile {
         let available_bytes = self.disk.get_available_bytes()? as usize;
         let mut inode = self.inode.lock();
         let start = offset as usize;
-        let end = (start + bytes.len()).min(inode.bytes.len().saturating_add(available_bytes));
+        let max_end = inode.bytes.len().saturating_add(available_bytes);
+        // A file system allocates whole blocks, so a write that finds it full ends at a sector boundary.
+        let end = if start + bytes.len() <= max_end {
+            start + bytes.len()
+        } else {
+            max_end - max_end % SECTOR_BYTES
+        };
         if start < end {
             inode.save_sectors(start..end);
             if inode.bytes.len() < end {
@@ -300,6 +303,10 @@ impl DiskFile for MemoryFile {
     fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
         let available_bytes = self.disk.get_available_bytes()?;
         let bytes = &mut self.inode.lock().bytes;
+        assert!(
+            offsets.start <= bytes.len() as u64,
+            "{offsets:?} leaves a hole, which a full disk cannot fill"
+        );
         if offsets.end.saturating_sub(bytes.len() as u64) > available_bytes {
             return Err(ErrorKind::StorageFull.into());
         }

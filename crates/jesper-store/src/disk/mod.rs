@@ -13,6 +13,9 @@ use std::sync::Arc;
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 
+/// The unit that a power loss keeps or loses whole.
+pub(crate) const SECTOR_BYTES: usize = 512;
+
 pub trait Disk: Send + Sync {
     /// Lists the files, sorted by name.
     fn list_files(&self) -> io::Result<Vec<FileInfo>>;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{CertifiedHead, Descriptor, Receipt, ShardId};
 
-use super::Ledger;
+use super::encoding::{encode_put_commit, is_put_commit};
 use super::import::ImportedState;
 use super::shard::{ShardState, TailCommit};
+use super::{Ledger, RecordLocation};
 use crate::log::frame::append_encoded;
 use crate::log::{EntryKind, Extent};
 
@@ -64,10 +65,21 @@ pub(super) enum Event {
 impl Ledger {
     /// Logs and applies `event`.
     pub(super) fn record_event(&mut self, event: Event) {
-        // An appended commit is independent of the settled head, and smaller than a certificate.
-        if !matches!(event, Event::AppendCommit(_)) {
-            self.log_settles();
+        self.log_settles();
+        self.log_event(&event);
+        self.apply_event(event);
+    }
+
+    /// Logs and applies `commit`, directly after its records. It is independent of the settled head.
+    pub(super) fn record_commit(&mut self, commit: TailCommit, only_record: Option<RecordLocation>) {
+        let shard = self.state.get_shard_mut(&commit.head.shard);
+        if let Some(previous) = shard.last_head().filter(|previous| is_put_commit(&commit, previous)) {
+            self.log.append_entry(EntryKind::PutCommit, |buffer| {
+                encode_put_commit(buffer, &commit, previous, only_record)
+            });
+            return shard.push_commit(commit);
         }
+        let event = Event::AppendCommit(commit);
         self.log_event(&event);
         self.apply_event(event);
     }

@@ -1,6 +1,6 @@
 //! A shard's Merkle log of head hashes, of which only the recent part is in memory.
 //!
-//! Each older block of 256 hashes is one segment log entry that also holds the block's inner nodes.
+//! Each older block of 256 hashes is one segment log entry that also holds the block's upper nodes.
 //! Memory keeps the blocks' roots, so the log root needs no disk read, and a path at most one.
 
 use std::collections::VecDeque;
@@ -16,8 +16,10 @@ use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog};
 
 const BLOCK_HEIGHT: u32 = 8;
 const BLOCK_LEAF_COUNT: u64 = 1 << BLOCK_HEIGHT;
-/// A block stores its nodes level by level from the leaves, without its root.
-const BLOCK_BYTES: usize = (2 * BLOCK_LEAF_COUNT as usize - 2) * size_of::<Hash>();
+/// Lower inner nodes are computed from the leaves when a path needs them, which nearly halves a block.
+const MIN_STORED_HEIGHT: u32 = 4;
+/// A block stores its leaves, and then its nodes level by level, without its root.
+const BLOCK_BYTES: usize = find_level_start(BLOCK_HEIGHT) * size_of::<Hash>();
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct HeadLog {
@@ -75,7 +77,7 @@ impl HeadLog {
     /// Pass the returned location to `evict_block`.
     pub fn write_block(&self, log: &mut SegmentLog, settled_sequence: u64) -> Option<u64> {
         let write_nodes = |buffer: &mut Vec<u8>| {
-            for height in 0..BLOCK_HEIGHT {
+            for height in std::iter::once(0).chain(MIN_STORED_HEIGHT..BLOCK_HEIGHT) {
                 for index in 0..BLOCK_LEAF_COUNT >> height {
                     buffer.extend_from_slice(&self.recent[0].0.get_node(height, index));
                 }
@@ -152,11 +154,21 @@ impl HeadLogReader<'_> {
             Some((cached_location, block)) if cached_location == location => block,
             _ => self.log.read_entry(location, EntryKind::HeadBlock, BLOCK_BYTES)?,
         };
-        let level_start = 2 * (BLOCK_LEAF_COUNT - (BLOCK_LEAF_COUNT >> height));
-        let hash = block.as_chunks().0[(level_start + ((start % BLOCK_LEAF_COUNT) >> height)) as usize];
+        let (hashes, leaf_index) = (block.as_chunks().0, (start % BLOCK_LEAF_COUNT) as usize);
+        let hash = if height < MIN_STORED_HEIGHT {
+            PerfectSubtrees::from_iter(hashes[leaf_index..][..1 << height].iter().copied())
+                .get_node(height, 0)
+        } else {
+            hashes[find_level_start(height) + (leaf_index >> height)]
+        };
         self.block = Some((location, block));
         Ok(hash)
     }
+}
+
+/// Returns the index in a block of the first node of `height`, which is at least [`MIN_STORED_HEIGHT`].
+const fn find_level_start(height: u32) -> usize {
+    (BLOCK_LEAF_COUNT + 2 * ((BLOCK_LEAF_COUNT >> MIN_STORED_HEIGHT) - (BLOCK_LEAF_COUNT >> height))) as usize
 }
 
 fn serialize_leaves(subtrees: &PerfectSubtrees, writer: &mut impl io::Write) -> io::Result<()> {

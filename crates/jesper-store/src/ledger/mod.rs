@@ -9,6 +9,7 @@
 mod archive;
 mod background;
 mod checkpoint;
+mod encoding;
 mod event;
 mod export;
 mod head_log;

@@ -5,7 +5,8 @@ use jesper_tree::{Hash, Leaf};
 use jesper_types::RecordHeader;
 
 use super::Ledger;
-use crate::log::frame::{append_encoded, decode_payload};
+use super::encoding::{decode_record, encode_record};
+use crate::log::frame::decode_payload;
 use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_corrupt_entry};
 use crate::{ReadError, StoreError};
 
@@ -105,11 +106,9 @@ impl Ledger {
     }
 
     pub(super) fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
-        let (header, previous, value_location): (RecordHeader, Option<u64>, _) =
-            borsh::from_slice(payload).ok()?;
-        let previous = previous.or_else(|| self.state.deferred_links.get(&location).copied());
-        let extent = location..location + (FRAME_HEADER_BYTES + payload.len()) as u64;
-        Some(StoredRecord { header, previous, value_location, extent })
+        let mut record = decode_record(location, payload)?;
+        record.previous = record.previous.or_else(|| self.state.deferred_links.get(&location).copied());
+        Some(record)
     }
 }
 
@@ -125,11 +124,14 @@ pub(super) fn append_record(
     previous: Option<RecordLocation>,
     value_location: Option<u64>,
 ) -> RecordLocation {
-    log.append_entry(EntryKind::Record, |buffer| append_encoded(buffer, &(header, previous, value_location)))
-        .start
+    let location = log.prepare_entry();
+    log.append_entry(EntryKind::Record, |buffer| {
+        encode_record(buffer, location, header, [previous, value_location])
+    });
+    location
 }
 
 pub(super) fn create_leaf(header: &RecordHeader, digest: Hash, location: RecordLocation) -> Leaf {
     let sequence = header.counter.commit.sequence;
-    Leaf { digest, sequence, byte_count: header.retained_bytes, is_live: header.is_live, location }
+    Leaf { digest, sequence, byte_count: header.compute_charge(), is_live: header.is_live, location }
 }

@@ -13,14 +13,15 @@ use super::background::Background;
 use super::checkpoint::load_checkpoint;
 use super::event::Event;
 use super::record::create_leaf;
-
 use super::{DurableState, Ledger, StoredRecord};
-use crate::log::identity::read_identity;
-use crate::log::{ReplayCursor, SegmentLog, describe_corrupt_entry, format_disk};
+use crate::log::identity::{ROLLBACK_FILE, read_identity};
+use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_corrupt_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
 const MAX_PENDING_LEAVES: usize = 1 << 17;
 const HASHED_BATCH_SIZE: usize = 256;
+/// Incarnations are timestamps. The random step keeps two copies of a directory from taking the same one.
+const MAX_INCARNATION_STEP: u64 = 1_000_000;
 
 /// The leaves that replayed events have settled and that the trees still lack.
 #[derive(Default)]
@@ -47,7 +48,8 @@ impl Ledger {
         Self::open(disk, config)
     }
 
-    /// Recovers the ledger on `disk`. All recovered state is durable.
+    /// Recovers the ledger on `disk`. All recovered state is durable. If the last batch is damaged, the ledger
+    /// keeps the rest under a new incarnation.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
         let identity = read_identity(&*disk)?;
         let initial_state = DurableState { incarnation: identity.incarnation, ..Default::default() };
@@ -57,7 +59,7 @@ impl Ledger {
             initial_state,
             Default::default(),
         ));
-        let mut log = SegmentLog::open(disk, config, checkpoint.position)?;
+        let mut log = SegmentLog::open(disk.clone(), config, checkpoint.position)?;
         garbage.into_iter().for_each(|garbage| log.release_garbage(garbage));
         let mut ledger = Self {
             log,
@@ -75,14 +77,34 @@ impl Ledger {
         ledger.rebuild_tails()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));
+        if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
+            ledger.replace_incarnation(&*disk)?;
+        }
         Ok(ledger)
+    }
+
+    /// The node may have signed for entries that the log has lost, so it must not vote under its incarnation again.
+    fn replace_incarnation(&mut self, disk: &dyn Disk) -> Result<(), StoreError> {
+        let step = 1 + disk.generate_salt() % MAX_INCARNATION_STEP;
+        self.set_incarnation(self.incarnation().saturating_add(step));
+        let batch = self.take_write_batch().expect("no batch is in flight");
+        self.finish_write_batch(batch.execute())?;
+        // On a full disk the file stays, and the next start repeats this.
+        if self.durable_position() == self.appended_position() {
+            disk.remove_file(ROLLBACK_FILE)?;
+            disk.sync_directory()?;
+        }
+        Ok(())
     }
 
     fn replay_events(&mut self, mut position: u64) -> Result<(), StoreError> {
         let mut cursor = ReplayCursor::new(position);
         let mut pending = PendingLeaves::default();
-        while let Some((extent, payload)) = cursor.read_next(&mut self.log)? {
-            let mut event = borsh::from_slice(payload).map_err(|_| describe_corrupt_entry(extent.start))?;
+        while let Some((extent, kind, payload)) = cursor.read_next(&mut self.log)? {
+            let mut event = match kind {
+                EntryKind::PutCommit => Event::AppendCommit(self.decode_put_commit(extent.start, payload)?),
+                _ => borsh::from_slice(payload).map_err(|_| describe_corrupt_entry(extent.start))?,
+            };
             self.collect_leaves(&mut event, &mut pending)?;
             self.apply_event(event);
             position = extent.end;

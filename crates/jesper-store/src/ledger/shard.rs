@@ -18,6 +18,7 @@ pub struct ShardState {
     #[borsh(skip)]
     pub(super) settled_root: Root,
     pub(super) tail: VecDeque<TailCommit>,
+    pub(super) tail_bytes: u64,
     pub(super) head_log: HeadLog,
     pub(super) term_heads: Vec<Signed<Head>>,
 }
@@ -32,6 +33,8 @@ pub(super) struct TailCommit {
     pub records: Extent,
     /// The records of the purges and expiries.
     pub removal_locations: Vec<u64>,
+    /// The commit's size in the log and in memory, where each mutation copies a path of the tree.
+    pub byte_count: u64,
     #[borsh(skip)]
     pub root: Root,
 }
@@ -70,6 +73,11 @@ impl ShardState {
         self.get_tail_commit(sequence).map(|commit| &commit.head)
     }
 
+    /// Returns about the disk space and memory that the tail takes.
+    pub fn tail_bytes(&self) -> u64 {
+        self.tail_bytes
+    }
+
     /// The last head of each term in the log, tail included, in ascending order.
     pub fn term_heads(&self) -> &[Signed<Head>] {
         &self.term_heads
@@ -82,6 +90,7 @@ impl ShardState {
             settled: None,
             settled_root: Root::EMPTY,
             tail: VecDeque::new(),
+            tail_bytes: 0,
             head_log: HeadLog::default(),
             term_heads: Vec::new(),
         }
@@ -103,6 +112,7 @@ impl ShardState {
     pub(super) fn push_commit(&mut self, commit: TailCommit) {
         self.head_log.push(commit.head.compute_hash());
         set_last_head(&mut self.term_heads, &commit.head);
+        self.tail_bytes += commit.byte_count;
         self.tail.push_back(commit);
     }
 
@@ -110,6 +120,7 @@ impl ShardState {
     pub(super) fn split_tail(&mut self, next_sequence: u64) -> VecDeque<TailCommit> {
         let next_sequence = next_sequence.clamp(self.get_tail_start(), self.next_sequence());
         let removed = self.tail.split_off((next_sequence - self.get_tail_start()) as usize);
+        self.tail_bytes -= removed.iter().map(|commit| commit.byte_count).sum::<u64>();
         self.head_log.truncate(next_sequence);
         self.term_heads.retain(|head| head.counter.sequence < next_sequence);
         let settled_head = self.settled.as_ref().map(|settled| &settled.head);

@@ -13,6 +13,9 @@ use super::stage::{PerMutation, Predecessor};
 use super::{Ledger, StagedCommit, StoredRecord};
 use crate::CommitError;
 
+/// The tree nodes that one mutation of a large commit copies.
+const TREE_PATH_BYTES: usize = 768;
+
 /// The records of one commit.
 pub struct AppliedBatch {
     pub headers: Vec<RecordHeader>,
@@ -68,14 +71,13 @@ impl Ledger {
             control => StoredBody::Control(Box::new(control.clone())),
         };
         let head = commit.head.clone();
-        self.record_event(Event::AppendCommit(TailCommit {
-            head,
-            body,
-            values,
-            records,
-            removal_locations,
-            root,
-        }));
+        let memory_bytes = commit.count_bytes() - value_bytes + mutations.len() * TREE_PATH_BYTES;
+        let byte_count = records.end - values.start + memory_bytes as u64;
+        let only_record = (locations.len() == 1).then(|| locations[0]);
+        self.record_commit(
+            TailCommit { head, body, values, records, removal_locations, byte_count, root },
+            only_record,
+        );
         batch
     }
 
@@ -147,6 +149,7 @@ impl Ledger {
         let sequence = certified.head.counter.sequence;
         for commit in shard.tail.drain(..=(sequence - shard.get_tail_start()) as usize) {
             self.forest.release(std::mem::replace(&mut shard.settled_root, commit.root));
+            shard.tail_bytes -= commit.byte_count;
             if !shard.keeps_values {
                 self.log.free_extent(commit.values);
             }

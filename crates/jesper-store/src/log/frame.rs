@@ -31,6 +31,14 @@ pub enum EntryKind {
     HeadBlock = 6,
     /// An entry of the archive, which is never freed.
     Archived = 7,
+    /// The most frequent event, in a shorter encoding.
+    PutCommit = 8,
+}
+
+impl EntryKind {
+    pub(super) fn is_event(self) -> bool {
+        matches!(self, Self::Event | Self::PutCommit)
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

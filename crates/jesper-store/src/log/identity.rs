@@ -13,6 +13,8 @@ pub const FORMAT_VERSION: u32 = 1;
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint";
 /// An empty file that records damage found while the node ran.
 pub(super) const DAMAGE_FILE: &str = "damaged";
+/// An empty file that records the loss of possibly synced entries, until a new incarnation is durable.
+pub(crate) const ROLLBACK_FILE: &str = "rollback";
 const IDENTITY_FILE: &str = "identity";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -31,7 +33,8 @@ pub fn format_disk(disk: &dyn Disk, incarnation: u64) -> Result<(), StoreError> 
     // The identity goes first, so that an interrupted format leaves an empty store and not a partial one.
     remove_files(|name| name == IDENTITY_FILE)?;
     remove_files(|name| {
-        [CHECKPOINT_FILE, DAMAGE_FILE, TEMPORARY_FILE].contains(&name) || SegmentName::parse(name).is_some()
+        [CHECKPOINT_FILE, DAMAGE_FILE, ROLLBACK_FILE, TEMPORARY_FILE].contains(&name)
+            || SegmentName::parse(name).is_some()
     })?;
     let mut bytes = encode_file_part(&FORMAT_VERSION, 0);
     bytes.extend(encode_file_part(&Identity { incarnation, salt: disk.generate_salt() }, bytes.len() as u64));

@@ -15,6 +15,7 @@ mod read;
 mod recovery;
 mod segment;
 mod space;
+mod torn_tail;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -87,7 +88,7 @@ impl SegmentLog {
         let location = self.prepare_entry();
         frame::append_frame(&mut self.buffer, location, kind, write_payload);
         let extent = location..self.appended_position();
-        if kind == EntryKind::Event {
+        if kind.is_event() {
             self.free_extent(extent.clone());
         }
         extent

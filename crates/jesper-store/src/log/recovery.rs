@@ -1,19 +1,16 @@
 //! Opening the log after a shutdown or a crash, and replaying its entries.
-//!
-//! Only entries after the last sync marker can be torn, and they are cut off at the first invalid one.
-//! An invalid entry before that marker had been synced, so it is damage. A power loss can also drop the
-//! marker of a synced batch, so an entry after the marker that has one flipped bit is repaired and kept.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::append::{ActiveFile, write_sync_marker};
-use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, repair_flipped_bit};
-use super::identity::{DAMAGE_FILE, read_identity};
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
+use super::identity::{DAMAGE_FILE, ROLLBACK_FILE, read_identity};
 use super::operation::TEMPORARY_FILE;
 use super::read::describe_corrupt_entry;
 use super::segment::{Extent, Segment, SegmentName};
 use super::space::RESERVE_FILE;
+use super::torn_tail::{TailScan, scan_tail};
 use super::{FileOperation, OperationStatus, SegmentLog};
 use crate::{Disk, FileInfo, StoreConfig, StoreError};
 
@@ -72,7 +69,12 @@ impl SegmentLog {
         let scan_start = start.max(synced_position);
         let mut bytes = vec![0; (segment.end - scan_start) as usize];
         file.read_at(&mut bytes, scan_start - start)?;
-        let (end_offset, repaired_offsets) = scan_tail(&mut bytes, scan_start, self.identity.salt);
+        let TailScan { end_offset, repaired_offsets, is_damaged } =
+            scan_tail(&mut bytes, scan_start, scan_start - start, self.identity.salt);
+        if is_damaged {
+            self.disk.create_file(ROLLBACK_FILE)?;
+            self.disk.sync_directory()?;
+        }
         for offset in repaired_offsets {
             file.write_at(&bytes[offset..=offset], scan_start - start + offset as u64)?;
         }
@@ -87,6 +89,8 @@ impl SegmentLog {
     }
 }
 
+type ReplayedEvent<'a> = (Extent, EntryKind, &'a [u8]);
+
 /// Iterates over the events from a position to the end of the log.
 pub struct ReplayCursor {
     position: u64,
@@ -99,21 +103,21 @@ impl ReplayCursor {
         Self { position, block: Vec::new(), block_start: position }
     }
 
-    /// Returns the next event's extent and payload. Frees events and sync markers, as appending them did.
-    pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<(Extent, &[u8])>, StoreError> {
+    /// Returns the next event's extent, kind and payload. Frees events and sync markers, as appending them did.
+    pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<ReplayedEvent<'_>>, StoreError> {
         while self.position < log.durable_position {
             let location = self.position;
             let header = FrameHeader::decode(self.load_bytes(log, location, FRAME_HEADER_BYTES)?, location)
                 .ok_or_else(|| describe_corrupt_entry(location))?;
             self.position += header.get_frame_length() as u64;
             let extent = location..self.position;
-            if matches!(header.kind, EntryKind::SyncMarker | EntryKind::Event) {
+            if header.kind == EntryKind::SyncMarker || header.kind.is_event() {
                 log.free_extent(extent.clone());
             }
-            if header.kind == EntryKind::Event {
+            if header.kind.is_event() {
                 let frame = self.load_bytes(log, location, header.get_frame_length())?;
                 let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
-                return Ok(Some((extent, payload)));
+                return Ok(Some((extent, header.kind, payload)));
             }
         }
         Ok(None)
@@ -161,33 +165,6 @@ fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreEr
         }
     }
     Ok((segments, obsolete_files))
-}
-
-/// Returns the offset after the last entry to keep in `bytes`, which begin at position `start`, and the
-/// offsets of the bytes that it repaired.
-fn scan_tail(bytes: &mut [u8], start: u64, salt: u64) -> (usize, Vec<usize>) {
-    let decode_frame =
-        |bytes: &[u8], offset: usize| FrameHeader::decode_intact(&bytes[offset..], start + offset as u64);
-    let last_marker_offset = memchr::memmem::rfind_iter(bytes, &salt.to_le_bytes())
-        .filter_map(|salt_offset| salt_offset.checked_sub(FRAME_HEADER_BYTES))
-        .find(|&offset| {
-            decode_frame(bytes, offset).is_some_and(|header| header.kind == EntryKind::SyncMarker)
-        });
-    let mut offset = last_marker_offset.unwrap_or(0);
-    let mut end_offset = offset;
-    let mut repaired_offsets = Vec::new();
-    loop {
-        if let Some(header) = decode_frame(bytes, offset) {
-            offset += header.get_frame_length();
-            if header.kind != EntryKind::SyncMarker {
-                end_offset = offset;
-            }
-        } else if let Some(index) = repair_flipped_bit(&mut bytes[offset..], start + offset as u64) {
-            repaired_offsets.push(offset + index);
-        } else {
-            return (end_offset, repaired_offsets);
-        }
-    }
 }
 
 fn describe_gap(missing: Extent) -> StoreError {

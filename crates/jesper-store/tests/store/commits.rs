@@ -76,7 +76,9 @@ fn an_expiry_must_state_the_bytes_that_it_newly_removes() {
         node.commit(&shard_id, vec![create_put("a", "new"), create_expiry("a", 2, 3, 6)]);
         assert!(node.append(&shard_id, vec![create_expiry("a", 1, 1, 0)]).is_err());
         node.commit(&shard_id, vec![create_expiry("a", 1, 1, 1)]);
-        assert_eq!(node.ledger.get_summary(&shard_id).byte_count, 3);
+        let header = node.ledger.find_record(&shard_id, &create_key("a")).unwrap().unwrap().header;
+        assert_eq!((header.retained_bytes, header.chain_bytes), (3, 6 * (256 + 6) + 2 * 16));
+        assert_eq!(node.ledger.get_summary(&shard_id).byte_count, header.compute_charge());
     }
 }
 

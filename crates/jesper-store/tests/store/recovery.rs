@@ -80,6 +80,36 @@ fn a_flipped_bit_is_repaired_in_a_synced_batch_whose_marker_was_lost() {
 }
 
 #[test]
+fn other_damage_in_a_synced_batch_whose_marker_was_lost_changes_the_incarnation_once() {
+    let (mut original, shard_id) = TestNode::with_shard(true);
+    original.flush();
+    let (earlier, start_offset) = (original.verify_contents(), original.ledger.durable_position());
+    original
+        .append(&shard_id, vec![create_put("a", generate_value(1, 1200)), create_put("b", "two")])
+        .unwrap();
+    original.flush();
+    let (file_name, end_offset) = ("0000000000000000.segment", original.ledger.durable_position());
+    original.disk.open_file(file_name).unwrap().write_at(&[0; 100], end_offset).unwrap();
+    let complete = original.verify_contents();
+    for offset in start_offset..end_offset - 1 {
+        let disk = original.disk.copy_disk();
+        (offset..offset + 2).for_each(|offset| flip_bit(&disk, file_name, offset));
+        // A crash interrupts the first recovery.
+        disk.open_file(file_name).unwrap().sync().unwrap();
+        disk.fail_after(offset % 14);
+        drop(TestNode::open(disk.clone()));
+        disk.crash();
+        let mut node = TestNode::open(disk).unwrap();
+        let incarnation = node.ledger.incarnation();
+        node.restart_after_power_loss();
+        assert_eq!(node.ledger.incarnation(), incarnation, "offset {offset}");
+        // One flipped bit in each of two entries is repaired.
+        let expected = if incarnation == 0 { &complete } else { &earlier };
+        assert_eq!(node.verify_contents(), *expected, "offset {offset}");
+    }
+}
+
+#[test]
 fn a_page_reader_handles_uneven_sizes_and_refuses_a_corrupt_value() {
     let (mut node, shard_id) = TestNode::with_shard(true);
     let values = Vec::from_iter(
@@ -175,6 +205,21 @@ fn the_reserve_makes_commits_durable_on_a_full_disk_and_is_renewed() {
         }
         assert!(!node.ledger.has_space(1) && !node.ledger.has_reserve_space(10_000));
     }
+}
+
+#[test]
+fn the_reserve_directly_follows_the_entries_after_a_failed_allocation() {
+    let mut node = TestNode::new(0);
+    // The second batch leaves no room for the zeros after it, and the third one needs the reserve.
+    for (free_bytes, value_bytes) in [(1 << 20, 10), (500, 4200), (0, 3000), (0, 3000)] {
+        node.disk.set_capacity(node.disk.get_used_bytes() + free_bytes);
+        for _ in 0..value_bytes / 60 + 1 {
+            node.ledger.put_metadata(b"key", vec![1; 6]);
+            node.flush();
+        }
+        assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+    }
+    assert!(node.disk.open_file("reserve").is_err(), "the reserve was not needed");
 }
 
 #[test]

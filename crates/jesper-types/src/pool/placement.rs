@@ -33,6 +33,19 @@ impl Membership {
         select_replicas(&self.pool_id(), candidates, owner, slot, is_excluded)
     }
 
+    /// Returns about the fraction of another lab's slots that placement assigns to `node`.
+    pub fn estimate_replica_share(&self, node: &NodeId) -> f64 {
+        let Some(lab) = self.get_lab(&node.lab) else { return 0.0 };
+        let labs = self.list_labs().filter(|other| other.nodes.iter().any(NodeEntry::is_active));
+        let pool_weight: f64 = labs.map(|other| other.weight as f64).sum();
+        let sum_weights = |is_counted: &dyn Fn(&&NodeEntry) -> bool| -> f64 {
+            lab.nodes.iter().filter(is_counted).map(|entry| f64::from(entry.weight)).sum()
+        };
+        let node_share =
+            sum_weights(&|entry| entry.key == node.key) / sum_weights(&|entry| entry.is_active());
+        (REPLICA_COUNT as f64 * lab.weight as f64 / pool_weight).min(1.0) * node_share.min(1.0)
+    }
+
     /// Returns the owner's nodes in failover order: the active ones, then the draining ones.
     pub fn list_writers(&self, descriptor: &Descriptor) -> Vec<NodeId> {
         self.rank_lab_nodes(&descriptor.owner, descriptor.slot.id)

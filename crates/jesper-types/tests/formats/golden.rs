@@ -85,10 +85,11 @@ fn record_hash_is_pinned() {
         modified_at: 8,
         removed: vec![VersionRange { first: 1, last: 2 }],
         retained_bytes: 14,
+        chain_bytes: 15,
     };
     let text = format!(
         "03000000 6e006b {COUNTER_BYTES} 01000000 09 00*7 01 d1*32 01 00 d2*32 0a000000 01000000 d3 d4*32 \
-         0b 00*7 0c 00*7 0d 00*7 08 00*7 01000000 01 00*7 02 00*7 0e 00*7"
+         0b 00*7 0c 00*7 0d 00*7 08 00*7 01000000 01 00*7 02 00*7 0e 00*7 0f 00*7"
     );
     assert_eq!(header.compute_hash(), compute_expected_hash("jesper.record", &text));
     assert_eq!(decode::<RecordHeader>(&parse_bytes(&text)).unwrap(), header);

@@ -1,6 +1,7 @@
 //! Pins the signed formats to `docs/formats.md` and checks that forgeries of them are rejected.
 
 mod certificates;
+mod charges;
 mod evidence;
 mod fixture;
 mod golden;

@@ -32,7 +32,8 @@ fn status_names_stopped_replicas_and_the_loss_of_a_quorum() {
     });
     let status = get_status(&pool);
     assert_eq!((&status["health"], &status["problems"]), (&json!("healthy"), &json!([])));
-    assert!((5000..6000).contains(&status["quota"]["used_bytes"].as_u64().unwrap()));
+    // The value and the namespace's record each add about 1,300 bytes of headers and index.
+    assert!((7000..8000).contains(&status["quota"]["used_bytes"].as_u64().unwrap()));
     assert_eq!(status["quota"]["limit_bytes"], 10_000_000_000_000u64);
 
     let replicas = pool.locate_replicas(ADDRESS);

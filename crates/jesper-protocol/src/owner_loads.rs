@@ -1,0 +1,68 @@
+//! Limits the part of this node's disk and memory that one other lab occupies.
+//!
+//! A quota limits only an owner's total. An owner that neither splits nor moves its shards could put all of it on
+//! five nodes, and keys and terms cost memory, which is scarcer than disk space. For an owner past its limit this
+//! node acts as if its disk were full, and it keeps serving the others.
+
+use std::collections::BTreeMap;
+
+use jesper_types::{LabId, Timestamp};
+
+use crate::{SECOND, context::Context};
+
+/// One byte of memory counts as this many bytes of disk space.
+pub(crate) const MEMORY_WEIGHT: u64 = 100;
+/// An owner may occupy this multiple of the share of its quota that placement gives to this node,
+const SHARE_FACTOR: f64 = 4.0;
+/// and this many full shards more, because a split leaves both halves on the parent's replicas.
+const SPARE_SHARD_COUNT: u64 = 8;
+/// Commits in flight may exceed the limit by the limit divided by this.
+const RESERVE_DIVISOR: u64 = 4;
+/// An owner past its limit needs a writer to free space, so it may still open one term in this time.
+const TERM_INTERVAL: u64 = 10 * SECOND;
+
+/// The owners that were past their limits at the last measurement.
+#[derive(Default)]
+pub(crate) struct OwnerLoads(BTreeMap<LabId, Excess>);
+
+#[derive(Default)]
+struct Excess {
+    is_reserve_used: bool,
+    term_opened_at: Timestamp,
+}
+
+impl OwnerLoads {
+    pub fn is_past_limit(&self, owner: &LabId) -> bool {
+        self.0.contains_key(owner)
+    }
+
+    pub fn has_reserve(&self, owner: &LabId) -> bool {
+        self.0.get(owner).is_none_or(|excess| !excess.is_reserve_used)
+    }
+
+    pub fn admit_term(&mut self, owner: &LabId, now: Timestamp) -> bool {
+        let Some(Excess { term_opened_at, .. }) = self.0.get_mut(owner) else { return true };
+        let is_due = now.abs_diff(*term_opened_at) >= TERM_INTERVAL;
+        if is_due {
+            *term_opened_at = now;
+        }
+        is_due
+    }
+}
+
+impl Context {
+    /// `loads` holds each owner's disk bytes plus its weighted memory bytes.
+    pub fn set_owner_loads(&mut self, loads: BTreeMap<LabId, u64>) {
+        let spare_bytes = self.membership.limits().split_byte_count.saturating_mul(SPARE_SHARD_COUNT);
+        let mut previous = std::mem::take(&mut self.owner_loads.0);
+        for (owner, load) in loads.into_iter().filter(|(_, load)| *load > spare_bytes) {
+            let share = SHARE_FACTOR * self.membership.estimate_replica_share(&self.me.node);
+            let limit = spare_bytes.saturating_add((self.get_quota(&owner) as f64 * share) as u64);
+            if load > limit {
+                let is_reserve_used = load - limit > limit / RESERVE_DIVISOR;
+                let excess = Excess { is_reserve_used, ..previous.remove(&owner).unwrap_or_default() };
+                self.owner_loads.0.insert(owner, excess);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which writes and commits a node has room for: in the tail, on its disk, and in the owner's quota.
+//!
+//! A mutation that does not raise its key's charge, such as the purge of a value, needs neither space nor quota.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashMapExt};
+use jesper_store::{CommitError, ReadError};
+use jesper_types::{wire::Refusal, *};
+
+use super::{
+    LocalShard,
+    validation::{Rejection, opens_term},
+};
+use crate::{context::Context, gossip::Gossip, owner_loads::MEMORY_WEIGHT};
+
+/// Bounds the memory that an owner who never sends certificates can occupy.
+const MAX_TAIL_LENGTH: u64 = 1024;
+const MAX_TAIL_BYTES: u64 = 128 << 20;
+/// A failover must be possible with a full tail, so term openings may exceed its limits by this much.
+const OPENING_RESERVE_BYTES: u64 = 64 << 20;
+/// Bytes above its quota up to which an owner can still save work receipts.
+const RECEIPT_RESERVE_BYTES: u64 = 1 << 30;
+/// Replicas tolerate a usage above the quota by the quota divided by this, plus one shard.
+const TOLERANCE_DIVISOR: u64 = 10;
+/// A refused commit blocks all later ones, purges included. A replica therefore accepts `split_byte_count` divided
+/// by this beyond the tolerance, for the commits that were in flight when the owner lost a tier.
+const IN_FLIGHT_DIVISOR: u64 = 128;
+const LEAF_MEMORY_BYTES: u64 = 160;
+
+impl LocalShard {
+    /// Measures what each other lab occupies on this node.
+    pub fn measure_owner_loads(context: &mut Context, gossip: &Gossip, mut shards: Vec<&mut Self>) {
+        shards.retain(|local| !local.is_owner(context));
+        let mut loads = BTreeMap::<_, u64>::new();
+        for local in &shards {
+            let load = loads.entry(local.descriptor().owner).or_default();
+            *load = load.saturating_add(local.measure_load(context));
+        }
+        context.set_owner_loads(loads);
+        shards.retain(|local| context.owner_loads.is_past_limit(&local.descriptor().owner));
+        shards.into_iter().for_each(|local| local.catch_up.clear_buffer());
+        let mut excess_growth = std::mem::take(&mut context.excess_growth);
+        excess_growth.retain(|owner, _| gossip.get_usage(owner) >= context.get_quota(owner));
+        context.excess_growth = excess_growth;
+    }
+
+    /// On the writer: fails if `mutation` must not raise its key's charge.
+    pub(super) fn check_growth(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        mutation: &Mutation,
+    ) -> Result<(), Refusal> {
+        if !context.ledger.has_space((context.pending_write_bytes + mutation.count_bytes()) as u64) {
+            return Err(Refusal::DiskFull);
+        }
+        self.check_replica_space(context)?;
+        // A lab at its quota is cleaning up, and some of its removals find nothing left to remove.
+        let is_put = matches!(mutation.operation, Operation::Put { .. });
+        let tolerance = if is_put { 0 } else { self.get_tolerance(context) / 2 };
+        if !self.exceeds_quota(context, gossip, mutation, tolerance) {
+            return Ok(());
+        }
+        let owner = &self.descriptor().owner;
+        let (usage, quota, tier) =
+            (gossip.get_usage(owner), context.get_quota(owner), context.get_tier(owner));
+        Err(Refusal::QuotaExceeded(format!(
+            "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge data or earn the next tier"
+        )))
+    }
+
+    /// Checks that this node has room to replay `commit`.
+    pub(super) fn admit_commit(
+        &mut self,
+        context: &mut Context,
+        gossip: &Gossip,
+        commit: &Commit,
+    ) -> Result<(), Rejection> {
+        self.check_tail_size(context, commit)?;
+        let (owner, mutations) = (self.descriptor().owner, commit.body.mutations());
+        if opens_term(commit) && !context.owner_loads.admit_term(&owner, context.now) {
+            return Err(Rejection::DiskFull);
+        }
+        let has_space =
+            mutations.is_empty() || self.disk_space.admit_commit(context, commit.count_bytes() as u64);
+        // A commit that another replica has accepted may be saved.
+        let is_over_quota = !self.is_owner(context)
+            && !self.catch_up.is_replaying_replica_tail
+            && gossip.get_usage(&owner) >= context.get_quota(&owner)
+            && mutations
+                .iter()
+                .any(|mutation| self.exceeds_quota(context, gossip, mutation, self.get_tolerance(context)));
+        if has_space && !is_over_quota {
+            return Ok(());
+        }
+        let growth = self.measure_growth(context, mutations).map_err(CommitError::from)?;
+        if growth == 0 {
+            return Ok(());
+        }
+        if !has_space {
+            return Err(Rejection::DiskFull);
+        }
+        let accepted_bytes = context.excess_growth.entry(owner).or_default();
+        if *accepted_bytes > context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR {
+            return Err(Rejection::OverQuota);
+        }
+        *accepted_bytes += growth;
+        Ok(())
+    }
+
+    /// Returns the sum of the amounts by which each of `mutations` would raise its key's charge after the last head.
+    pub(super) fn measure_growth(&self, context: &Context, mutations: &[Mutation]) -> Result<u64, ReadError> {
+        let mut headers = HashMap::new();
+        let mut growth = 0;
+        for mutation in mutations {
+            let current = match headers.remove(&mutation.key) {
+                None => {
+                    context.ledger.find_record(&self.shard.id, &mutation.key)?.map(|stored| stored.header)
+                }
+                header => header,
+            };
+            // No hash, counter or timestamp affects a charge, and staging rejects an invalid mutation.
+            let (hash, counter) = Default::default();
+            let link = current.as_ref().map(|header| (header, hash));
+            let Ok(header) = mutation.derive_header_with_hash(hash, link, counter, 0) else { continue };
+            growth += header.compute_charge().saturating_sub(current.map_or(0, |old| old.compute_charge()));
+            headers.insert(&mutation.key, header);
+        }
+        Ok(growth)
+    }
+
+    fn check_tail_size(&self, context: &Context, commit: &Commit) -> Result<(), VerifyError> {
+        let state = self.get_state(context);
+        let has_room = if opens_term(commit) {
+            state.tail_bytes() < MAX_TAIL_BYTES + OPENING_RESERVE_BYTES
+        } else {
+            state.tail_bytes() < MAX_TAIL_BYTES
+                && state.next_sequence() - self.get_settled_length(context) < MAX_TAIL_LENGTH
+        };
+        has_room.then_some(()).ok_or(VerifyError::InvalidRecord("too many commits lack a certificate"))
+    }
+
+    /// Returns whether the owner's usage is at least `tolerance` above the quota that applies to `mutation`.
+    fn exceeds_quota(&self, context: &Context, gossip: &Gossip, mutation: &Mutation, tolerance: u64) -> bool {
+        let owner = &self.descriptor().owner;
+        let reserve_bytes =
+            if mutation.key.is_in_namespace(RECEIPTS_NAMESPACE) { RECEIPT_RESERVE_BYTES } else { 0 };
+        gossip.get_usage(owner)
+            >= context.get_quota(owner).saturating_add(tolerance).saturating_add(reserve_bytes)
+    }
+
+    /// An honest writer stops at the quota. The tolerance covers the differences between nodes' views.
+    fn get_tolerance(&self, context: &Context) -> u64 {
+        let quota = context.get_quota(&self.descriptor().owner);
+        context.membership.limits().split_byte_count.saturating_add(quota / TOLERANCE_DIVISOR)
+    }
+
+    fn measure_load(&self, context: &Context) -> u64 {
+        let (state, summary) = (self.get_state(context), context.ledger.get_summary(&self.shard.id));
+        // Each successor holds its ancestors' whole head log, which the charges count only once.
+        let disk_bytes = summary.byte_count + state.next_sequence() * 2 * size_of::<Hash>() as u64;
+        let memory_bytes = summary.leaf_count * LEAF_MEMORY_BYTES
+            + state.tail_bytes()
+            + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes) as u64;
+        disk_bytes + memory_bytes * MEMORY_WEIGHT
+    }
+}
