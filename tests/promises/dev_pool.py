@@ -1,6 +1,7 @@
 """A pool of real processes whose nodes can fail and lie, with the history of all its clients."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -19,6 +20,8 @@ from recorder import NAMESPACE, Workload, record_load, record_read_back, replay_
 WAIT_TIMEOUT_SECONDS = 120
 # `replay_trace` starts its load within one second.
 FAULT_DELAY_SECONDS = 1.5
+FORK_TIMEOUT_SECONDS = 20
+FORK_POLL_SECONDS = 0.01
 
 
 def wait_until(description: str, condition: Callable[[], object], timeout: float = WAIT_TIMEOUT_SECONDS) -> None:
@@ -106,6 +109,23 @@ class DevPool:
         log_path = self.start_extra_process("jesper-bench", "lie", "--dir", self.get_node_directory(node), *lies)
         self.wait_for_five_copies()
         return log_path
+
+    def kill_fork_holders(self, log_paths: Sequence[Path]) -> list[str]:
+        """Kills the replica that each `forked-heads` liar names, as soon as it has rejected the forked head."""
+        process_ids, pending, killed = self.get_process_ids(), set(log_paths), []
+        deadline = time.monotonic() + FORK_TIMEOUT_SECONDS
+        while pending:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no fork within {FORK_TIMEOUT_SECONDS} s in {pending}")
+            for path in list(pending):
+                if match := re.search(r'"holder":"([^"]+)"', path.read_text()):
+                    pending.remove(path)
+                    # Another liar has no entry, and must keep running.
+                    if match[1] in process_ids:
+                        os.kill(process_ids.pop(match[1]), signal.SIGKILL)
+                        killed.append(match[1])
+            time.sleep(FORK_POLL_SECONDS)
+        return killed
 
     def run_trace(self, trace: list[Operation]) -> list[Operation]:
         operations = replay_trace(self.directory, trace)

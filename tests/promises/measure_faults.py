@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,7 +18,7 @@ from pathlib import Path
 from command_client import find_binary
 from dev_pool import DevPool
 from history import Operation
-from recorder import NAMESPACE, replay_trace, resume_forked_shards
+from recorder import NAMESPACE, create_writer_fork, replay_trace, resume_forked_shards
 
 WARMUP_SECONDS = 5
 WINDOW_SECONDS = 3
@@ -55,8 +55,8 @@ def measure_slow_replica(arguments: argparse.Namespace) -> None:
 
 
 def measure_failover(arguments: argparse.Namespace) -> None:
-    """Times the first save of a put that starts after the writer is paused or killed."""
-    with run_pool(8, **NO_SPLITS) as pool:
+    """Times the first and the last save of the puts that start within a second after the writer is paused or killed."""
+    with run_pool(8, **NO_SPLITS | {"split_record_count": arguments.shard_records}) as pool:
         # These records are in another namespace of the same shard.
         run_bench(
             "run",
@@ -75,9 +75,15 @@ def measure_failover(arguments: argparse.Namespace) -> None:
                 process_id = pool.get_process_ids()[writer]
                 os.kill(process_id, fault)
                 fault_us = time.time() * 1e6
-            puts = (put for put in pool.history if put["op"] == "put" and put["status"] == "ok")
-            saved_us = min(put["finished_us"] for put in puts if put["started_us"] > fault_us + 10_000)
-            print_result(fault=fault.name, first_save_seconds=round((saved_us - fault_us) / 1e6, 2))
+            puts = [row for row in pool.history if row["op"] == "put" and 10_000 < row["started_us"] - fault_us < 1e6]
+            delays = [round((put["finished_us"] - fault_us) / 1e6, 2) for put in puts if put["status"] == "ok"]
+            print_result(
+                fault=fault.name,
+                first_save_seconds=min(delays),
+                last_save_seconds=max(delays),
+                refused_count=len(puts) - len(delays),
+                pool_shard_count=sum(pool.get_status()["copy_counts"].values()),
+            )
             if fault == signal.SIGKILL:
                 pool.start_nodes(writer)
             else:
@@ -91,31 +97,41 @@ def measure_forks(arguments: argparse.Namespace) -> None:
         preload: list[Operation] = []
         for index in range(len(FORK_CASES) * FORKS_PER_CASE):
             lab, case = LARGE_POOL_LAB_COUNT - 1 - index, FORK_CASES[index // FORKS_PER_CASE]
-            window_start = WARMUP_SECONDS + index // FORKS_PER_CASE * WINDOW_SECONDS
-            at_us, cases[lab] = window_start * 1_000_000 + index % FORKS_PER_CASE * 150_000, case
-            put = {"op": "put", "lab": lab, "namespace": NAMESPACE, "key": "forked", "size": 16, "seed": 2}
+            at_us, cases[lab] = compute_fork_time_us(index), case
+            key = "forked-in-split" if case == "during a split" else "forked"
+            put = {"op": "put", "lab": lab, "namespace": NAMESPACE, "key": key, "size": 16, "seed": 2}
             trace.append(put | {"op": "equivocate", "at_us": at_us, "seed": 3 if case == "old counter" else 4})
             if case == "overwritten":
                 trace.append(put | {"at_us": at_us + 1000})
             elif case == "old counter":
                 preload.append(put | {"at_us": 0})
             elif case == "during a split":
-                # The writer splits within one second of the last of these puts.
                 trace += [put | {"key": f"new-{row}", "at_us": at_us - row * 500} for row in range(2001)]
         pool.run_trace(preload)
-        stopped = random.sample(sorted(pool.get_process_ids()), DESTROYED_NODE_COUNT)
+        process_ids, kill_times = pool.get_process_ids(), plan_outage(pool, list(cases))
         with run_in_background(pool, trace):
-            time.sleep(FORK_CASES.index("during an outage") * WINDOW_SECONDS - 0.5)
-            pool.kill_nodes(*stopped)
-        pool.start_nodes(*stopped)
+            start = time.time() - WARMUP_SECONDS
+            for node, at_us in sorted(kill_times.items(), key=lambda entry: entry[1]):
+                time.sleep(max(0, start + at_us / 1e6 - time.time()))
+                os.kill(process_ids[node], signal.SIGKILL)
+        pool.start_nodes(*kill_times)
         for case in FORK_CASES:
-            forks = [fork for fork in pool.history if fork["op"] == "equivocate" and cases[fork["lab"]] == case]
-            caught = [fork for fork in forks if fork.get("evidence", {}).get("all_labs_us")]
-            delays = {
-                f"max_{name}_ms": max(fork["evidence"][f"{name}_us"] - fork["started_us"] for fork in caught) // 1000
-                for name in ("first_node", "all_labs")
-            }
-            print_result(case=case, missed=[fork for fork in forks if fork not in caught], **delays)
+            print_fork_result(pool, case, [lab for lab in cases if cases[lab] == case])
+        resume_forked_shards(pool.directory)
+
+
+def measure_writer_forks(arguments: argparse.Namespace) -> None:
+    """Running writers give one replica a second head that it cannot replay. That replica is then killed at once."""
+    with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000) as pool:
+        labs = range(LARGE_POOL_LAB_COUNT - FORKS_PER_CASE, LARGE_POOL_LAB_COUNT)
+        log_paths = [pool.start_liar(pool.locate_shard(lab)["writer"], "forked-heads") for lab in labs]
+        trace = generate_load(pool, arguments.rate, WINDOW_SECONDS)
+        for index, lab in enumerate(labs):
+            trace += create_writer_fork(lab, compute_fork_time_us(index + 1))
+        with run_in_background(pool, trace):
+            killed = pool.kill_fork_holders(log_paths)
+        pool.start_nodes(*killed)
+        print_fork_result(pool, f"from the writer, {len(killed)} holders killed", labs)
         resume_forked_shards(pool.directory)
 
 
@@ -134,7 +150,8 @@ def measure_repair(arguments: argparse.Namespace) -> None:
             f"--preload={arguments.records}",
         )
         with run_in_background(pool, generate_load(pool, arguments.rate, 15)):
-            destroyed = pool.get_client().run_command("locate", f"lab-00:{NAMESPACE}/data/0")[0]["replicas"][:3]
+            replicas = pool.get_client().run_command("locate", f"lab-00:{NAMESPACE}/data/0")[0]["replicas"]
+            destroyed = replicas[:3]
             others = sorted(pool.get_process_ids().keys() - set(destroyed))
             destroyed += random.sample(others, DESTROYED_NODE_COUNT - len(destroyed))
             pool.kill_nodes(*destroyed)
@@ -146,6 +163,8 @@ def measure_repair(arguments: argparse.Namespace) -> None:
         print_result(
             five_copies_seconds=seconds, shards=pool.get_status()["copy_counts"], reported_range_count=len(losses)
         )
+        # The final reads of that shard can then only come from the new copies.
+        pool.kill_nodes(*set(replicas) - set(destroyed))
 
 
 def measure_full_disk(arguments: argparse.Namespace) -> None:
@@ -163,6 +182,35 @@ def measure_full_disk(arguments: argparse.Namespace) -> None:
         for name in ("put", "get"):
             errors = [row["error"] for row in pool.history if row["op"] == name and row["status"] == "refused"]
             print_result(op=name, refused_count=len(errors), naming_full_disk=sum("full" in error for error in errors))
+
+
+def compute_fork_time_us(index: int) -> int:
+    window_index, offset = divmod(index, FORKS_PER_CASE)
+    return (WARMUP_SECONDS + window_index * WINDOW_SECONDS) * 1_000_000 + offset * 150_000
+
+
+def plan_outage(pool: DevPool, forking_labs: list[int]) -> dict[str, int]:
+    """Returns when to kill which node: each last fork's first holder as the head arrives, and 12 others amid them."""
+    indexes = range(len(forking_labs))[-FORKS_PER_CASE:]
+    replicas = {index: pool.locate_shard(forking_labs[index])["replicas"] for index in indexes}
+    kill_times = {replicas[index][0]: compute_fork_time_us(index) + random.randrange(10_000) for index in indexes}
+    others = sorted(pool.get_process_ids().keys() - kill_times.keys())
+    while True:
+        at_us = compute_fork_time_us(indexes[FORKS_PER_CASE // 2]) + random.randrange(10_000)
+        plan = kill_times | dict.fromkeys(random.sample(others, DESTROYED_NODE_COUNT), at_us)
+        # The injector needs two running replicas.
+        if all(len(set(nodes) - plan.keys()) >= 2 for nodes in replicas.values()):
+            return plan
+
+
+def print_fork_result(pool: DevPool, case: str, labs: Sequence[int]) -> None:
+    forks = [fork for fork in pool.history if fork["op"] == "equivocate" and fork["lab"] in labs]
+    caught = [fork for fork in forks if fork.get("evidence", {}).get("all_labs_us")]
+    delays = {
+        f"max_{name}_ms": max(((fork["evidence"][f"{name}_us"] - fork["started_us"]) // 1000 for fork in caught), default=None)
+        for name in ("first_node", "all_labs")
+    }
+    print_result(case=case, missed=[fork for fork in forks if fork not in caught], **delays)
 
 
 @contextmanager
@@ -229,6 +277,7 @@ def main() -> None:
         "slow-replica": measure_slow_replica,
         "failover": measure_failover,
         "forks": measure_forks,
+        "writer-forks": measure_writer_forks,
         "repair": measure_repair,
         "full-disk": measure_full_disk,
     }
@@ -236,6 +285,7 @@ def main() -> None:
     parser.add_argument("case", choices=cases)
     parser.add_argument("--rate", type=int, default=2000, help="updates per second; reads add half as many")
     parser.add_argument("--records", type=int, default=200_000, help="records preloaded for failover and repair")
+    parser.add_argument("--shard-records", type=int, default=10**9, help="split_record_count for failover")
     arguments = parser.parse_args()
     cases[arguments.case](arguments)
 

@@ -64,6 +64,13 @@ class Workload:
             yield line | {"at_us": at_us + FORK_INTERVAL_US * 3 // 4, "op": "resume"}
 
 
+def create_writer_fork(lab: int, at_us: int) -> list[Operation]:
+    """Returns the trace that makes a `forked-heads` liar fork. The first put shows it which replicas are running."""
+    put = {"op": "put", "lab": lab, "namespace": NAMESPACE, "key": "before-fork", "size": 16, "seed": 2}
+    fork = {"op": "equivocate", "namespace": "forks", "key": "forked-by-writer"}
+    return [put | {"at_us": at_us - 75_000}, put | fork | {"at_us": at_us}]
+
+
 def record_load(pool_directory: Path, workload: Workload) -> list[Operation]:
     with ThreadPoolExecutor() as executor:
         commands = executor.submit(record_commands, pool_directory, workload)

@@ -10,9 +10,11 @@ import pytest
 
 from dev_pool import wait_until
 from history import ANSWERED_STATUSES
-from recorder import NAMESPACE, resume_forked_shards
+from recorder import NAMESPACE, create_writer_fork, resume_forked_shards
 
 OWNER_NODES = ("lab-00.n00", "lab-00.n01")
+# The client's default timeout of 10 s, plus the start of a process on a busy machine.
+MAX_REFUSAL_US = 15_000_000
 HOT_KEY = {"namespace": NAMESPACE, "key": "key-000000"}
 FULL_LISTING = {"op": "range", "namespace": NAMESPACE, "start": "", "end": None}
 
@@ -48,6 +50,7 @@ def test_two_replicas_down_are_tolerated_and_three_are_named(start_pool):
         refusals = list(executor.map(pool.get_client().record_operation, requests))
     for refusal in refusals:
         assert refusal["exit_code"] == 4
+        assert refusal["finished_us"] - refusal["started_us"] < MAX_REFUSAL_US
         assert all(node in refusal["error"] for node in stopped), refusal
     pool.history += refusals
     pool.start_nodes(stopped[0])
@@ -166,6 +169,19 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
     assert_available(pool, owners=range(6))
     assert_promises_kept(pool)
     assert pool.history[-1]["offenders"] == [0, 1, 2, 3, 4]
+
+
+def test_fork_by_the_writer_is_caught_although_its_only_holder_is_killed(start_pool):
+    pool = start_pool()
+    log_path = pool.start_liar(pool.locate_shard()["writer"], "forked-heads")
+    pool.run_load()
+    with ThreadPoolExecutor() as executor:
+        killing = executor.submit(pool.kill_fork_holders, [log_path])
+        pool.run_trace(create_writer_fork(0, 1_000_000))
+        (holder,) = killing.result()
+    pool.start_nodes(holder)
+    resume_forked_shards(pool.directory)
+    assert_promises_kept(pool)
 
 
 def test_forked_shard_resumes_without_a_retired_replica(start_pool):

@@ -21,6 +21,12 @@ use crate::scheduler::get_time_us;
 use crate::trace::{Action, EvidenceTimes, HistoryLine, Put, TraceLine};
 use crate::value::ValueReader;
 
+/// A writer that runs as `jesper-bench lie forked-heads` forks the commit that puts a key of this name.
+pub const WRITER_FORK_KEY: &str = "forked-by-writer";
+/// A fork of a key of this name is delivered while a split of its shard is in progress.
+const SPLIT_FORK_KEY: &str = "forked-in-split";
+/// About the duration of a split on one machine.
+const MAX_SPLIT_LEAD_US: u64 = 3000;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that does not answer within this time counts as not running.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,7 +88,7 @@ impl ForkInjector {
         };
         let page = client.get(client.lab(), &key, options).await?;
         let current = page.get_latest().map(|record| &record.header);
-        let descriptor = page.shard.descriptor.clone();
+        let descriptor = &page.shard.descriptor;
         let mut template = Head { shard: page.shard.id, ..page.head.head.payload.clone() };
         let first_sequence = descriptor.origin.map_or(0, |origin| origin.counter.sequence + 1);
         let old_counter = current
@@ -93,36 +99,32 @@ impl ForkInjector {
             None => template.counter.sequence + FRESH_SEQUENCE_OFFSET,
         };
 
-        let signer = self.pool.load_node_key(&template.signer.node)?;
-        template.signer.node.key = signer.public_key();
-        let membership = client.get_membership();
-        let mut replicas = descriptor.replicas.iter();
-        for seed in [put.seed, !put.seed] {
-            let value = ValueReader::new(put.size.max(8), seed).read_bytes(MAX_FORKED_VALUE_BYTES);
-            let commit = Arc::new(forge_commit(client, &signer, &template, (&key, current), value)?);
-            loop {
-                let replica = replicas.next().context("fewer than two replicas are running")?;
-                let reply = client.environment().send_request(
-                    &membership,
-                    replica.node,
-                    Request::Deliver(commit.clone()),
+        let term = template.counter.term;
+        let delivery = self.deliver_fork(client, descriptor, template, (&key, current), put);
+        match put.key.as_str() {
+            // The evidence can stop the shard before this put or the split completes.
+            WRITER_FORK_KEY => drop(client.put(key.clone(), "forked").await),
+            SPLIT_FORK_KEY => {
+                let split = tokio::time::timeout(
+                    DELIVERY_TIMEOUT,
+                    client.split_shard(&page.shard, Some(key.as_bytes())),
                 );
-                if let Ok(Ok(response)) = tokio::time::timeout(DELIVERY_TIMEOUT, reply).await
-                    && !matches!(
-                        response,
-                        Response::Refused(Refusal::Overloaded { .. } | Refusal::UnknownShard)
-                    )
-                {
-                    break;
-                }
+                let lead_time =
+                    tokio::time::sleep(Duration::from_micros(rand::random_range(0..MAX_SPLIT_LEAD_US)));
+                let fork = async {
+                    lead_time.await;
+                    delivery.await
+                };
+                tokio::join!(split, fork).1?;
             }
+            _ => delivery.await?,
         }
         self.forks.lock().push(InjectedFork {
             line: line.clone(),
-            descriptor,
-            term: template.counter.term,
+            descriptor: descriptor.clone(),
+            term,
             deadline_us: get_time_us() + MAX_EVIDENCE_DELAY_US,
-            waiting_labs: membership.list_labs().map(|lab| lab.id).collect(),
+            waiting_labs: client.get_membership().list_labs().map(|lab| lab.id).collect(),
             evidence_times: Vec::new(),
         });
         Ok(())
@@ -150,6 +152,41 @@ impl ForkInjector {
             });
         }
         history
+    }
+
+    async fn deliver_fork(
+        &self,
+        client: &RecordClient,
+        descriptor: &Descriptor,
+        mut template: Head,
+        record: (&Key, Option<&RecordHeader>),
+        put: &Put,
+    ) -> Result<()> {
+        let signer = self.pool.load_node_key(&template.signer.node)?;
+        template.signer.node.key = signer.public_key();
+        let membership = client.get_membership();
+        let mut replicas = descriptor.replicas.iter();
+        for seed in [put.seed, !put.seed] {
+            let value = ValueReader::new(put.size.max(8), seed).read_bytes(MAX_FORKED_VALUE_BYTES);
+            let commit = Arc::new(forge_commit(client, &signer, &template, record, value)?);
+            loop {
+                let replica = replicas.next().context("fewer than two replicas are running")?;
+                let reply = client.environment().send_request(
+                    &membership,
+                    replica.node,
+                    Request::Deliver(commit.clone()),
+                );
+                if let Ok(Ok(response)) = tokio::time::timeout(DELIVERY_TIMEOUT, reply).await
+                    && !matches!(
+                        response,
+                        Response::Refused(Refusal::Overloaded { .. } | Refusal::UnknownShard)
+                    )
+                {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether some evidence is still outstanding.

@@ -4,13 +4,19 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
+use jesper_admin::NodeConfig;
 use jesper_node::{Interceptor, Node};
 use jesper_protocol::message::{AuditAnswer, AuditMessage};
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Content, Page, ReadRequest, Refusal, Request, Response};
-use jesper_types::{Counter, Key, NodeId, RecordCounter, encode};
+use jesper_types::{
+    Commit, Counter, Head, Key, Membership, NodeId, RecordCounter, SecretKey, ShardId, encode,
+};
+
+use crate::forks::WRITER_FORK_KEY;
 
 const MAX_CACHED_PAGES: usize = 4096;
 /// The node drops one value in this many.
@@ -28,7 +34,9 @@ pub struct Arguments {
 
 /// Runs the node until the process is killed.
 pub fn run_lying_node(Arguments { directory, lies }: Arguments) -> Result<()> {
-    let (node, liar) = (Node::load(directory)?, Liar { lies, ..Liar::default() });
+    let config = NodeConfig::load(&directory)?;
+    let signer = Some((config.load_membership()?, config.secret_key));
+    let (node, liar) = (Node::load(directory)?, Liar { lies, signer, ..Liar::default() });
     // A node must run outside the caller's async runtime.
     let thread = std::thread::spawn(move || node.run_with_interceptor(std::future::pending(), liar));
     Ok(thread.join().map_err(|_| anyhow!("the node panicked"))??)
@@ -49,6 +57,8 @@ enum Lie {
     DroppedValues,
     /// Lose 1% of the values, and claim in audits not to have received them yet
     DeniedValues,
+    /// As a writer, send one replica a second head, with a wrong root, for each put of the key "forked-by-writer"
+    ForkedHeads,
 }
 
 #[derive(Default)]
@@ -60,13 +70,31 @@ struct Liar {
     first_pages: HashMap<Vec<u8>, Box<Page>>,
     /// By auditor and nonce, whether each challenged value is dropped.
     challenges: HashMap<(NodeId, u64), Vec<bool>>,
+    signer: Option<(Membership, SecretKey)>,
+    /// Per shard, the replica that sent the latest receipt. It gets the next forked head.
+    running_replicas: HashMap<ShardId, NodeId>,
+    /// The replica that got the last forked head, until it has rejected it.
+    fork_holder: Option<(ShardId, NodeId)>,
 }
 
 impl Interceptor for Liar {
     fn intercept_incoming_message(&mut self, from: NodeId, message: PeerMessage) -> Option<PeerMessage> {
-        if let PeerMessage::Audit(_, AuditMessage::Challenge { nonce, records }) = &message {
-            let dropped = records.iter().map(|record| is_dropped(&record.key, record.counter));
-            self.challenges.insert((from, *nonce), dropped.collect());
+        match &message {
+            PeerMessage::Audit(_, AuditMessage::Challenge { nonce, records }) => {
+                let dropped = records.iter().map(|record| is_dropped(&record.key, record.counter));
+                self.challenges.insert((from, *nonce), dropped.collect());
+            }
+            PeerMessage::Shard(shard, ShardMessage::Receipt { .. }) => {
+                self.running_replicas.insert(*shard, from);
+            }
+            PeerMessage::Shard(shard, ShardMessage::Report(_))
+                if self.fork_holder == Some((*shard, from)) =>
+            {
+                self.fork_holder = None;
+                let holder = self.signer.as_ref().map(|(membership, _)| membership.get_node_name(&from));
+                println!("{}", serde_json::json!({"lie": Lie::ForkedHeads, "holder": holder}));
+            }
+            _ => {}
         }
         Some(message)
     }
@@ -76,6 +104,9 @@ impl Interceptor for Liar {
             (Lie::ForgedReceipts, PeerMessage::Shard(_, ShardMessage::Receipt { counter, .. })) => {
                 counter.sequence += 1;
                 self.count_lie(Lie::ForgedReceipts);
+            }
+            (Lie::ForkedHeads, PeerMessage::Shard(_, ShardMessage::Append { commit, .. })) => {
+                self.fork_commit(to, commit)
             }
             (lie, PeerMessage::Audit(_, AuditMessage::Answer { nonce, answers })) => {
                 let dropped = self.challenges.remove(&(to, *nonce)).unwrap_or_default();
@@ -134,6 +165,22 @@ impl Liar {
         }
     }
 
+    fn fork_commit(&mut self, to: NodeId, commit: &mut Arc<Commit>) {
+        let shard = commit.head.shard;
+        if self.running_replicas.get(&shard) == Some(&to)
+            && commit
+                .body
+                .mutations()
+                .iter()
+                .any(|mutation| mutation.key.name() == WRITER_FORK_KEY.as_bytes())
+            && let Some((membership, key)) = &self.signer
+        {
+            let head = key.sign(&membership.pool_id(), Head { tree_root: rand::random(), ..*commit.head });
+            Arc::make_mut(commit).head = head;
+            self.fork_holder = Some((shard, to));
+        }
+    }
+
     fn falsify_page(&mut self, lie: Lie, read: &ReadRequest, mut page: Box<Page>) -> Response {
         let true_records = page.records.clone();
         let index = rand::random_range(0..true_records.len().max(1));
@@ -159,7 +206,7 @@ impl Liar {
                     return Response::Refused(Refusal::CatchingUp);
                 }
             }
-            Lie::ForgedReceipts => {}
+            Lie::ForgedReceipts | Lie::ForkedHeads => {}
         }
         if page.records != true_records {
             self.count_lie(lie);
