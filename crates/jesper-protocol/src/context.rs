@@ -18,6 +18,7 @@ use crate::{
     liveness::Liveness,
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
+    shard::ImportCredit,
     unlogged_heads::UnloggedHeads,
 };
 
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
     pub counters: Counters,
+    pub import_credit: ImportCredit,
     pub outputs: VecDeque<Output>,
     /// Statements with the ledger position that each one waits for.
     pub statements: VecDeque<(u64, Statement)>,
@@ -104,6 +106,7 @@ impl Context {
             ledger,
             liveness: Liveness::new(node.lab),
             counters: Counters::default(),
+            import_credit: ImportCredit::default(),
             outputs: VecDeque::new(),
             statements: VecDeque::new(),
             new_successions: Vec::new(),

@@ -75,6 +75,9 @@ pub enum ShardMessage {
     Delegate(NodeId),
     /// A replica asks the writer to replace it by the other candidate node of its lab.
     RequestMove(NodeId),
+    /// A candidate asks a directory node for the shard's seal, or else for a witness.
+    RequestWitness,
+    Witness(Box<Signed<Witness>>),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
-    Ancestor, Commit, CommitBody, Counter, Head, Mutation, SecretKey, ShardId, Signed, Term, TermStart,
+    Ancestor, Commit, CommitBody, Counter, Descriptor, Head, Mutation, Origin, Seal, SecretKey, ShardId,
+    Signed, Term, TermStart,
     wire::{Request, ResumePolicy},
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -13,7 +14,6 @@ use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Call},
     config::Threat,
-    network::{Endpoint, Packet, Payload},
     simulation::Simulation,
     workload::create_key,
 };
@@ -24,7 +24,7 @@ const FUTURE_SEQUENCE_OFFSET: u64 = 1 << 20;
 #[derive(Clone)]
 pub struct Target {
     pub node: usize,
-    shard: ShardId,
+    pub shard: ShardId,
     pub last_head: Signed<Head>,
 }
 
@@ -55,8 +55,28 @@ impl Simulation {
                 self.heal_faults()?;
                 return self.fork_future_commit(&target);
             }
+            16..=21 => return self.inject_forged_opening(&target),
+            22 => return self.inject_unapproved_seal(&target),
             _ => {}
         }
+        Ok(())
+    }
+
+    /// Delivers an owner-signed seal that no replica has approved. The replica must not store it.
+    fn inject_unapproved_seal(&mut self, target: &Target) -> CheckResult {
+        self.statistics.increment("fault: UnapprovedSeal");
+        let directory = self.get_core(target.node).expect("a target is running").directory();
+        let shard = directory.get_shard(&target.shard).expect("a target's shard is known");
+        let Counter { term, sequence } = target.last_head.counter;
+        let tree_root = shard.get_tree_root(&target.last_head);
+        let origin =
+            Some(Origin { parent: shard.id, counter: Counter { term, sequence: sequence + 1 }, tree_root });
+        let successors = vec![Descriptor { origin, ..shard.descriptor.clone() }];
+        let body =
+            CommitBody::Seal(Seal { successors, excluded: Vec::new(), approvals: Vec::new(), forced: None });
+        let is_stored =
+            self.deliver_commit(target, term, body, &self.get_signer_key(&target.last_head)).is_some();
+        ensure!(!is_stored, Authenticity, "Node({}) stored a seal without approvals", target.node);
         Ok(())
     }
 
@@ -139,14 +159,10 @@ impl Simulation {
 
     /// Sends `commit` to node `index` on the connection of its signer.
     pub fn send_as_writer(&mut self, index: usize, commit: Arc<Commit>) {
-        let source = Endpoint::Node(self.node_indexes[&commit.head.signer.node]);
+        let signer = self.node_indexes[&commit.head.signer.node];
         let message =
             PeerMessage::Shard(commit.head.shard, ShardMessage::Append { commit, certificate: None });
-        self.send_packet(Packet {
-            source,
-            destination: Endpoint::Node(index),
-            payload: Payload::Peer(message),
-        });
+        self.send_peer_message(signer, index, message);
     }
 
     /// Asks one node of a lying owner to resume each shard, as its operator does after a fork.

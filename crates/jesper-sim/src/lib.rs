@@ -5,6 +5,7 @@ mod checkers;
 mod client;
 mod config;
 mod faults;
+mod forged_openings;
 mod forgery;
 mod liar;
 mod mutation;

@@ -53,6 +53,8 @@ pub struct Network {
     /// Whether a blocked link delivers its packets after healing, as a connection that survives does.
     pub buffers_blocked_packets: bool,
     pub filter: Option<PacketFilter>,
+    /// Selects packets that a script handles. Unlike a dropped packet, one of these causes no link failure.
+    pub diversion: Option<PacketFilter>,
     /// The probability of each of: losing a packet, reordering it, and duplicating a peer message.
     pub fault_probability: f64,
     /// The probability of replacing an integer in a packet by an extreme value.
@@ -63,7 +65,15 @@ pub struct Network {
 }
 
 impl Simulation {
+    pub fn send_peer_message(&mut self, from: usize, to: usize, message: PeerMessage) {
+        let (source, destination) = (Endpoint::Node(from), Endpoint::Node(to));
+        self.send_packet(Packet { source, destination, payload: Payload::Peer(message) });
+    }
+
     pub fn send_packet(&mut self, mut packet: Packet) {
+        if self.network.diversion.as_ref().is_some_and(|is_diverted| is_diverted(&packet)) {
+            return;
+        }
         if self.network.mutation_probability > 0.0
             && self.rng.random_bool(self.network.mutation_probability)
             && let Some(payload) = mutate_payload(&mut self.rng, &packet.payload)
@@ -137,7 +147,7 @@ impl Simulation {
     pub fn heal_network(&mut self) {
         self.trace_event(|| "heal the network".into());
         self.network.blocked_links.clear();
-        self.network.filter = None;
+        (self.network.filter, self.network.diversion) = (None, None);
         self.network.fault_probability = 0.0;
         for packet in std::mem::take(&mut self.network.buffered_packets) {
             self.send_packet(packet);

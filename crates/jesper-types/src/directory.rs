@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Certificate, CertifiedHead, Claim, Descriptor, ForcedStart, Hash, Head, HeadKind, KeyRange, LabId,
     MAX_TREE_KEY_BYTES, Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier,
-    VerifyError, WRITER_INDEX,
+    VerifyError, WRITER_INDEX, Witness,
+    sabotage::{Rule, is_enforced},
 };
 
 /// A certified seal: the link from a shard to its successors.
@@ -16,6 +17,8 @@ use crate::{
 pub struct Succession {
     pub seal: Seal,
     pub certificate: Certificate,
+    /// Empty unless the certificate has fewer receipts than a quorum.
+    pub witnesses: Vec<Signed<Witness>>,
 }
 
 /// A descriptor with a verified lineage.
@@ -178,7 +181,7 @@ impl Shard {
         membership: &Membership,
         verifier: &Verifier,
     ) -> Result<(), VerifyError> {
-        let Succession { seal, certificate } = succession;
+        let Succession { seal, certificate, witnesses } = succession;
         let head = certificate.head();
         if head.shard != self.id {
             return Err(VerifyError::WrongShard);
@@ -193,6 +196,9 @@ impl Shard {
         let is_forced = seal.forced.is_some()
             || (certified.head.kind == HeadKind::Seal && certified.head.counter > head.counter);
         if !is_forced || certified.receipts.len() >= QUORUM_SIZE {
+            if !witnesses.is_empty() {
+                return Err(VerifyError::InvalidSeal("a seal with a quorum must have no witnesses"));
+            }
             return certified.verify_quorum(&self.descriptor, membership, verifier);
         }
         let forced = seal.forced.clone().unwrap_or_default();
@@ -204,7 +210,10 @@ impl Shard {
                 "a forced seal needs two gone replicas and all remaining members",
             ));
         }
-        // Once all replicas of an old shard are gone, no replica keeps the owner from naming its own keys.
+        if is_enforced(Rule::WitnessForcedSeal) {
+            self.verify_witnesses(witnesses, certified.receipts.len() - 1, membership, verifier)?;
+        }
+        // Once all replicas are gone, no replica keeps the owner from naming its own keys.
         let mut nodes = seal.successors[0].replicas.iter().map(|replica| replica.node);
         if let Some(node) =
             nodes.find(|node| !self.descriptor.has_replica_node(node) && !membership.is_known_node(node))

@@ -22,6 +22,7 @@ pub mod signing;
 pub mod status;
 pub mod verifier;
 pub mod wire;
+mod witness;
 pub mod work;
 
 pub use batch_hash::*;
@@ -43,4 +44,5 @@ pub use record::*;
 pub use signature_chain::*;
 pub use signing::*;
 pub use verifier::*;
+pub use witness::*;
 pub use work::{Acceptance, JobId, TaskId, WorkReceipt, WorkReceiptError, WorkResult, WorkerSettings};

@@ -31,6 +31,10 @@ pub enum Rule {
     SignerContinuesTerm,
     ResumeWithoutLoss,
     RefuseLostRange,
+    WitnessForcedSeal,
+    ValidateBranch,
+    ApproveSeal,
+    PlaceForcedSeal,
 }
 
 /// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,

@@ -120,7 +120,9 @@ impl FakePool {
         };
         let incarnations = self.shards[0].descriptor.replicas[2..].iter().map(sign_notice).collect();
         self.seal_split(name, Some(ForcedStart { incarnations, ..ForcedStart::default() }));
-        let certified = &mut Arc::make_mut(self.shards[0].succession.as_mut().unwrap()).certificate.certified;
+        let succession = Arc::make_mut(self.shards[0].succession.as_mut().unwrap());
+        succession.witnesses = self.keys.sign_witnesses(succession.parent(), 2);
+        let certified = &mut succession.certificate.certified;
         let payload = ReceiptPayload { head_hash: certified.head.compute_hash(), member: self.signer };
         let signature = self.keys.get_node_key(&self.signer.node).sign(&self.pool_id, payload).signature;
         certified.receipts.truncate(2);
@@ -148,8 +150,11 @@ impl FakePool {
         };
         let certified = self.commit(index, HeadKind::Seal, seal.compute_hash(), 0);
         let base = Arc::new(CertifiedHead { head: certified.head.clone(), receipts: Vec::new() });
-        self.shards[index].succession =
-            Some(Arc::new(Succession { seal, certificate: Certificate { certified, ancestor: None } }));
+        self.shards[index].succession = Some(Arc::new(Succession {
+            seal,
+            certificate: Certificate { certified, ancestor: None },
+            witnesses: Vec::new(),
+        }));
         let head_hashes = self.shards[index].head_hashes.clone();
         self.shards.extend(halves.map(|half| FakeShard {
             head: Some(base.clone()),

@@ -60,7 +60,7 @@ async fn a_replica_rejects_a_wrong_root_and_keeps_that_head_as_one_side_of_a_for
     assert_error_contains(client.call_node(replica, Request::Deliver(forged)).await, "tree_root differs");
     assert_eq!(get_last_counter(&client, replica).await, first_counter);
     assert!(client.get_node_status(replica).await.unwrap().evidence.is_empty());
-    client.call_node(replica, Request::Deliver(valid)).await.unwrap();
+    assert_error_contains(client.call_node(replica, Request::Deliver(valid)).await, "forked");
     assert_eq!(client.get_node_status(replica).await.unwrap().evidence.len(), 1);
 }
 

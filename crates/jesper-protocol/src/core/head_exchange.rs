@@ -44,11 +44,10 @@ struct PendingReply {
 impl Core {
     /// Compares `head` with the unlogged heads, and with every local log that shares history with its shard.
     pub(super) fn compare_head(&mut self, head: &Signed<Head>) -> Option<Evidence> {
-        let shard = self.context.directory.get_shard(&head.shard)?.clone();
+        let ids = self.list_related_ids(&head.shard);
         let (context, gossip) = (&mut self.context, &mut self.gossip);
-        let mut related = self.shards.values_mut().filter(|local| is_related(local, &shard));
-        related
-            .find_map(|local| local.compare_head(context, gossip, head))
+        ids.iter()
+            .find_map(|id| self.shards.get_mut(id)?.compare_head(context, gossip, head))
             .or_else(|| compare_with_unlogged_heads(context, gossip, head))
     }
 
@@ -144,11 +143,18 @@ impl Core {
         entry.reviewed_at = self.context.now;
         let (head, added_at, holders) = (entry.head.clone(), entry.added_at, entry.holders.clone());
         let is_awaited = self.head_exchange.pending_replies.iter().any(|reply| reply.key == *key);
-        if !is_awaited && (self.resolve_head(&head) || self.context.has_elapsed(added_at, HEAD_LIFETIME)) {
+        let recipients = &self.list_head_recipients(&head.shard) - &holders;
+        // A node without a copy of the shard keeps the head only until all replicas have it.
+        let is_handed_over = recipients.is_empty() && self.list_related_ids(&head.shard).is_empty();
+        if !is_awaited
+            && (is_handed_over
+                || self.resolve_head(&head)
+                || self.context.has_elapsed(added_at, HEAD_LIFETIME))
+        {
             return self.context.remove_head(key);
         }
-        for node in self.list_head_recipients(&head.shard).difference(&holders) {
-            batches.entry(*node).or_default().push(head.clone());
+        for node in recipients {
+            batches.entry(node).or_default().push(head.clone());
         }
     }
 
@@ -175,13 +181,16 @@ impl Core {
 
     /// Compares `head`, and returns whether a local log holds it or its term is known to be forked.
     fn resolve_head(&mut self, head: &Signed<Head>) -> bool {
-        if self.compare_head(head).is_some() {
-            return true;
-        }
-        self.context.directory.get_shard(&head.shard).is_some_and(|shard| {
-            self.shards.values().any(|local| is_related(local, shard) && local.has_head(&self.context, head))
-                || self.gossip.find_fork(&shard.descriptor, head.counter.term).is_some()
-        })
+        self.compare_head(head).is_some()
+            || self
+                .list_related_ids(&head.shard)
+                .iter()
+                .any(|id| self.shards[id].has_head(&self.context, head))
+            || self
+                .context
+                .directory
+                .get_shard(&head.shard)
+                .is_some_and(|shard| self.gossip.find_fork(&shard.descriptor, head.counter.term).is_some())
     }
 
     fn verify_head(&self, head: &Signed<Head>) -> Result<(), VerifyError> {
@@ -194,23 +203,29 @@ impl Core {
     fn list_head_recipients(&self, id: &ShardId) -> BTreeSet<NodeId> {
         let context = &self.context;
         let Some(shard) = context.directory.get_shard(id) else { return BTreeSet::new() };
-        let local =
-            self.shards.get(id).or_else(|| self.shards.values().find(|local| is_related(local, shard)));
-        let current = local
-            .map(|local| &local.shard)
-            .or_else(|| context.directory.find_shard(&shard.descriptor.owner, &shard.descriptor.range.start));
+        let current =
+            self.list_related_ids(id).first().map(|id| &self.shards[id].shard).or_else(|| {
+                context.directory.find_shard(&shard.descriptor.owner, &shard.descriptor.range.start)
+            });
         let replicas = current.into_iter().chain([shard]).flat_map(|shard| shard.descriptor.replicas);
         replicas
             .map(|replica| replica.node)
             .filter(|node| *node != context.me.node && !context.membership.is_retired(node))
             .collect()
     }
-}
 
-/// Returns whether one of `local` and `shard` is the other or its ancestor.
-fn is_related(local: &LocalShard, shard: &Shard) -> bool {
-    local.descriptor().owner == shard.descriptor.owner
-        && local.descriptor().range.overlaps(&shard.descriptor.range)
+    /// Returns the local shard `id`, or else the local shards that descend from it.
+    fn list_related_ids(&self, id: &ShardId) -> Vec<ShardId> {
+        if self.shards.contains_key(id) {
+            return vec![*id];
+        }
+        let Some(shard) = self.context.directory.get_shard(id) else { return Vec::new() };
+        let Descriptor { owner, range, .. } = &shard.descriptor;
+        let is_related = |local: &&LocalShard| {
+            local.descriptor().owner == *owner && local.descriptor().range.overlaps(range)
+        };
+        self.shards.values().filter(is_related).map(|local| local.shard.id).collect()
+    }
 }
 
 /// Returns `refusal` unless `response` carries evidence, which its receiver can pass on itself.

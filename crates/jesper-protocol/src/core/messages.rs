@@ -9,6 +9,7 @@ use crate::{
     balancer::measure_load,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
+    shard::LocalShard,
     unlogged_heads::HeadSource,
 };
 
@@ -72,6 +73,12 @@ impl Core {
     }
 
     fn process_shard_message(&mut self, from: NodeId, id: ShardId, message: ShardMessage) {
+        if matches!(message, ShardMessage::RequestWitness)
+            && self.context.directory.get_succession(&id).is_none()
+            && let Some(shard) = self.context.directory.get_shard(&id).cloned()
+        {
+            return LocalShard::send_witness(&mut self.context, from, &shard);
+        }
         if !self.shards.contains_key(&id) {
             let Some(shard) = self.context.directory.get_shard(&id).cloned() else {
                 return self.request_lineage(from, id);
@@ -107,7 +114,7 @@ impl Core {
         let head = match message {
             ShardMessage::Append { commit, .. } => Some(&commit.head),
             ShardMessage::Probe(report) | ShardMessage::Report(report) => report.last_head.as_ref(),
-            ShardMessage::Prepare { .. } | ShardMessage::Fetch(_) => None,
+            ShardMessage::Prepare { .. } | ShardMessage::Fetch(_) | ShardMessage::RequestWitness => None,
             _ => return,
         };
         if let Some(head) = head {

@@ -259,12 +259,7 @@ impl Core {
         }
         let budget = (context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL)) as i64;
         context.transfer_budget = context.transfer_budget.saturating_add(budget).min(budget);
-        let penalty = context.membership.limits().fork_penalty_ms * MILLISECOND;
-        let forks = self
-            .gossip
-            .list_evidence()
-            .filter(|(evidence, time)| evidence.as_fork().is_some() && !context.has_elapsed(*time, penalty));
-        context.penalized_labs = forks.map(|(evidence, _)| evidence.offender()).collect();
+        context.penalized_labs = self.gossip.list_penalized_labs(context);
         self.gossip.handle_tick(context);
         self.rollback.handle_tick(context);
         self.auditor.handle_tick(context, &self.shards);

@@ -1,13 +1,19 @@
 //! The verified evidence that a node holds, persisted in the ledger's metadata.
 //!
-//! At a bound, the item with the lowest rank goes. Ranks depend only on the evidence, so all nodes converge on
-//! the same set whatever the order of arrival.
+//! The highest-ranked items of each offender are *common*. Ranks depend only on the evidence, so all nodes converge on
+//! the same common items. A node also keeps, for each shard that it knows, the highest-ranked fork in a term that the
+//! shard has reached. An offender then cannot hide a real fork behind evidence about other shards or invented terms.
+//! Directory nodes know all shards, and converge on those *excess* items too.
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use jesper_types::{Evidence, Hash, ShardId, Term, Timestamp, VerifyError, decode, encode};
+use jesper_types::*;
 
-use super::message::compute_checksum;
+use super::{message::compute_checksum, sizes::SizeTable};
 use crate::context::Context;
 
 pub const MAX_EVIDENCE_PER_OFFENDER: usize = 256;
@@ -19,7 +25,12 @@ const METADATA_PREFIX: &[u8] = b"gossip/evidence/";
 pub(super) struct EvidenceSet {
     /// By id, with the time at which this node first held the item.
     items: BTreeMap<Hash, (Evidence, Timestamp)>,
+    /// The ids of the items that are not common.
+    excess_ids: BTreeSet<Hash>,
+    /// The offenders that have exceeded a limit of common items.
+    pub saturated_labs: BTreeSet<LabId>,
     checksum: u64,
+    excess_checksum: u64,
 }
 
 impl EvidenceSet {
@@ -32,28 +43,49 @@ impl EvidenceSet {
             set.checksum ^= compute_checksum(&id);
             set.items.insert(id, item);
         }
+        for offender in BTreeSet::from_iter(set.iter().map(|(evidence, _)| evidence.offender())) {
+            set.mark_excess(&set.rank_items(offender));
+        }
         set
     }
 
-    pub fn checksum(&self) -> u64 {
-        self.checksum
+    pub fn get_checksum(&self, with_excess: bool) -> u64 {
+        self.checksum ^ if with_excess { 0 } else { self.excess_checksum }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
         self.items.values().map(|(evidence, first_held_at)| (evidence, *first_held_at))
     }
 
+    pub fn is_excess(&self, evidence: &Evidence) -> bool {
+        !self.excess_ids.is_empty() && self.excess_ids.contains(&evidence.compute_id())
+    }
+
+    pub fn list_excess(&self) -> impl Iterator<Item = &(Evidence, Timestamp)> {
+        self.excess_ids.iter().map(|id| &self.items[id])
+    }
+
     pub fn list_ids(&self) -> Vec<Hash> {
         self.items.keys().copied().collect()
     }
 
-    pub fn list_missing(&self, sorted_ids: &[Hash]) -> Vec<Evidence> {
-        let missing = self.items.iter().filter(|(id, _)| sorted_ids.binary_search(id).is_err());
-        missing.map(|(_, (evidence, _))| evidence.clone()).collect()
+    pub fn list_missing(&self, sorted_ids: &[Hash], with_excess: bool) -> Vec<Evidence> {
+        let is_missing =
+            |id| sorted_ids.binary_search(id).is_err() && (with_excess || !self.excess_ids.contains(id));
+        self.items
+            .iter()
+            .filter(|(id, _)| is_missing(id))
+            .map(|(_, (evidence, _))| evidence.clone())
+            .collect()
     }
 
     /// Verifies and stores `evidence`. Returns false if it is already held or ranks too low to be kept.
-    pub fn insert(&mut self, context: &mut Context, evidence: &Evidence) -> Result<bool, VerifyError> {
+    pub fn insert(
+        &mut self,
+        context: &mut Context,
+        sizes: &SizeTable,
+        evidence: &Evidence,
+    ) -> Result<bool, VerifyError> {
         if !borsh::object_length(evidence).is_ok_and(|length| length <= MAX_EVIDENCE_BYTES) {
             return Err(VerifyError::InvalidEvidence("it is larger than 64 KiB"));
         }
@@ -62,50 +94,83 @@ impl EvidenceSet {
         if self.items.contains_key(&id) {
             return Ok(false);
         }
-        if let Some(lowest) = self.find_eviction_candidate(evidence) {
-            if get_rank(evidence, id) < lowest {
-                return Ok(false);
-            }
-            self.items.remove(&lowest.id);
-            self.checksum ^= compute_checksum(&lowest.id);
-            context.ledger.delete_metadata(&[METADATA_PREFIX, &lowest.id].concat());
-        }
-        let item = (evidence.clone(), context.now);
-        context.ledger.put_metadata(&[METADATA_PREFIX, &id].concat(), encode(&item));
+        self.items.insert(id, (evidence.clone(), context.now));
         self.checksum ^= compute_checksum(&id);
-        self.items.insert(id, item);
-        Ok(true)
+        let ranked_ids = self.rank_items(evidence.offender());
+        self.mark_excess(&ranked_ids);
+        let removed_ids = self.list_redundant_ids(context, sizes, evidence.offender(), ranked_ids);
+        let is_kept = !removed_ids.contains(&id);
+        if is_kept {
+            context.ledger.put_metadata(&[METADATA_PREFIX, &id].concat(), encode(&self.items[&id]));
+        }
+        for id in removed_ids {
+            self.items.remove(&id);
+            self.excess_ids.remove(&id);
+            self.checksum ^= compute_checksum(&id);
+            self.excess_checksum ^= compute_checksum(&id);
+            context.ledger.delete_metadata(&[METADATA_PREFIX, &id].concat());
+        }
+        Ok(is_kept)
     }
 
-    /// Returns the lowest rank under the bound that adding `evidence` would exceed, if there is one.
-    fn find_eviction_candidate(&self, evidence: &Evidence) -> Option<Rank> {
-        let find_lowest = |limit: usize, is_counted: &dyn Fn(&Evidence) -> bool| {
-            let counted = self
-                .items
-                .iter()
-                .filter(|(_, (held, _))| held.offender() == evidence.offender() && is_counted(held));
-            let ranks: Vec<_> = counted.map(|(id, (held, _))| get_rank(held, *id)).collect();
-            if ranks.len() >= limit { ranks.into_iter().min() } else { None }
+    /// Returns the ids of the items against `offender`, highest rank first. Forks outrank false audits, and newer
+    /// forks outrank older ones, because only the newest term's fork stops a shard.
+    fn rank_items(&self, offender: LabId) -> Vec<Hash> {
+        let items = self.items.iter().filter(|(_, (evidence, _))| evidence.offender() == offender);
+        let mut ranks = Vec::from_iter(items.map(|(id, (evidence, _))| {
+            Reverse((evidence.as_fork().map(|fork| fork.branches[0].head.counter), *id))
+        }));
+        ranks.sort_unstable();
+        ranks.into_iter().map(|Reverse((_, id))| id).collect()
+    }
+
+    fn mark_excess(&mut self, ranked_ids: &[Hash]) {
+        let (mut common_count, mut shard_counts) = (0, BTreeMap::<_, usize>::new());
+        for id in ranked_ids {
+            let shard = self.items[id].0.as_fork().map(|fork| fork.branches[0].head.shard);
+            let shard_count = shard_counts.entry(shard).or_default();
+            if common_count < MAX_EVIDENCE_PER_OFFENDER && *shard_count < MAX_EVIDENCE_PER_SHARD {
+                (common_count, *shard_count) = (common_count + 1, *shard_count + 1);
+            } else if self.excess_ids.insert(*id) {
+                self.excess_checksum ^= compute_checksum(id);
+                self.saturated_labs.insert(self.items[id].0.offender());
+            }
+        }
+    }
+
+    /// Returns the excess items among `ranked_ids` that no known shard needs.
+    fn list_redundant_ids(
+        &self,
+        context: &Context,
+        sizes: &SizeTable,
+        offender: LabId,
+        mut ranked_ids: Vec<Hash>,
+    ) -> Vec<Hash> {
+        if !ranked_ids.iter().any(|id| self.excess_ids.contains(id)) {
+            return Vec::new();
+        }
+        let add_term = |shard: Arc<Shard>| {
+            let local_head = context.ledger.get_shard(&shard.id).and_then(|state| state.last_head());
+            let counter =
+                local_head.or(shard.base()).map(|head| head.counter).max(sizes.get_counter(&shard.id));
+            (shard, counter.map(|counter| counter.term))
         };
-        find_lowest(MAX_EVIDENCE_PER_SHARD, &|held| get_shard(held) == get_shard(evidence))
-            .or_else(|| find_lowest(MAX_EVIDENCE_PER_OFFENDER, &|_| true))
+        let mut uncovered = Vec::from_iter(
+            context.directory.list_shards(&offender, &KeyRange::full()).into_iter().map(add_term),
+        );
+        ranked_ids.retain(|id| {
+            let covered_count = self.items[id].0.as_fork().map_or(0, |fork| {
+                let range = fork.compute_stopped_range();
+                let start = uncovered.partition_point(|(shard, _)| {
+                    shard.descriptor.range.end.as_ref().is_some_and(|end| *end <= range.start)
+                });
+                let end = start
+                    + uncovered[start..]
+                        .partition_point(|(shard, _)| shard.descriptor.range.overlaps(&range));
+                uncovered.extract_if(start..end, |(_, term)| *term >= Some(fork.term())).count()
+            });
+            covered_count == 0 && self.excess_ids.contains(id)
+        });
+        ranked_ids
     }
-}
-
-/// Forks outrank false audits, and newer forks outrank older ones, because only the newest term's fork stops a shard.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    fork_position: Option<(Term, u64)>,
-    id: Hash,
-}
-
-fn get_rank(evidence: &Evidence, id: Hash) -> Rank {
-    Rank {
-        fork_position: evidence.as_fork().map(|fork| (fork.term(), fork.branches[0].head.counter.sequence)),
-        id,
-    }
-}
-
-fn get_shard(evidence: &Evidence) -> Option<ShardId> {
-    evidence.as_fork().map(|fork| fork.branches[0].head.shard)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{
     CertifiedHead, Counter, Evidence, Hash, LabId, MembershipDigest, MembershipUpdate, NodeId, Proof,
-    ShardId, Succession, hash_object,
+    ShardId, Succession, Timestamp, hash_object,
 };
 
 use crate::PeerMessage;
@@ -19,6 +19,7 @@ pub enum GossipMessage {
     /// The keepalive. The receiver requests each part whose checksum differs from its own.
     Summary {
         checksums: Checksums,
+        sent_at: Timestamp,
         is_reply: bool,
     },
     MembershipRequest(MembershipDigest),
@@ -26,6 +27,8 @@ pub enum GossipMessage {
     /// The sorted ids of the evidence that the sender holds.
     EvidenceRequest(Vec<Hash>),
     Evidence(Vec<Evidence>),
+    /// A fork that not all nodes keep, with the time at which the sender first held it.
+    ExcessEvidence(Evidence, Timestamp),
     /// Per owner, the checksum of its routes and sizes. Answered by `DirectoryRequest`s.
     OwnerChecksums(Vec<(LabId, u64)>),
     /// The sender's newest shards of one owner, each with the counter of the size that it holds.

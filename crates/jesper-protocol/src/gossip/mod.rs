@@ -5,6 +5,8 @@
 //! checksums with one neighbour, and each side requests what differs, which repairs lost messages, restarts and
 //! partitions. A node's periodic traffic does not depend on the pool's size.
 
+mod clocks;
+mod evidence;
 mod evidence_set;
 mod membership;
 mod message;
@@ -19,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use jesper_types::{Descriptor, Evidence, LabId, NodeId, ShardId, Term, Timestamp, VerifyError};
+use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::ForwardedMembership;
@@ -47,6 +49,9 @@ pub(crate) struct Gossip {
     forwarded: ForwardedMembership,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
+    /// Per offender, the latest time at which another node of this lab first held an excess item.
+    reported_fork_times: BTreeMap<LabId, Timestamp>,
+    pub peer_clocks: clocks::PeerClocks,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
     sizes: SizeTable,
@@ -76,7 +81,12 @@ impl Gossip {
         }
         // Invalid items are dropped. If the cause is this node's outdated view, a later round fetches them again.
         match message {
-            Summary { checksums, is_reply } => self.handle_summary(context, from, checksums, is_reply),
+            Summary { checksums, sent_at, is_reply } => {
+                if from.lab != context.me.node.lab {
+                    self.peer_clocks.add_sample(from.lab, sent_at, self.round);
+                }
+                self.handle_summary(context, from, checksums, is_reply)
+            }
             MembershipRequest(digest) => {
                 let updates = self.list_missing_updates(context, &digest);
                 send_batches(context, [from], &updates, Membership);
@@ -87,7 +97,8 @@ impl Gossip {
                 }
             }
             EvidenceRequest(ids) => {
-                send_batches(context, [from], &self.evidence.list_missing(&ids), Evidence)
+                let items = self.evidence.list_missing(&ids, self.shares_directory(context, &from));
+                send_batches(context, [from], &items, Evidence)
             }
             Evidence(items) => {
                 if items
@@ -97,6 +108,9 @@ impl Gossip {
                 {
                     self.request_membership(context, from);
                 }
+            }
+            ExcessEvidence(evidence, first_held_at) => {
+                self.handle_excess_evidence(context, from, evidence, first_held_at)
             }
             OwnerChecksums(checksums) => self.handle_owner_checksums(context, from, checksums),
             DirectoryRequest(shards) => self.answer_directory_request(context, from, &shards),
@@ -114,31 +128,6 @@ impl Gossip {
             self.run_round(context);
         }
         self.flush_sizes(context);
-    }
-
-    /// Verifies, stores and spreads `evidence`.
-    pub(crate) fn publish_evidence(
-        &mut self,
-        context: &mut Context,
-        evidence: Evidence,
-    ) -> Result<(), VerifyError> {
-        self.add_evidence(context, context.me.node, evidence)
-    }
-
-    /// Returns the evidence, sorted by id, each with the time at which this node first held it.
-    pub(crate) fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
-        self.evidence.iter()
-    }
-
-    /// Returns the evidence of a fork in `term` that overlaps the shard of `descriptor`.
-    pub(crate) fn find_fork(&self, descriptor: &Descriptor, term: Term) -> Option<&Evidence> {
-        let mut items = self.list_evidence().map(|(evidence, _)| evidence);
-        items.find(|evidence| evidence.as_fork().is_some_and(|fork| fork.stops_shard(descriptor, term)))
-    }
-
-    /// Returns the evidence stored since the last call.
-    pub(crate) fn take_new_evidence(&mut self) -> Vec<Evidence> {
-        std::mem::take(&mut self.new_evidence)
     }
 
     /// Returns the sum of the last reported sizes of the owner's shards.
@@ -165,16 +154,22 @@ impl Gossip {
         for (_, &neighbour) in selected {
             self.overlay.record_request(neighbour, context.now);
             let checksums = self.compute_checksums(context, &neighbour);
-            send_message(context, neighbour, GossipMessage::Summary { checksums, is_reply: false });
+            send_message(
+                context,
+                neighbour,
+                GossipMessage::Summary { checksums, sent_at: context.now, is_reply: false },
+            );
         }
         self.run_usage_round(context);
+        self.repeat_excess_evidence(context);
+        self.peer_clocks.remove_old_samples(self.round);
         self.round += 1;
     }
 
     fn compute_checksums(&self, context: &Context, peer: &NodeId) -> Checksums {
         Checksums {
             membership: self.forwarded.checksum,
-            evidence: self.evidence.checksum(),
+            evidence: self.evidence.get_checksum(self.shares_directory(context, peer)),
             directory: self.compute_directory_checksum(context, peer),
         }
     }
@@ -182,7 +177,11 @@ impl Gossip {
     fn handle_summary(&mut self, context: &mut Context, from: NodeId, remote: Checksums, is_reply: bool) {
         let local = self.compute_checksums(context, &from);
         if !is_reply {
-            send_message(context, from, GossipMessage::Summary { checksums: local, is_reply: true });
+            send_message(
+                context,
+                from,
+                GossipMessage::Summary { checksums: local, sent_at: context.now, is_reply: true },
+            );
         }
         if local.membership != remote.membership {
             self.request_membership(context, from);
@@ -193,25 +192,6 @@ impl Gossip {
         if local.directory != remote.directory {
             self.repair_directory(context, from);
         }
-    }
-
-    fn add_evidence(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        evidence: Evidence,
-    ) -> Result<(), VerifyError> {
-        if self.evidence.insert(context, &evidence)? {
-            self.forward_items(
-                context,
-                Group::Pool,
-                from,
-                std::slice::from_ref(&evidence),
-                GossipMessage::Evidence,
-            );
-            self.new_evidence.push(evidence);
-        }
-        Ok(())
     }
 
     /// Sends `items` to the neighbours in `group` other than `source`.

@@ -134,7 +134,7 @@ impl Gossip {
         is_first_copy
     }
 
-    fn shares_directory(&self, context: &Context, peer: &NodeId) -> bool {
+    pub(super) fn shares_directory(&self, context: &Context, peer: &NodeId) -> bool {
         self.is_directory_node && is_directory_node(&context.membership, peer)
     }
 

@@ -148,7 +148,11 @@ impl Network {
         let certified = self.certify_head(parent, sequence, |head| {
             (head.kind, head.batch_root) = (HeadKind::Seal, seal.compute_hash())
         });
-        Arc::new(Succession { seal, certificate: Certificate { certified, ancestor: None } })
+        Arc::new(Succession {
+            seal,
+            certificate: Certificate { certified, ancestor: None },
+            witnesses: Vec::new(),
+        })
     }
 
     fn create_size(&self, descriptor: &Descriptor, sequence: u64, byte_count: u64) -> ShardSize {

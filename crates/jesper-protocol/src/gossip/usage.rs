@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use jesper_types::{CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, VerifyError};
+use jesper_types::{CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, Term, VerifyError};
 
 use super::message::{ShardSize, compute_checksum, send_batches, send_message};
 use super::overlay::{Group, is_directory_node};
@@ -41,7 +41,11 @@ impl Gossip {
     /// Records the size of `shard` at the certified `head`, whose tree the ledger holds.
     pub(crate) fn report_shard_size(&mut self, context: &Context, shard: &Shard, head: &Arc<CertifiedHead>) {
         let counter = head.head.counter;
-        if self.reports.shards.entry(shard.id).or_default().counter.replace(counter) == Some(counter) {
+        let state = self.reports.shards.entry(shard.id).or_default();
+        // Directory nodes need the shard's term to select the excess evidence that they keep.
+        let has_new_term = self.evidence.saturated_labs.contains(&shard.descriptor.owner)
+            && state.reported_term.replace(counter.term) != Some(counter.term);
+        if state.counter.replace(counter) == Some(counter) && !has_new_term {
             return;
         }
         let (proof, _) = context.ledger.prove(&shard.id, counter.sequence, &build_size_query());
@@ -58,7 +62,7 @@ impl Gossip {
             }
             None => byte_count > 0 || shard.descriptor.origin.is_some(),
         };
-        if is_urgent {
+        if is_urgent || has_new_term {
             (state.reported_bytes, state.unreported) = (Some(byte_count), None);
             self.reports.outgoing.push(size);
         } else if state.reported_bytes.unwrap_or(0) == byte_count {
@@ -153,6 +157,7 @@ impl Gossip {
 
 #[derive(Default)]
 struct ReportState {
+    reported_term: Option<Term>,
     counter: Option<Counter>,
     reported_bytes: Option<u64>,
     unreported: Option<(u64, Arc<ShardSize>)>,

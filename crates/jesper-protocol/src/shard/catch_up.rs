@@ -4,12 +4,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::*;
-use rand::{Rng, seq::IndexedRandom};
+use rand::Rng;
 
 use super::{
     LocalShard,
     ancestor_state::store_ancestor_state,
     resumption::LogEntry,
+    sources::Sources,
     validation::{Rejection, opens_term},
 };
 use crate::{
@@ -27,6 +28,8 @@ const BULK_GAP_DELAY: u64 = 1500 * MILLISECOND;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
 const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
 const FETCH_TIMEOUT: u64 = 2 * SECOND;
+/// A fetch delays a campaign. After one has failed, a candidate waits this long for another source.
+const FAILED_SOURCE_DELAY: u64 = 2 * SECOND;
 const PAGE_TIMEOUT: u64 = 10 * SECOND;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 const MAX_BUFFERED_COMMITS: usize = 1024;
@@ -39,6 +42,8 @@ pub(super) struct CatchUp {
     /// A counter that a peer holds and this log lacks, with the time at which that was noticed.
     gap: Option<(Counter, Timestamp)>,
     fetch: Option<Fetch>,
+    sources: Sources,
+    failed_source: Option<NodeId>,
     failed_at: Timestamp,
     /// True during the replay of commits that another replica has accepted.
     pub is_replaying_replica_tail: bool,
@@ -91,8 +96,7 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn buffer_commit(&mut self, context: &mut Context, commit: Arc<Commit>) {
-        self.note_gap(context, commit.head.counter);
+    pub(super) fn buffer_commit(&mut self, commit: Arc<Commit>) {
         if self.catch_up.buffer.contains_key(&commit.head.counter) {
             return;
         }
@@ -173,11 +177,17 @@ impl LocalShard {
 
     /// Prefers a node of this lab, which saves wide-area round trips, unless a fetch has just failed.
     pub(super) fn select_source(&self, context: &mut Context, sources: &[NodeId]) -> Option<NodeId> {
+        if self.candidate.is_some()
+            && self.catch_up.failed_source.is_some_and(|node| sources == [node])
+            && !context.has_elapsed(self.catch_up.failed_at, FAILED_SOURCE_DELAY)
+        {
+            return None;
+        }
         let local = sources.iter().find(|node| node.lab == context.me.node.lab);
         local
             .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT))
-            .or_else(|| sources.choose(&mut context.rng))
             .copied()
+            .or_else(|| self.catch_up.sources.select_next(context, sources))
     }
 
     pub(super) fn get_last_entry(&self, context: &Context) -> Option<LogEntry> {
@@ -185,6 +195,12 @@ impl LocalShard {
     }
 
     pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
+        self.catch_up.sources.start_turn(context, source, self.is_owner(context));
+        self.continue_fetch(context, source);
+    }
+
+    /// Sends a further request within the source's turn.
+    fn continue_fetch(&mut self, context: &mut Context, source: NodeId) {
         self.cancel_fetch(context);
         self.settle_tail(context);
         let request = FetchRequest {
@@ -258,18 +274,21 @@ impl LocalShard {
             {
                 self.forward_head(context, head);
             }
-            self.catch_up.failed_at = context.now;
+            (self.catch_up.failed_source, self.catch_up.failed_at) = (Some(from), context.now);
         } else if was_transfer {
-            self.send_fetch(context, from);
+            return self.continue_fetch(context, from);
         }
+        self.catch_up.sources.finish_turn(self.get_last_counter(context));
     }
 
     pub(super) fn tick_catch_up(&mut self, context: &mut Context) {
         let timeout = if self.catch_up.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT };
-        if self.catch_up.fetch.as_ref().is_some_and(|fetch| {
-            context.has_elapsed(fetch.sent_at, timeout) || context.is_down(&fetch.source)
-        }) {
-            self.catch_up.failed_at = context.now;
+        if let Some(Fetch { source, sent_at, .. }) = self.catch_up.fetch
+            && (context.has_elapsed(sent_at, timeout)
+                || context.is_down(&source)
+                || self.catch_up.sources.poll_timeout(context, self.is_owner(context)))
+        {
+            (self.catch_up.failed_source, self.catch_up.failed_at) = (Some(source), context.now);
             self.cancel_fetch(context);
         }
     }
@@ -321,8 +340,10 @@ impl LocalShard {
             if self.is_below_base(Some(counter)) {
                 store_ancestor_state(context, &self.shard.id, &target);
             }
+            self.catch_up.sources.target = self.catch_up.sources.target.max(Some(counter));
             context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
         }
+        context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
         context.counters.transferred_bytes += page.byte_count() as u64;
         if page.is_last {
             self.keep_tail_heads(context, 0);

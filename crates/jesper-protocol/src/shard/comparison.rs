@@ -135,9 +135,6 @@ impl LocalShard {
         for head in report.last_head.iter().chain(report.certified.iter().map(|certified| &certified.head)) {
             self.compare_head(context, gossip, head);
         }
-        if let Some(candidate) = &mut self.candidate {
-            candidate.reporting_nodes.insert(from);
-        }
         if !self.is_member_node(&from)
             && !self.list_learners().contains(&from)
             && !is_predecessor(context, &self.shard, &from)

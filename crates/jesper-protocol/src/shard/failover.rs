@@ -28,9 +28,9 @@ pub(super) struct Candidate {
     pub promises: BTreeMap<Member, Signed<Promise>>,
     /// The nodes that have been sent a `Prepare`.
     prepared_nodes: BTreeSet<NodeId>,
-    /// The nodes that have sent a report, and so know no seal of the shard.
-    pub reporting_nodes: BTreeSet<NodeId>,
-    started_at: Timestamp,
+    /// The latest answer of each directory node that knows no seal of the shard.
+    pub witnesses: BTreeMap<NodeId, Signed<Witness>>,
+    pub started_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
     /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
@@ -45,7 +45,7 @@ impl Candidate {
             term: None,
             promises: BTreeMap::new(),
             prepared_nodes: BTreeSet::new(),
-            reporting_nodes: BTreeSet::new(),
+            witnesses: BTreeMap::new(),
             started_at: now,
             sent_at: now,
             fetched_at: 0,
@@ -103,7 +103,7 @@ impl LocalShard {
         };
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
-        if self.awaits_latest_copy(context, candidate) || self.awaits_directories(context, candidate) {
+        if self.awaits_latest_copy(context, candidate) || self.awaits_witnesses(context, candidate) {
             return None;
         }
         if self.discard_lost_commits(context) {
@@ -130,6 +130,7 @@ impl LocalShard {
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
+            self.witnesses = self.select_witnesses(context, candidate);
             self.start_writer(context, term);
         } else {
             self.fetch_promised_head(context, None);
@@ -163,7 +164,8 @@ impl LocalShard {
             self.probe_members(context);
         }
         self.send_prepares(context, self.list_required_writers(context));
-        self.probe_non_members(context);
+        self.probe_donors(context);
+        self.request_witnesses(context);
         self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
     }
 

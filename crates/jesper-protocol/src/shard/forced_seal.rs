@@ -80,20 +80,9 @@ impl LocalShard {
         })
     }
 
-    /// Returns whether a directory node may know a seal whose holders are all gone. A second seal would contradict it.
-    pub(super) fn awaits_directories(&self, context: &Context, candidate: &Candidate) -> bool {
-        let nodes = self.list_consulted_directories(context);
-        let silent = Vec::from_iter(nodes.iter().filter(|node| !candidate.reporting_nodes.contains(node)));
-        2 * silent.len() > nodes.len() || silent.iter().any(|node| !context.is_down(node))
-    }
-
-    /// Requests the reports that [`Self::awaits_latest_copy`] and [`Self::awaits_directories`] need.
-    pub(super) fn probe_non_members(&self, context: &mut Context) {
-        let mut nodes = self.list_consulted_directories(context);
-        nodes.retain(|node| {
-            self.candidate.as_ref().is_some_and(|candidate| !candidate.reporting_nodes.contains(node))
-        });
-        for node in &nodes | &self.list_donors(context) {
+    /// Requests the reports that [`Self::awaits_latest_copy`] needs.
+    pub(super) fn probe_donors(&self, context: &mut Context) {
+        for node in self.list_donors(context) {
             context.probe(node);
             self.send_probe(context, node);
         }
@@ -205,15 +194,6 @@ impl LocalShard {
             seal.excluded = plan.excluded;
         }
         Some(CommitBody::Seal(seal))
-    }
-
-    fn list_consulted_directories(&self, context: &Context) -> BTreeSet<NodeId> {
-        if !self.may_have_lost_values(context) {
-            return BTreeSet::new();
-        }
-        let nodes =
-            context.membership.list_labs().flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
-        nodes.filter(|node| *node != context.me.node).collect()
     }
 
     /// Returns the certified head of `report`, or the ancestor's head that it holds instead of the base.

@@ -1,6 +1,6 @@
 //! Compares every head that a node sees with its log at that sequence, and stops forked shards.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use jesper_types::{
     sabotage::{Rule, is_enforced},
@@ -10,6 +10,9 @@ use jesper_types::{
 
 use super::LocalShard;
 use crate::{context::Context, gossip::Gossip, message::PeerMessage, unlogged_heads::HeadSource};
+
+/// An owner can sign forks of any number of terms.
+const MAX_FORKS_PER_SHARD: usize = 64;
 
 impl LocalShard {
     /// Publishes and returns evidence if `head`, of this shard or an ancestor, contradicts the log or an unlogged head.
@@ -51,8 +54,19 @@ impl LocalShard {
 
     pub fn add_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
         let Some(fork) = evidence.as_fork() else { return };
-        if !fork.stops_shard(self.descriptor(), fork.term()) || self.find_fork(fork.term()).is_some() {
+        if !fork.stops_shard(self.descriptor(), fork.term())
+            || self.find_fork(fork.term()).is_some()
+            || self.is_from_retired_outsider(context, fork)
+        {
             return;
+        }
+        if self.forks.len() == MAX_FORKS_PER_SHARD {
+            // The last one is then of the highest term that the shard has not reached, or else of the oldest one.
+            let get_term = |evidence: &Evidence| evidence.as_fork().map(Fork::term);
+            self.forks.sort_by_key(|evidence| {
+                (get_term(evidence).filter(|term| *term > self.vote.term()), Reverse(get_term(evidence)))
+            });
+            self.forks.pop();
         }
         self.forks.push(evidence.clone());
         if self.may_hold_forked_ancestor(context, fork.term()) {
@@ -62,6 +76,14 @@ impl LocalShard {
             self.stop_writer(context, "the shard forked");
             self.refuse_waiting_requests(context, &refusal);
         }
+    }
+
+    pub(super) fn tick_forks(&mut self, context: &Context) {
+        let mut forks = std::mem::take(&mut self.forks);
+        forks.retain(|evidence| {
+            evidence.as_fork().is_some_and(|fork| !self.is_from_retired_outsider(context, fork))
+        });
+        self.forks = forks;
     }
 
     /// Keeps the tail's heads from `first_sequence` on, which are about to leave the log.
@@ -86,7 +108,7 @@ impl LocalShard {
 
     /// Returns the `branch` of this member's promise.
     pub(super) fn list_branch_hashes(&self, context: &Context) -> Vec<Hash> {
-        if self.find_stopping_fork(context).is_none() {
+        if !self.has_fork_since(self.get_voting_head(context).map(|head| head.counter)) {
             return Vec::new();
         }
         if !self.has_usable_log(context) {
@@ -104,13 +126,30 @@ impl LocalShard {
 
     /// Returns the evidence of a fork that no later term has resumed.
     pub(super) fn find_stopping_fork(&self, context: &Context) -> Option<&Evidence> {
-        self.find_fork_since(self.get_voting_head(context).map(|head| head.counter))
+        self.find_stopping_fork_since(context, self.get_voting_head(context).map(|head| head.counter.term))
     }
 
-    /// Returns the evidence of a fork in the term of `counter` or in a later one.
-    pub(super) fn find_fork_since(&self, counter: Option<Counter>) -> Option<&Evidence> {
-        let is_current = |fork: &Fork| Some(fork.term()) >= counter.map(|counter| counter.term);
-        self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_current))
+    /// Returns the evidence of a fork in a term from `first_term` to the promised one. No resumption may ever pass
+    /// a later term. The key of a retired node may be stolen, so it stops only the terms that this node wrote.
+    pub(super) fn find_stopping_fork_since(
+        &self,
+        context: &Context,
+        first_term: Option<Term>,
+    ) -> Option<&Evidence> {
+        let is_stopping = |fork: &Fork| {
+            (first_term..=Some(self.vote.term())).contains(&Some(fork.term()))
+                && list_retired_signers(context, fork)
+                    .all(|node| self.find_term_writer(context, fork.term()) == Some(node))
+        };
+        self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_stopping))
+    }
+
+    /// Returns whether there is evidence of a fork in the term of `counter` or in a later one.
+    pub(super) fn has_fork_since(&self, counter: Option<Counter>) -> bool {
+        self.forks
+            .iter()
+            .filter_map(Evidence::as_fork)
+            .any(|fork| Some(fork.term()) >= counter.map(|counter| counter.term))
     }
 
     /// Returns why the shard serves neither writes nor current reads.
@@ -124,6 +163,18 @@ impl LocalShard {
             .cloned()
             .map(Refusal::Forked)
             .or_else(|| self.is_divergent.then(divergence))
+    }
+
+    /// Returns whether a retired node signed a head of `fork` in another writer's term. No log accepts such a head.
+    fn is_from_retired_outsider(&self, context: &Context, fork: &Fork) -> bool {
+        self.find_term_writer(context, fork.term())
+            .is_some_and(|writer| list_retired_signers(context, fork).any(|node| node != writer))
+    }
+
+    fn find_term_writer(&self, context: &Context, term: Term) -> Option<NodeId> {
+        let mut heads = self.get_state(context).term_heads().iter().rev().chain(self.shard.base());
+        let writer = heads.find(|head| head.counter.term == term).map(|head| head.signer);
+        writer.or_else(|| self.vote.find_writer(term)).map(|writer| writer.node)
     }
 }
 
@@ -151,6 +202,13 @@ pub(crate) fn compare_with_unlogged_heads(
         return Some(known.clone());
     }
     publish_fork(context, gossip, [other.clone(), head.clone()], Conflict::SameCounter)
+}
+
+fn list_retired_signers(context: &Context, fork: &Fork) -> impl Iterator<Item = NodeId> {
+    fork.branches
+        .iter()
+        .map(|branch| branch.head.signer.node)
+        .filter(|node| context.membership.is_retired(node))
 }
 
 fn publish_fork(

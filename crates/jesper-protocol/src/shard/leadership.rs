@@ -10,6 +10,8 @@ use crate::{MILLISECOND, SECOND, context::Context};
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
 const MIN_TERM_DURATION: u64 = 10 * SECOND;
+/// Each further restart for the same replica needs a term four times as long, up to this.
+const MAX_TERM_BACKOFF: u64 = 3600 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Leadership {
@@ -17,6 +19,8 @@ pub(super) struct Leadership {
     is_preferred: bool,
     /// The start and length of the pause before the next campaign.
     delay: (Timestamp, u64),
+    /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
+    claim_backoff: Option<(NodeId, u64)>,
 }
 
 impl LocalShard {
@@ -92,13 +96,20 @@ impl LocalShard {
         let is_superseded = |replica: &&Member| {
             self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
         };
-        let count = self.descriptor().replicas.iter().filter(is_superseded).count();
-        if count > 1
-            || (count == 1
-                && (writer.is_stalled(context) || context.has_elapsed(writer.started_at, MIN_TERM_DURATION)))
+        let mut claimants =
+            self.descriptor().replicas.iter().filter(is_superseded).map(|replica| replica.node);
+        let (claimant, is_confirmed) =
+            (claimants.next(), claimants.next().is_some() || writer.is_stalled(context));
+        let backoff = self.leadership.claim_backoff.filter(|(node, _)| Some(*node) == claimant);
+        let min_duration = backoff.map_or(MIN_TERM_DURATION, |(_, duration)| duration);
+        if let Some(claimant) = claimant
+            && (is_confirmed || context.has_elapsed(writer.started_at, min_duration))
         {
+            if !is_confirmed {
+                self.leadership.claim_backoff = Some((claimant, MAX_TERM_BACKOFF.min(4 * min_duration)));
+            }
             self.stop_writer(context, "a replica has promised a later term");
-        } else if self.find_fork_since(Some(Counter { term: writer.term, sequence: 0 })).is_some() {
+        } else if self.find_stopping_fork_since(context, Some(writer.term)).is_some() {
             self.stop_writer(context, "a fork stops the term that continued from the seal");
         } else if self.list_remaining_replicas(context).count() + 1 < writer.get_required_count() {
             self.stop_writer(context, "too few members remain, so the shard needs a forced seal");

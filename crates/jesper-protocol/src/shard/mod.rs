@@ -19,9 +19,11 @@ mod reconfiguration;
 mod replica;
 mod resumption;
 mod retries;
+mod sources;
 mod term_opening;
 mod validation;
 mod vote;
+mod witnesses;
 mod write_load;
 mod write_queue;
 mod writer;
@@ -35,12 +37,12 @@ use jesper_types::{
     *,
 };
 
-pub(crate) use self::forks::compare_with_unlogged_heads;
 use self::{
     catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
     reads::WaitingRead, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
     writer::Writer,
 };
+pub(crate) use self::{forks::compare_with_unlogged_heads, sources::ImportCredit};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
@@ -64,6 +66,8 @@ pub(crate) struct LocalShard {
     resume_requests: ResumeRequests,
     queue: WriteQueue,
     candidate: Option<Candidate>,
+    /// The witnesses that this node collected before its latest term.
+    witnesses: Vec<Signed<Witness>>,
     writer: Option<Box<Writer>>,
 }
 
@@ -91,6 +95,7 @@ impl LocalShard {
             resume_requests: ResumeRequests::default(),
             queue: WriteQueue::default(),
             candidate: None,
+            witnesses: Vec::new(),
             writer: None,
             shard,
         };
@@ -143,6 +148,7 @@ impl LocalShard {
                 self.handle_complaint(context, from, node, reason);
             }
             ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
+            ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
             _ => {}
         }
@@ -160,6 +166,7 @@ impl LocalShard {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
         self.tick_comparison(context);
         self.tick_catch_up(context);
+        self.tick_forks(context);
         self.tick_tail(context, gossip);
         self.tick_reads(context);
         self.tick_queue(context);

@@ -65,7 +65,7 @@ impl LocalShard {
             self.receipt_last_head(context);
             return Err(Rejection::Replayed);
         }
-        let result = self.replay_or_buffer_commit(context, gossip, &commit);
+        let result = self.replay_or_buffer_commit(context, gossip, sender, &commit);
         if self.get_state(context).get_tail_head(commit.head.counter.sequence) != Some(&commit.head) {
             context.keep_head(&commit.head, HeadSource::Direct(sender));
         }
@@ -76,6 +76,7 @@ impl LocalShard {
         &mut self,
         context: &mut Context,
         gossip: &mut Gossip,
+        sender: LabId,
         commit: &Arc<Commit>,
     ) -> Result<(), Rejection> {
         if self.is_owner(context)
@@ -83,7 +84,11 @@ impl LocalShard {
         {
             return Err(Rejection::StaleTerm);
         }
-        self.note_commit_arrival(context, commit);
+        // Only a replay checks the body against the head, and another lab may have replaced it.
+        let is_from_owner = sender == self.descriptor().owner;
+        if is_from_owner {
+            self.note_commit_arrival(context, commit);
+        }
         let state = self.get_state(context);
         let continues_log = commit.head.counter.sequence <= state.next_sequence()
             && self.has_usable_log(context)
@@ -92,7 +97,10 @@ impl LocalShard {
                 None => state.last_head().is_some_and(|last| last.counter.term == commit.head.counter.term),
             };
         if !continues_log {
-            self.buffer_commit(context, commit.clone());
+            self.note_gap(context, commit.head.counter);
+            if is_from_owner {
+                self.buffer_commit(commit.clone());
+            }
             return Ok(());
         }
         self.replay_commit(context, gossip, commit, None, &[])?;
@@ -275,9 +283,13 @@ impl LocalShard {
         {
             if let CommitBody::Seal(seal) = &commit.body {
                 let certificate = self.build_certificate(context, &certified, &commit.head);
-                if let Err(error) =
-                    context.add_succession(&Arc::new(Succession { seal: seal.clone(), certificate }))
-                {
+                let witnesses =
+                    if certified.receipts.len() < QUORUM_SIZE { self.witnesses.clone() } else { Vec::new() };
+                if let Err(error) = context.add_succession(&Arc::new(Succession {
+                    seal: seal.clone(),
+                    certificate,
+                    witnesses,
+                })) {
                     tracing::warn!(shard = ?self.shard.id, %error, "a certified seal is invalid");
                 }
                 return;

@@ -51,9 +51,7 @@ impl ResumeRequests {
 impl LocalShard {
     pub fn handle_resume(&mut self, context: &mut Context, token: u64, policy: ResumePolicy) {
         // This node's last head may start a later term that no quorum ever accepted.
-        if self.find_fork_since(self.get_certified_counter(context)).is_some()
-            || self.may_have_lost_values(context)
-        {
+        if self.has_fork_since(self.get_certified_counter(context)) || self.may_have_lost_values(context) {
             self.resume_requests.0.push((token, policy, context.now));
         } else {
             context.reply(token, Response::Done);

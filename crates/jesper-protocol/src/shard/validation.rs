@@ -79,6 +79,9 @@ impl LocalShard {
         let opening_index = branch.iter().position(|commit| Some(commit.head.counter.term) > last_term);
         let branch = &branch[..=opening_index.ok_or(Rejection::Conflict)?];
         let heads = Vec::from_iter(branch.iter().map(|commit| &commit.head.payload));
+        if !is_enforced(Rule::ValidateBranch) {
+            return Ok(heads[heads.len() - 1]);
+        }
         if !context.ledger.has_consistent_log_roots(&self.shard.id, &heads) {
             return Err(Rejection::Conflict);
         }
@@ -155,8 +158,9 @@ impl LocalShard {
                         && forced.is_gone(member, &context.membership, &context.verifier)
             };
             // Placement can change after a replica has accepted the seal, and the others must then follow it.
-            let is_placed =
-                self.is_forced_placement(context, &replicas) || self.catch_up.is_replaying_replica_tail;
+            let is_placed = self.is_forced_placement(context, &replicas)
+                || self.catch_up.is_replaying_replica_tail
+                || !is_enforced(Rule::PlaceForcedSeal);
             let is_valid = seal.successors.len() == 1
                 && seal.excluded == self.list_exclusions()
                 && is_placed
@@ -171,7 +175,7 @@ impl LocalShard {
             replicas,
             excluded: seal.excluded.clone(),
         };
-        if seal.approvals.len() < REPLICA_MAJORITY
+        if seal.approvals.len() < REPLICA_MAJORITY && is_enforced(Rule::ApproveSeal)
             || !seal.approvals.is_sorted_by(|first, second| first.member_index < second.member_index)
         {
             return Err(VerifyError::InvalidSeal("it lacks three replicas' approvals"));

@@ -28,6 +28,15 @@ impl Vote {
         }
     }
 
+    /// Returns the writer to which `term` was promised, unless a later term has since been settled.
+    pub fn find_writer(&self, term: Term) -> Option<Member> {
+        self.earlier
+            .iter()
+            .chain(&self.current)
+            .find(|(_, promised)| *promised == term)
+            .map(|(writer, _)| *writer)
+    }
+
     pub fn term(&self) -> Term {
         self.current.map(|(_, term)| term).unwrap_or_default()
     }

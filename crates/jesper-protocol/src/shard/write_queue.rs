@@ -85,6 +85,13 @@ impl LocalShard {
                 MAX_CLOCK_SKEW / SECOND
             )));
         }
+        // The shard's timestamp never decreases, so one such request would expire all correct request ids.
+        if gossip.peer_clocks.are_all_before(request_id.created_at.saturating_sub(MAX_CLOCK_SKEW)) {
+            return Err(Refusal::Unavailable(format!(
+                "the clocks of the client and the node are more than {} s ahead of other labs' clocks",
+                MAX_CLOCK_SKEW / SECOND
+            )));
+        }
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }

@@ -1,10 +1,11 @@
 //! P1: when a client is told that a write is saved, three replicas can recover it from their disks.
 
+use jesper_protocol::Core;
 use jesper_store::{Ledger, StoredRecord};
-use jesper_types::{Key, LabId, RecordHeader, ShardId};
+use jesper_types::{CertifiedHead, Key, LabId, RecordHeader, ShardId};
 
 use super::{CheckResult, ensure};
-use crate::{config::Threat, node::open_ledger, simulation::Simulation};
+use crate::{client::Call, config::Threat, node::open_ledger, simulation::Simulation};
 
 const REQUIRED_COPY_COUNT: usize = 3;
 /// Recovering three disks costs far more than a write, so only one call in this many is checked.
@@ -27,6 +28,32 @@ impl Simulation {
                 Durability,
                 "version {version} of {key:?} was saved at {first}, and again at {counter}"
             );
+        }
+        Ok(())
+    }
+
+    /// Checks that no intact replica of `shard` has dropped a head that a client saw certified with its receipt.
+    pub fn check_receipted_heads(&self, shard: &ShardId) -> CheckResult {
+        for saved in self.history.iter().filter_map(Call::get_saved_write) {
+            let CertifiedHead { head, receipts } = saved.get_certified_head();
+            let signers = receipts
+                .iter()
+                .filter_map(|receipt| saved.shard.descriptor.replicas.get(usize::from(receipt.member_index)));
+            for index in
+                signers.filter(|_| head.shard == *shard).map(|signer| self.node_indexes[&signer.node])
+            {
+                let ledger =
+                    self.get_core(index).map(Core::ledger).filter(|ledger| ledger.get_shard(shard).is_some());
+                let has_head = ledger.is_none_or(|ledger| {
+                    ledger.get_head_hash(shard, head.counter.sequence) == Some(head.compute_hash())
+                });
+                ensure!(
+                    self.nodes[index].has_lost_data || has_head,
+                    Durability,
+                    "Node({index}) dropped the saved head {:?}",
+                    head.counter
+                );
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Scenarios in which a lying owner collects real promises and then signs an invalid term opening.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use jesper_protocol::{
     PeerMessage, ShardMessage,
@@ -13,7 +13,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     config::Threat,
     faults::Fault,
-    network::{Endpoint, Packet, Payload},
+    network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -162,10 +162,69 @@ fn force_seal_with_own_keys(
     );
     receipts.sort_by_key(|receipt| receipt.member_index);
     let certificate = Certificate { certified: CertifiedHead { head, receipts }, ancestor: None };
-    let succession = Arc::new(Succession { seal, certificate });
+    let witnesses = collect_witnesses(simulation, writers[0], last.shard)?;
+    let succession = Arc::new(Succession { seal, certificate, witnesses });
     let result = directory.add_succession(&succession, &simulation.membership, &simulation.verifier);
     ensure!(result.is_err(), Authenticity, "a forced seal made keys of the owner replicas");
     Ok(())
+}
+
+/// All replicas of a sealed shard have retired, so a forced seal of it needs no receipt but the owner's.
+pub fn seal_old_shard_again(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let old_id = simulation.list_targets()[0].last_head.shard;
+    let early_witnesses = collect_witnesses(simulation, roles.writers[0], old_id)?;
+    for index in roles.replicas {
+        simulation.retire_nodes(&[index])?;
+        simulation.run_for(10 * SECOND)?;
+    }
+    let directory = simulation.merge_directories()?;
+    let mut forged = Succession::clone(directory.get_succession(&old_id).expect("the shard has moved"));
+    forged.seal.forced = Some(ForcedStart::default());
+    forged.seal.successors[0].origin.iter_mut().for_each(|origin| origin.tree_root = [1; 32]);
+    let head = Head { batch_root: forged.seal.compute_hash(), ..**forged.certificate.head() };
+    let (key, pool) = (simulation.pool.get_node_key(&head.signer.node), simulation.verifier.pool());
+    let payload = ReceiptPayload { head_hash: head.compute_hash(), member: head.signer };
+    let receipts = vec![Receipt { member_index: WRITER_INDEX, signature: key.sign(pool, payload).signature }];
+    forged.certificate =
+        Certificate { certified: CertifiedHead { head: key.sign(pool, head), receipts }, ancestor: None };
+    for witnesses in [early_witnesses, collect_witnesses(simulation, roles.writers[0], old_id)?] {
+        let succession = Arc::new(Succession { witnesses, ..forged.clone() });
+        let result = Directory::new(&simulation.membership).add_succession(
+            &succession,
+            &simulation.membership,
+            &simulation.verifier,
+        );
+        ensure!(
+            result.is_err(),
+            Authenticity,
+            "a client without routes accepts a second seal of an old shard"
+        );
+    }
+    simulation.finish_run()
+}
+
+/// Asks every node for a witness of `shard`, in place of node `owner`. Returns at most one per other lab.
+fn collect_witnesses(
+    simulation: &mut Simulation,
+    owner: usize,
+    shard: ShardId,
+) -> CheckResult<Vec<Signed<Witness>>> {
+    let witnesses = Rc::new(RefCell::new(BTreeMap::new()));
+    let captured = witnesses.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
+        Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(witness))) => {
+            captured.borrow_mut().insert(witness.node.lab, Signed::clone(witness));
+            true
+        }
+        _ => false,
+    }));
+    for index in 0..simulation.nodes.len() {
+        simulation.send_peer_message(owner, index, PeerMessage::Shard(shard, ShardMessage::RequestWitness));
+    }
+    simulation.run_for(50 * MILLISECOND)?;
+    simulation.network.diversion = None;
+    witnesses.borrow_mut().remove(&simulation.nodes[owner].id.lab);
+    Ok(witnesses.take().into_values().collect())
 }
 
 impl ScriptedOwner {
@@ -191,9 +250,7 @@ impl ScriptedOwner {
     }
 
     pub fn send_message(&self, simulation: &mut Simulation, to: usize, message: ShardMessage) {
-        let payload = Payload::Peer(PeerMessage::Shard(self.last_head.shard, message));
-        let (source, destination) = (Endpoint::Node(self.node_index), Endpoint::Node(to));
-        simulation.send_packet(Packet { source, destination, payload });
+        simulation.send_peer_message(self.node_index, to, PeerMessage::Shard(self.last_head.shard, message));
     }
 
     pub fn collect_promises(

@@ -1,8 +1,11 @@
 //! Scripted runs. Each one follows a trace on which a simpler rule failed in a protocol model.
 //! The seed varies only keys, placement and timing.
 
+mod audits;
 mod balancing;
+mod delays;
 mod disks;
+mod evidence;
 mod extreme_owner;
 mod extreme_values;
 mod forged_terms;
@@ -63,6 +66,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     quorums::complete_unfinished_failover,
     quorums::read_with_owner_offline,
     quorums::diverge_with_two_liars,
+    quorums::write_with_future_clock,
     disks::return_with_empty_disk,
     disks::return_with_two_empty_disks,
     disks::return_with_old_disk,
@@ -105,6 +109,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     forged_terms::truncate_saved_write_with_anchor,
     forged_terms::force_seal_with_two_own_keys,
     forged_terms::force_seal_with_three_own_keys,
+    forged_terms::seal_old_shard_again,
     forks::fork_saved_commit,
     forks::fork_future_counter,
     forks::fork_into_five_branches,
@@ -123,6 +128,18 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     obstruction::send_endless_empty_pages,
     obstruction::occupy_all_exports,
     obstruction::replace_own_audit,
+    audits::fetch_values_after_audit_deadline,
+    audits::announce_shutdown_repeatedly,
+    audits::seal_before_audit_fails,
+    delays::send_index_slowly,
+    delays::send_values_slowly,
+    delays::send_index_one_commit_at_a_time,
+    delays::report_invented_head,
+    delays::postpone_fetch_with_padded_commit,
+    delays::report_false_promise,
+    evidence::fork_after_filling_evidence,
+    evidence::fork_with_retired_key,
+    evidence::fork_unreachable_term,
 ];
 
 impl Scenario {

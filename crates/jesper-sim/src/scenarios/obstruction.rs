@@ -123,19 +123,21 @@ pub fn replace_own_audit(simulation: &mut Simulation, Roles { replicas, .. }: Ro
     )
 }
 
+pub(super) fn has_writer(simulation: &Simulation) -> bool {
+    let mut shards = simulation.list_cores().flat_map(|(_, core)| core.get_status().shards);
+    shards.any(|shard| (shard.owner, shard.role) == (simulation.pool.labs[0].id, ShardRole::Writer))
+}
+
 /// Stops the writer, and calls `obstruct` periodically until another node has replaced it.
 fn require_failover(
     simulation: &mut Simulation,
     Roles { writers, .. }: Roles,
     mut obstruct: impl FnMut(&mut Simulation),
 ) -> CheckResult {
-    let owner = simulation.pool.labs[0].id;
     simulation.crash_node(writers[0], true);
     simulation.wait_until(SECOND / 2, FAILOVER_TIMEOUT, |simulation| {
         obstruct(simulation);
-        let mut shards = simulation.list_cores().flat_map(|(_, core)| core.get_status().shards);
-        let has_writer = shards.any(|shard| (shard.owner, shard.role) == (owner, ShardRole::Writer));
-        Ok((!has_writer).then_some("one lying lab blocks the failover"))
+        Ok((!has_writer(simulation)).then_some("one lying lab blocks the failover"))
     })?;
     simulation.finish_run()
 }

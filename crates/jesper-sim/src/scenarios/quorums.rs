@@ -1,7 +1,10 @@
 //! Scenarios for the quorums of writes, reads and failover.
 
 use super::Roles;
-use crate::{checkers::CheckResult, liar::carries_commits, scheduler::SECOND, simulation::Simulation};
+use crate::{
+    checkers::CheckResult, client::Action, liar::carries_commits, scheduler::SECOND, simulation::Simulation,
+    workload::create_key,
+};
 
 /// Three receipts can share only the liar with the next term's quorum.
 pub fn save_with_three_members(
@@ -139,4 +142,14 @@ pub fn diverge_with_two_liars(
     simulation.heal_faults()?;
     simulation.run_for(30 * SECOND)?;
     simulation.check_convictions()
+}
+
+/// The writer's machine, which also runs the client, is a day ahead for one put. Later request ids must not expire.
+pub fn write_with_future_clock(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    let offset = 86_400 * SECOND;
+    simulation.nodes[writers[0]].clock_offset = offset as i64;
+    let mut write = simulation.create_put(create_key(0));
+    write.request_id.created_at += offset;
+    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(write))?;
+    simulation.finish_run()
 }

@@ -75,6 +75,10 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
+        Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),
+        Rule::ValidateBranch => (None, Property::Durability),
+        Rule::ApproveSeal => (None, Property::Authenticity),
+        Rule::PlaceForcedSeal => (Some("force_seal_with_three_own_keys"), Property::Authenticity),
         Rule::SignerContinuesTerm => (Some("certify_seal_in_two_terms"), Property::NoFalseConviction),
     }
 }

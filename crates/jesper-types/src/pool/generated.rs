@@ -6,7 +6,7 @@ use super::{
     DEFAULT_NODE_WEIGHT, Membership, MembershipUpdate, NodeEntry, NodeList, NodeState, PoolConfig,
     PoolSettings, Principal, Scope, UserEntry,
 };
-use crate::{LabId, NodeId, PoolId, SecretKey, hash_object};
+use crate::{LabId, NodeId, PoolId, SecretKey, ShardId, Signed, Witness, hash_object};
 
 #[derive(Clone, Debug)]
 pub struct GeneratedPool {
@@ -39,6 +39,17 @@ impl GeneratedPool {
     }
 
     /// Returns the secret key of `node`. Panics if it is not a node of this pool.
+    /// Returns a witness of `shard` from each lab but the first.
+    pub fn sign_witnesses(&self, shard: ShardId, remaining_count: u8) -> Vec<Signed<Witness>> {
+        let sign_witness = |lab: &GeneratedLab| {
+            lab.node_keys[0].sign(
+                &self.config.id,
+                Witness { node: lab.get_node(0), shard, remaining_count, signed_at: 0 },
+            )
+        };
+        self.labs[1..].iter().map(sign_witness).collect()
+    }
+
     pub fn get_node_key(&self, node: &NodeId) -> &SecretKey {
         let mut keys = self.labs.iter().filter(|lab| lab.id == node.lab).flat_map(|lab| &lab.node_keys);
         keys.find(|key| key.public_key() == node.key).expect("the node belongs to this pool")

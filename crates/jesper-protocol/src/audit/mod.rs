@@ -1,9 +1,10 @@
 //! Storage audits between co-replicas, and the repair of values that scrubbing finds corrupt.
 //! A failed audit is this node's own suspicion; only a signed wrong answer is evidence.
 
+mod samples;
+
 use std::collections::BTreeMap;
 
-use jesper_store::StoredRecord;
 use jesper_types::{
     status::{Suspicion, SuspicionReason},
     *,
@@ -13,6 +14,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
+use self::samples::{MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, find_retained_record, read_value, sample_records};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -21,11 +23,6 @@ use crate::{
     shard::LocalShard,
 };
 
-const MAX_SAMPLE_COUNT: usize = 64;
-const MAX_SAMPLE_BYTES: u64 = 2 << 20;
-/// Samples reach this far back along a version chain, and lookups further, because chains grow.
-const MAX_SAMPLE_DEPTH: u64 = 32;
-const MAX_LOOKUP_DEPTH: usize = 1 << 16;
 const MAX_PENDING_CHALLENGES: usize = 64;
 const MAX_PENDING_REPAIRS: usize = 4096;
 const RETRY_INTERVAL: u64 = 2 * SECOND;
@@ -50,8 +47,19 @@ pub(crate) struct Auditor {
 struct Challenge {
     nonce: u64,
     headers: Vec<RecordHeader>,
+    /// The retry intervals in which the peer was reachable, and all of them.
     attempt_count: u64,
+    round_count: u64,
     started_at: Timestamp,
+}
+
+impl Challenge {
+    /// A peer that is mostly down, but never for a whole grace period, gets two of those.
+    fn is_overdue(&self, context: &Context) -> bool {
+        let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
+        self.attempt_count >= MAX_ATTEMPT_COUNT && context.has_elapsed(self.started_at, grace_period)
+            || self.round_count >= MAX_ATTEMPT_COUNT + 2 * grace_period / RETRY_INTERVAL
+    }
 }
 
 impl Auditor {
@@ -166,50 +174,74 @@ impl Auditor {
         let shard = local.shard.id;
         let is_busy =
             self.challenges.contains_key(&(shard, peer)) || self.challenges.len() >= MAX_PENDING_CHALLENGES;
-        if headers.is_empty() || is_busy || peer == context.me.node || context.is_down(&peer) {
+        if headers.is_empty() || is_busy || peer == context.me.node {
             return;
         }
-        let records: Vec<_> = headers.iter().map(get_address).collect();
-        for other in local.list_peers(context).into_iter().filter(|other| *other != peer) {
+        let challenge =
+            Challenge { nonce: 0, headers, attempt_count: 0, round_count: 0, started_at: context.now };
+        self.send_challenge(context, local, peer, challenge);
+    }
+
+    /// Makes `challenge` pending, and sends it if `peer` is reachable. Its values stay withheld from attempt to attempt.
+    fn send_challenge(
+        &mut self,
+        context: &mut Context,
+        local: &LocalShard,
+        peer: NodeId,
+        mut challenge: Challenge,
+    ) {
+        let shard = local.shard.id;
+        let records: Vec<_> = challenge.headers.iter().map(get_address).collect();
+        let is_reachable = !context.is_down(&peer);
+        challenge.attempt_count += u64::from(is_reachable);
+        if challenge.attempt_count > 0 {
+            for other in local.list_peers(context).into_iter().filter(|other| *other != peer) {
+                context.send(
+                    other,
+                    PeerMessage::Audit(
+                        shard,
+                        AuditMessage::Withhold { lab: peer.lab, records: records.clone() },
+                    ),
+                );
+            }
+            self.withhold_records(context, (shard, peer.lab, context.me.node), records.clone());
+        }
+        if is_reachable {
+            challenge.nonce = context.rng.random();
             context.send(
-                other,
-                PeerMessage::Audit(shard, AuditMessage::Withhold { lab: peer.lab, records: records.clone() }),
+                peer,
+                PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }),
             );
         }
-        self.withhold_records(context, (shard, peer.lab, context.me.node), records.clone());
-        let nonce = context.rng.random();
-        context.send(peer, PeerMessage::Audit(shard, AuditMessage::Challenge { nonce, records }));
-        self.challenges
-            .insert((shard, peer), Challenge { nonce, headers, attempt_count: 1, started_at: context.now });
+        self.challenges.insert((shard, peer), challenge);
     }
 
     fn retry_challenges(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
-        let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
-        self.challenges.retain(|&(shard, peer), challenge| {
-            let Some(local) = shards.get(&shard) else { return false };
+        let mut challenges = Vec::from_iter(std::mem::take(&mut self.challenges));
+        // After a seal, two challenges can be for one shard. The older one then replaces the newer one.
+        challenges.sort_by_key(|(_, challenge)| challenge.round_count);
+        for ((shard, peer), mut challenge) in challenges {
             if !context.has_elapsed(challenge.started_at, RETRY_INTERVAL) {
-                return true;
+                self.challenges.insert((shard, peer), challenge);
+                continue;
             }
-            challenge.headers.retain(|header| read_value(context, &shard, &get_address(header)).is_some());
-            let Some(first) = challenge.headers.first() else { return false };
-            if challenge.attempt_count >= MAX_ATTEMPT_COUNT
-                && context.has_elapsed(challenge.started_at, grace_period)
-            {
+            let Some(local) = find_current_shard(context, shards, &shard, &challenge.headers[0].key) else {
+                continue;
+            };
+            challenge.headers.retain(|header| {
+                find_retained_record(context, &local.shard.id, &get_address(header)).is_some()
+            });
+            let is_replaced = !local.descriptor().has_replica_node(&peer)
+                || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
+            let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
+            challenge.round_count += 1;
+            if challenge.is_overdue(context) {
                 record_failure(context, local, peer, first);
-                return false;
+            } else {
+                context.probe(peer);
+                self.send_challenge(context, local, peer, challenge);
             }
-            context.probe(peer);
-            if !context.is_down(&peer) {
-                (challenge.attempt_count, challenge.nonce) =
-                    (challenge.attempt_count + 1, context.rng.random());
-                let records = challenge.headers.iter().map(get_address).collect();
-                context.send(
-                    peer,
-                    PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }),
-                );
-            }
-            true
-        });
+        }
     }
 
     fn answer_challenge(
@@ -322,50 +354,15 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
     }
 }
 
-/// Selects retained versions at the settled head, alternately by record count and by bytes.
-fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeader> {
-    let mut headers = Vec::new();
-    let mut byte_count = 0;
-    for index in 0..MAX_SAMPLE_COUNT {
-        let location = context.ledger.select_record(shard, context.rng.random(), index % 2 == 1);
-        let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else {
-            continue;
-        };
-        let depth = context.rng.random_range(0..latest.header.version.clamp(1, MAX_SAMPLE_DEPTH));
-        let removed = latest.header.clone();
-        let mut chain =
-            std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
-        let Some(header) = chain.nth(depth as usize).map(|stored| stored.header) else { continue };
-        if header.value_size > 0 && !removed.is_removed(header.version) && !headers.contains(&header) {
-            byte_count += u64::from(header.value_size);
-            headers.push(header);
-        }
-        if byte_count > MAX_SAMPLE_BYTES {
-            break;
-        }
-    }
-    headers
-}
-
-/// Returns a retained record with its verified value, or without one if the value is lost.
-fn read_value(
+/// Returns the local shard that holds `key` of shard `id`. A seal must not end a challenge, because a peer can cause one.
+fn find_current_shard<'a>(
     context: &Context,
-    shard: &ShardId,
-    address: &RecordAddress,
-) -> Option<(StoredRecord, Option<bytes::Bytes>)> {
-    let latest = context.ledger.find_record(shard, &address.key).ok()??;
-    let latest_header = latest.header.clone();
-    let chain =
-        std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
-    let stored = chain.take(MAX_LOOKUP_DEPTH).find(|stored| stored.header.counter <= address.counter)?;
-    if stored.header.counter != address.counter
-        || !stored.header.is_live
-        || latest_header.is_removed(stored.header.version)
-    {
-        return None;
-    }
-    let value = context.ledger.read_value(&stored).ok().filter(|value| stored.header.matches_value(value));
-    Some((stored, value))
+    shards: &'a BTreeMap<ShardId, LocalShard>,
+    id: &ShardId,
+    key: &Key,
+) -> Option<&'a LocalShard> {
+    let owner = context.directory.get_shard(id)?.descriptor.owner;
+    shards.get(&context.directory.find_shard(&owner, key.as_bytes())?.id)
 }
 
 fn build_statement(node: NodeId, nonce: u64, header: &RecordHeader, value_hash: Hash) -> AuditStatement {

@@ -1,0 +1,98 @@
+//! Spreads evidence. Common items go to every node. Excess items (see `evidence_set`) go to the directory nodes, which
+//! pass them to their own labs' nodes, so that those stop the shard if they hold it and renew the offender's penalty.
+
+use std::collections::BTreeSet;
+
+use jesper_types::*;
+use rand::seq::IteratorRandom;
+
+use super::{Gossip, GossipMessage, message::send_message, overlay::Group};
+use crate::{MILLISECOND, context::Context};
+
+impl Gossip {
+    /// Verifies, stores and spreads `evidence`.
+    pub(crate) fn publish_evidence(
+        &mut self,
+        context: &mut Context,
+        evidence: Evidence,
+    ) -> Result<(), VerifyError> {
+        self.add_evidence(context, context.me.node, evidence)
+    }
+
+    /// Returns the evidence, sorted by id, each with the time at which this node first held it.
+    pub(crate) fn list_evidence(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
+        self.evidence.iter()
+    }
+
+    /// Returns the evidence of a fork in `term` that overlaps the shard of `descriptor`.
+    pub(crate) fn find_fork(&self, descriptor: &Descriptor, term: Term) -> Option<&Evidence> {
+        let mut items = self.list_evidence().map(|(evidence, _)| evidence);
+        items.find(|evidence| evidence.as_fork().is_some_and(|fork| fork.stops_shard(descriptor, term)))
+    }
+
+    /// Returns the evidence stored since the last call.
+    pub(crate) fn take_new_evidence(&mut self) -> Vec<Evidence> {
+        std::mem::take(&mut self.new_evidence)
+    }
+
+    /// Returns the labs with a fork that became known within `fork_penalty_ms`.
+    pub(crate) fn list_penalized_labs(&self, context: &Context) -> BTreeSet<LabId> {
+        let penalty = context.membership.limits().fork_penalty_ms * MILLISECOND;
+        let forks = self.list_evidence().filter(|(evidence, _)| evidence.as_fork().is_some());
+        let reported = self.reported_fork_times.iter().map(|(lab, time)| (*lab, *time));
+        let times = forks.map(|(evidence, time)| (evidence.offender(), time)).chain(reported);
+        times.filter(|(_, time)| !context.has_elapsed(*time, penalty)).map(|(lab, _)| lab).collect()
+    }
+
+    pub(super) fn add_evidence(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        evidence: Evidence,
+    ) -> Result<(), VerifyError> {
+        if !self.evidence.insert(context, &self.sizes, &evidence)? {
+            return Ok(());
+        }
+        let is_excess = self.evidence.is_excess(&evidence);
+        let group = if is_excess { Group::Directory } else { Group::Pool };
+        self.forward_items(context, group, from, std::slice::from_ref(&evidence), GossipMessage::Evidence);
+        if is_excess && self.is_directory_node {
+            for node in context.membership.list_lab_nodes(&context.me.node.lab) {
+                send_message(context, node, GossipMessage::ExcessEvidence(evidence.clone(), context.now));
+            }
+        }
+        self.new_evidence.push(evidence);
+        Ok(())
+    }
+
+    pub(super) fn handle_excess_evidence(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        evidence: Evidence,
+        first_held_at: Timestamp,
+    ) {
+        let offender = evidence.offender();
+        if self.add_evidence(context, from, evidence).is_ok() && from.lab == context.me.node.lab {
+            let time = self.reported_fork_times.entry(offender).or_default();
+            *time = first_held_at.max(*time);
+        }
+    }
+
+    /// Repeats one excess item to one node per round, which repairs lost messages. Every other one is the newest.
+    pub(super) fn repeat_excess_evidence(&self, context: &mut Context) {
+        let items = self.evidence.list_excess();
+        let item = match self.round.is_multiple_of(2) {
+            true => items.max_by_key(|(_, first_held_at)| *first_held_at),
+            false => items.choose(&mut context.rng),
+        };
+        let Some((evidence, first_held_at)) = item.cloned() else { return };
+        let nodes = match self.is_directory_node {
+            true => context.membership.list_lab_nodes(&context.me.node.lab).into_iter().collect(),
+            false => self.overlay.list_neighbours(&[Group::Directory], context.now),
+        };
+        if let Some(node) = nodes.into_iter().choose(&mut context.rng) {
+            send_message(context, node, GossipMessage::ExcessEvidence(evidence, first_held_at));
+        }
+    }
+}

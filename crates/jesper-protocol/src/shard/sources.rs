@@ -1,0 +1,87 @@
+//! Selects the node from which a copy catches up, and replaces one that is too slow.
+//!
+//! Sources take turns, and each timeout quadruples the time that the next one gets. A liar therefore delays a transfer
+//! by at most the first allowance or a constant multiple of an honest source's time, and a slow network still completes.
+
+use std::collections::BTreeMap;
+
+use jesper_store::TransferPage;
+use jesper_types::*;
+use rand::Rng;
+
+use crate::{SECOND, context::Context};
+
+/// The first allowance for an index is this, plus [`TIME_PER_INDEX_ITEM`] for each record or head that has arrived.
+const INDEX_ALLOWANCE: u64 = SECOND;
+const TIME_PER_INDEX_ITEM: u64 = 25;
+/// The first allowance for values is this, plus their time at `repair_bytes_per_second` over [`VALUE_RATE_DIVISOR`].
+const VALUE_ALLOWANCE: u64 = 10 * SECOND;
+const VALUE_RATE_DIVISOR: u64 = 64;
+const ALLOWANCE_FACTOR: u64 = 4;
+
+/// The time that all pages which this node has imported add to allowances. Transfers of other shards count too,
+/// because they compete for this node's CPU and links.
+#[derive(Default)]
+pub(crate) struct ImportCredit {
+    index: u64,
+    values: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// The number of each source's latest turn.
+    turn_numbers: BTreeMap<NodeId, u64>,
+    /// The time and the [`ImportCredit`] at the start of the current turn, which can consist of several fetches.
+    turn_start: (Timestamp, u64),
+    timeout_count: u32,
+    /// The highest certified counter up to which a transfer has started.
+    pub target: Option<Counter>,
+}
+
+impl ImportCredit {
+    pub fn add_page(&mut self, page: &TransferPage, is_index: bool, limits: &Limits) {
+        if is_index {
+            self.index += (page.items.len() + page.head_hashes.len()) as u64 * TIME_PER_INDEX_ITEM;
+        } else {
+            let time =
+                page.byte_count() as u64 * VALUE_RATE_DIVISOR * SECOND / limits.repair_bytes_per_second;
+            self.values = self.values.wrapping_add(time);
+        }
+    }
+
+    fn get_total(&self, is_index: bool) -> u64 {
+        if is_index { self.index } else { self.values }
+    }
+}
+
+impl Sources {
+    /// Returns the one of `nodes` whose last turn is the oldest.
+    pub fn select_next(&self, context: &mut Context, nodes: &[NodeId]) -> Option<NodeId> {
+        nodes.iter().copied().min_by_key(|node| (self.turn_numbers.get(node), context.rng.random::<u32>()))
+    }
+
+    pub fn start_turn(&mut self, context: &Context, source: NodeId, is_index: bool) {
+        let number = self.turn_numbers.values().max().map_or(0, |number| number + 1);
+        self.turn_numbers.insert(source, number);
+        self.turn_start = (context.now, context.import_credit.get_total(is_index));
+    }
+
+    /// Returns whether the current source has used up its allowance, and if so raises the next one's.
+    pub fn poll_timeout(&mut self, context: &Context, is_index: bool) -> bool {
+        let credit = context.import_credit.get_total(is_index).wrapping_sub(self.turn_start.1);
+        let allowance = context
+            .extend_timeout(if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE })
+            .saturating_add(credit)
+            .saturating_mul(ALLOWANCE_FACTOR.saturating_pow(self.timeout_count));
+        let is_exhausted = context.has_elapsed(self.turn_start.0, allowance);
+        self.timeout_count += u32::from(is_exhausted);
+        is_exhausted
+    }
+
+    /// Restores the first allowance once the log has reached the target of every abandoned transfer.
+    pub fn finish_turn(&mut self, last_counter: Option<Counter>) {
+        if last_counter >= self.target {
+            self.timeout_count = 0;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Before a forced seal that may lose values, the candidate asks the directory nodes whether they know a seal whose
+//! holders are all gone. Their signed answers are the seal's witnesses.
+
+use std::collections::BTreeSet;
+
+use jesper_types::*;
+
+use super::{LocalShard, failover::Candidate, placement::is_gone};
+use crate::{SECOND, context::Context, message::ShardMessage};
+
+const WITNESS_TIMEOUT: u64 = 3 * SECOND;
+
+impl LocalShard {
+    /// Answers a request for a witness of `shard`, of which this node knows no seal.
+    pub fn send_witness(context: &mut Context, to: NodeId, shard: &Shard) {
+        let node = context.me.node;
+        if to.lab != shard.descriptor.owner
+            || !context.membership.list_directory_nodes(&node.lab).contains(&node)
+        {
+            return;
+        }
+        let remaining_count =
+            shard.descriptor.replicas.iter().filter(|member| !is_gone(context, member)).count() as u8;
+        let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.now };
+        let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
+        context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
+    }
+
+    pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
+        if let Some(candidate) = &mut self.candidate
+            && (witness.node, witness.shard) == (from, self.shard.id)
+            && context.verifier.verify(&from.key, &witness).is_ok()
+        {
+            candidate.witnesses.insert(from, witness);
+        }
+    }
+
+    pub(super) fn request_witnesses(&self, context: &mut Context) {
+        let Some(candidate) = &self.candidate else { return };
+        for node in self.list_consulted_directories(context) {
+            if !candidate.witnesses.get(&node).is_some_and(|witness| self.is_usable_witness(context, witness))
+            {
+                context.probe(node);
+                self.send(context, node, ShardMessage::RequestWitness);
+            }
+        }
+    }
+
+    /// Returns whether a directory node may know a seal whose holders are all gone. A second seal would contradict it.
+    pub(super) fn awaits_witnesses(&self, context: &Context, candidate: &Candidate) -> bool {
+        let nodes = self.list_consulted_directories(context);
+        let silent = Vec::from_iter(nodes.iter().filter(|node| !candidate.witnesses.contains_key(node)));
+        let reachable_labs =
+            BTreeSet::from_iter(silent.iter().filter(|node| !context.is_down(node)).map(|node| node.lab));
+        // A lab that answers pings but not this request must not block the repair.
+        let tolerated_count = usize::from(context.has_elapsed(candidate.started_at, WITNESS_TIMEOUT));
+        !nodes.is_empty()
+            && (2 * silent.len() > nodes.len()
+                || reachable_labs.len() > tolerated_count
+                || self.select_witnesses(context, candidate).len()
+                    < context.membership.count_required_witnesses())
+    }
+
+    /// Returns usable witnesses of distinct other labs, at most as many as a forced seal needs.
+    pub(super) fn select_witnesses(&self, context: &Context, candidate: &Candidate) -> Vec<Signed<Witness>> {
+        let mut labs = BTreeSet::from([self.descriptor().owner]);
+        let usable = candidate.witnesses.values().filter(|witness| self.is_usable_witness(context, witness));
+        usable
+            .filter(|witness| labs.insert(witness.node.lab))
+            .take(context.membership.count_required_witnesses())
+            .cloned()
+            .collect()
+    }
+
+    fn is_usable_witness(&self, context: &Context, witness: &Witness) -> bool {
+        usize::from(witness.remaining_count) <= self.list_remaining_replicas(context).count()
+            && !context.has_elapsed(witness.signed_at, MAX_WITNESS_SPREAD_US / 2)
+    }
+
+    fn list_consulted_directories(&self, context: &Context) -> BTreeSet<NodeId> {
+        if !self.may_have_lost_values(context) {
+            return BTreeSet::new();
+        }
+        let nodes =
+            context.membership.list_labs().flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
+        nodes.filter(|node| *node != context.me.node).collect()
+    }
+}

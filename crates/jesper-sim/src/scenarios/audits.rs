@@ -1,0 +1,114 @@
+//! Scenarios in which a replica that stores no value tries to avoid a failed audit.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use jesper_protocol::{
+    PeerMessage,
+    message::{AuditAnswer, AuditMessage},
+};
+use jesper_types::*;
+
+use super::Roles;
+use crate::{
+    checkers::CheckResult,
+    faults::Fault,
+    network::{Endpoint, Payload},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+type AuditInbox = Rc<RefCell<Vec<(usize, ShardId, AuditMessage)>>>;
+
+/// It requests the challenged values from the auditor, and answers a retry of the challenge.
+pub fn fetch_values_after_audit_deadline(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (liar, signature) = (roles.replicas[0], simulation.list_targets()[0].last_head.signature.clone());
+    let (inbox, mut challenges) = (capture_audit_messages(simulation, liar), BTreeMap::new());
+    require_failed_audit(simulation, liar, SECOND / 4, |simulation| {
+        for (auditor, shard, message) in inbox.take() {
+            let mut send_message =
+                |message| simulation.send_peer_message(liar, auditor, PeerMessage::Audit(shard, message));
+            match message {
+                AuditMessage::Challenge { nonce, records } => {
+                    challenges.insert((auditor, shard), (nonce, records.len(), Vec::new()));
+                    records.into_iter().for_each(|record| send_message(AuditMessage::RequestValue(record)));
+                }
+                AuditMessage::Value(_, value) => {
+                    let (nonce, record_count, answers) =
+                        challenges.get_mut(&(auditor, shard)).expect("it was requested");
+                    answers.push(AuditAnswer::Value { value, signature: signature.clone() });
+                    if answers.len() == *record_count {
+                        send_message(AuditMessage::Answer {
+                            nonce: *nonce,
+                            answers: std::mem::take(answers),
+                        });
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    })
+}
+
+/// It sends other labs' nodes nothing but one `Leaving` per half grace period, so it is always down but never for long.
+pub fn announce_shutdown_repeatedly(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let liar = replicas[0];
+    simulation.network.filter = Some(Box::new(move |packet| {
+        packet.source == Endpoint::Node(liar)
+            && !writers.map(Endpoint::Node).contains(&packet.destination)
+            && matches!(&packet.payload, Payload::Peer(message) if !matches!(message, PeerMessage::Leaving))
+    }));
+    require_failed_audit(simulation, liar, get_grace_period(simulation) / 2, |simulation| {
+        for index in (0..simulation.nodes.len()).filter(|index| *index != liar && !writers.contains(index)) {
+            simulation.send_peer_message(liar, index, PeerMessage::Leaving);
+        }
+        Ok(())
+    })
+}
+
+/// It answers no challenge, and causes a seal with a new incarnation twice per grace period.
+pub fn seal_before_audit_fails(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    capture_audit_messages(simulation, replicas[0]);
+    require_failed_audit(simulation, replicas[0], get_grace_period(simulation) / 2, |simulation| {
+        simulation.inject_fault(Fault::EmptyDisk, replicas[0], MILLISECOND)
+    })
+}
+
+/// Returns the audit messages for node `liar`, whose core never receives them.
+fn capture_audit_messages(simulation: &mut Simulation, liar: usize) -> AuditInbox {
+    let inbox = AuditInbox::default();
+    let captured = inbox.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| match (packet.source, &packet.payload) {
+        (Endpoint::Node(from), Payload::Peer(PeerMessage::Audit(shard, message)))
+            if packet.destination == Endpoint::Node(liar) =>
+        {
+            captured.borrow_mut().push((from, *shard, message.clone()));
+            true
+        }
+        _ => false,
+    }));
+    inbox
+}
+
+/// Calls `evade` once per `interval` until node `liar` has failed an audit.
+fn require_failed_audit(
+    simulation: &mut Simulation,
+    liar: usize,
+    interval: u64,
+    mut evade: impl FnMut(&mut Simulation) -> CheckResult,
+) -> CheckResult {
+    let expected = (simulation.nodes[liar].id, status::SuspicionReason::FailedAudit);
+    simulation.wait_until(interval, 4 * get_grace_period(simulation), |simulation| {
+        evade(simulation)?;
+        let mut suspicions = simulation.list_cores().flat_map(|(_, core)| core.get_status().suspicions);
+        let has_failed = suspicions.any(|suspicion| (suspicion.node, suspicion.reason) == expected);
+        Ok((!has_failed).then_some("a replica without values has failed no audit"))
+    })
+}
+
+fn get_grace_period(simulation: &Simulation) -> u64 {
+    simulation.config.limits.repair_grace_ms * MILLISECOND
+}

@@ -1,0 +1,109 @@
+//! Scenarios in which evidence is used to hide a fork or to stop a shard for good.
+
+use jesper_types::{wire::Request, *};
+
+use super::{Roles, forks::select_target, seals::split_first_shard};
+use crate::{
+    checkers::{CheckResult, ensure},
+    config::Threat,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+/// More than nodes keep per offender.
+const INVENTED_FORK_COUNT: u64 = 300;
+
+/// The owner fills every node's evidence with high terms of one shard, waits for its penalty to end, and forks
+/// another shard while only one replica is connected to it.
+pub fn fork_after_filling_evidence(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    simulation.config.threat = Threat::LyingOwner;
+    // Only the first three nodes of a lab are directory nodes.
+    (0..4).try_for_each(|_| simulation.grow_lab(1))?;
+    split_first_shard(simulation, writers[0])?;
+    simulation.run_for(10 * SECOND)?;
+    let saved = simulation.require_put()?.get_saved_write().expect("the put succeeded");
+    let (shard, head) = (saved.shard.clone(), saved.get_certified_head().head.clone());
+    let shards = simulation.merge_directories()?.list_shards(&shard.descriptor.owner, &KeyRange::full());
+    let other = shards.iter().find(|other| other.id != shard.id).expect("the split succeeded");
+    for index in 0..INVENTED_FORK_COUNT {
+        let descriptor = Descriptor { slot: Slot { id: index, depth: 0 }, ..other.descriptor.clone() };
+        let evidence =
+            create_fork(simulation, writers[0], descriptor, Term { number: 1000 + index, nonce: 0 });
+        simulation.submit_request(writers[0], Request::ReportEvidence(evidence));
+    }
+    simulation.run_for(3 * SECOND)?;
+    let penalty = (simulation.config.limits.fork_penalty_ms * MILLISECOND) as i64;
+    simulation.nodes.iter_mut().for_each(|node| node.clock_offset = penalty);
+    let replicas = shard.descriptor.replicas.map(|replica| simulation.node_indexes[&replica.node]);
+    let detector = replicas.into_iter().max().expect("a shard has replicas");
+    simulation.connect_only(&[detector]);
+    let key = simulation.pool.get_node_key(&head.signer.node);
+    let forked = key.sign(simulation.verifier.pool(), Head { timestamp: head.timestamp + 1, ..*head });
+    simulation.submit_request(detector, Request::ReportHead(Box::new(forked)));
+    simulation.run_for(5 * SECOND)?;
+    simulation.heal_network();
+    simulation.wait_until(SECOND, 30 * SECOND, |simulation| {
+        Ok(simulation.list_cores().find_map(|(index, core)| {
+            let (node, status) = (simulation.nodes[index].id, core.get_status());
+            let needs_evidence = replicas.contains(&index)
+                || simulation.membership.list_directory_nodes(&node.lab).contains(&node);
+            let mut forks = core.list_evidence().filter_map(|(evidence, _)| evidence.as_fork());
+            if needs_evidence && !forks.any(|fork| fork.stops_shard(&shard.descriptor, head.counter.term)) {
+                return Some(format!("Node({index}) has no evidence of the fork"));
+            }
+            status.penalized_labs.is_empty().then(|| format!("Node({index}) has not renewed the penalty"))
+        }))
+    })?;
+    simulation.check_convictions()
+}
+
+/// The stolen key of a retired node forks the current term, the next one and one that the shard never reaches.
+pub fn fork_with_retired_key(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let last_head = select_target(simulation, replicas[0]).last_head;
+    let descriptor =
+        simulation.merge_directories()?.get_shard(&last_head.shard).expect("it is known").descriptor.clone();
+    simulation.retire_nodes(&writers[2..])?;
+    simulation.run_for(10 * SECOND)?;
+    let term = select_target(simulation, replicas[0]).last_head.counter.term;
+    for term in [term, Term { number: term.number + 1, nonce: 0 }, Term { number: u64::MAX, nonce: 0 }] {
+        let evidence = create_fork(simulation, writers[2], descriptor.clone(), term);
+        simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
+    }
+    simulation.run_for(SECOND)?;
+    ensure!(simulation.try_put()?.get_error().is_none(), Convergence, "a retired key stopped the shard");
+    writers[..2].iter().try_for_each(|&index| simulation.restart_immediately(index))?;
+    simulation.run_for(5 * SECOND)?;
+    ensure!(simulation.try_put()?.get_error().is_none(), Convergence, "a retired key stopped the next term");
+    simulation.finish_run()
+}
+
+/// No resumption could pass the forked term, so its evidence must not stop the shard.
+pub fn fork_unreachable_term(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let shard = select_target(simulation, replicas[0]).last_head.shard;
+    let descriptor =
+        simulation.merge_directories()?.get_shard(&shard).expect("it is known").descriptor.clone();
+    let term = Term { number: u64::MAX, nonce: 0 };
+    let evidence = create_fork(simulation, writers[0], descriptor, term);
+    simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
+    simulation.check_fork_evidence(term)?;
+    simulation.finish_run()
+}
+
+/// Returns evidence that node `index` signed two heads of `descriptor` with one counter of `term`.
+fn create_fork(simulation: &Simulation, index: usize, descriptor: Descriptor, term: Term) -> Evidence {
+    let node = &simulation.nodes[index];
+    let branches = [1, 2].map(|timestamp| {
+        let head = Head {
+            shard: descriptor.compute_id(),
+            counter: Counter { term, sequence: 1000 },
+            kind: HeadKind::Write,
+            signer: Member { node: node.id, incarnation: 0 },
+            timestamp,
+            tree_root: [0; 32],
+            batch_root: [0; 32],
+            log_root: [0; 32],
+        };
+        Branch { descriptor: descriptor.clone(), head: node.key.sign(simulation.verifier.pool(), head) }
+    });
+    Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+}
