@@ -74,6 +74,10 @@ impl Acceptor {
         tokio::join!(lease, load_receipt).0
     }
 
+    pub fn clear_recent_tasks(&self) {
+        *self.recent_tasks.lock() = RecentTasks::default();
+    }
+
     /// Saves the output and the log. Empty ones need no record.
     pub async fn save_output(&self, run: &VerifiedResult) -> Result<()> {
         let (client, task) = (&self.store.client, run.result.task);

@@ -99,6 +99,13 @@ impl JobService {
         tokio::join!(self.scheduler.watch_queue(), run_ticks);
     }
 
+    /// Continues from the lab's stored state after a forced seal, which may have lost records that this node has seen.
+    pub fn handle_possible_loss(&self) {
+        self.scheduler.store.client.accept_data_loss();
+        self.scheduler.acceptor.clear_recent_tasks();
+        self.scheduler.restart_jobs();
+    }
+
     /// Answers a `Request::Service` whose name is [`crate::SERVICE_NAME`].
     pub async fn handle_call(&self, principal: Principal, payload: Bytes) -> Result<Bytes, Refusal> {
         let request =

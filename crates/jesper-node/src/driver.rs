@@ -138,6 +138,9 @@ impl<I: Interceptor> Driver<I> {
         let ledger = self.core.ledger();
         let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
         self.admission.record_log_positions(ledger.appended_position(), durable_position);
+        if self.core.take_possible_loss() {
+            self.services.handle_possible_loss();
+        }
         let membership = self.core.membership();
         if membership.generation() != self.membership_generation {
             self.membership_generation = membership.generation();

@@ -97,6 +97,11 @@ impl Services {
         });
     }
 
+    pub fn handle_possible_loss(&self) {
+        let jobs = self.jobs.clone();
+        self.runtime.spawn(async move { jobs.handle_possible_loss() });
+    }
+
     pub fn set_membership(&self, membership: Arc<Membership>) {
         let client = self.client.clone();
         self.runtime.spawn(async move {

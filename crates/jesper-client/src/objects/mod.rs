@@ -89,6 +89,14 @@ impl Client {
         self.clone().with_records(self.records.new_session())
     }
 
+    /// Makes this client and its clones accept the older state of their own lab that a forced seal has left.
+    /// Their reads can then go back once. Watermarks in a state directory stay.
+    pub fn accept_data_loss(&self) {
+        self.records.clear_own_watermarks();
+        self.upload_records.clear_own_watermarks();
+        self.visibilities.write().clear();
+    }
+
     /// Replaces the record layer by another one of the same lab, such as one with its own connections.
     pub fn with_records(self, records: RecordClient) -> Self {
         assert_eq!(records.lab(), self.lab(), "records belongs to another lab");

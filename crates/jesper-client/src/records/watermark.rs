@@ -35,6 +35,13 @@ pub(super) enum Comparison {
 }
 
 impl<E: Environment> RecordClient<E> {
+    /// Removes the in-memory watermarks of this lab's shards.
+    pub(crate) fn clear_own_watermarks(&self) {
+        if let Watermarks::Volatile(watermarks) = &*self.watermarks {
+            watermarks.lock().retain(|_, watermark| watermark.head.signer.node.lab != self.lab());
+        }
+    }
+
     /// Records that the session has seen `head`, which extends `linked`, its earlier watermark.
     /// `key` is a key of the shard that the caller may read.
     pub(super) async fn advance_watermark(

@@ -101,6 +101,12 @@ impl Scheduler {
         self.queue_changed.notify_one();
     }
 
+    /// Starts each running job again from its saved receipts.
+    pub fn restart_jobs(&self) {
+        self.running_jobs.lock().clear();
+        self.reload_queue();
+    }
+
     pub fn get_progress(&self, job: JobId) -> Option<JobProgress> {
         self.running_jobs.lock().get(&job).map(|running| running.progress.lock().clone())
     }

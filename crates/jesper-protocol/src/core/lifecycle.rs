@@ -26,9 +26,15 @@ pub(super) struct Lifecycle {
     /// Requests that wait for the split of a shard: its id, the token and the arrival time.
     pub split_requests: Vec<(ShardId, u64, Timestamp)>,
     probed_at: Timestamp,
+    has_new_forced_seal: bool,
 }
 
 impl Core {
+    /// Returns whether a forced seal may have lost data of this node's lab since the last call.
+    pub fn take_possible_loss(&mut self) -> bool {
+        std::mem::take(&mut self.lifecycle.has_new_forced_seal)
+    }
+
     pub(super) fn open_stored_shards(&mut self) {
         for id in self.context.ledger.list_shards() {
             if let Some(shard) = self.context.directory.get_shard(&id).cloned() {
@@ -56,6 +62,8 @@ impl Core {
     /// Applies the successions that the directory has gained. They are ordered parents first.
     pub(super) fn activate_successions(&mut self) {
         for succession in std::mem::take(&mut self.context.new_successions) {
+            self.lifecycle.has_new_forced_seal |= succession.seal.forced.is_some()
+                && succession.seal.successors[0].owner == self.context.me.node.lab;
             let get_shard =
                 |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id()).cloned();
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();

@@ -4,6 +4,7 @@
 mod commands;
 mod dishonest_labs;
 mod failover;
+mod forced_seal;
 mod recount;
 mod retry_storm;
 mod tiers;
