@@ -36,12 +36,46 @@ inclusion proof are evidence against any other head of the term at any earlier s
 - After a split, the parent no longer exists on any node. Successors inherit the parent's log, so a late head of the
   parent is compared with every local shard that overlaps it.
 - Two replicas can each get one head that neither can replay, because its counter is far ahead or its root is wrong. Both
-  forgot them, so P5 failed. The timed injector hid this by reusing a certified counter. A replica now keeps such a head
-  for 30 s, and sends it to the others after 0.5 s, or at once if a client delivered it: on 300 machines, 2 of 70
-  forks around a mass kill had no evidence, probably because a holder died within that delay. It keeps at most 32, so an owner can still hide heads behind a flood
-  of other invalid ones; none of them can ever be saved or served.
-- The first run of `measure_faults.py forks` also missed a fork, probably for the same reason. Its kill was then moved
-  between two groups of forks, so that measurement does not cover a holder that dies as the fork arrives.
+  forgot them, so P5 failed. The timed injector hid this by reusing a certified counter. A replica then kept such a head
+  in memory for 30 s, and sent it to the others after 0.5 s.
+
+## Heads that no log accepts
+
+On 300 machines, 2 of 70 forks around a mass kill had no evidence, and the first run of `measure_faults.py forks` missed one.
+I responded in two wrong ways: I forwarded only the injector's heads at once, and I moved the test's kill between two groups
+of forks. `writer-forks`, in which a running writer forks and the one holder is killed, missed 10 of 10 forks on that code.
+In the simulator, so did a power loss, a partition of over 30 s, and 500 other invalid heads.
+
+| Option | Result |
+|---|---|
+| Only write the head to disk | Evidence waits for the holder's restart, and a destroyed holder loses it |
+| Only forward it at once | A partitioned holder that restarts loses it |
+| Keep every head | One signature covers 256 heads, so an owner fills any disk |
+| Treat a flood as evidence | A lagging replica sees the same from an honest writer |
+| **Write it, forward it at once, and repeat until each replica confirms; one share of 1,024 per owner and sender** | Chosen: 0 of 10 missed, all labs within 10 ms. A commit that continues the log costs nothing more |
+
+A full share refuses heads, which equals not sending them. It cannot refuse heads that leave the log, because they have
+receipts, so the replica refuses that owner's commits instead until the share has room.
+
+## The limit of evidence
+
+Nodes kept the 256 highest terms per offender, so 300 forks of invented descriptors hid a real one from the pool.
+
+| Option | Result |
+|---|---|
+| Keep the latest arrivals | Nodes never converge, and evicted items return as new ones |
+| Stop all shards of a lab at the limit | One cloned machine with 256 shards would stop its whole lab |
+| Also keep each known shard's highest term | My first design. Forks of unreached terms no longer stop a shard, so they hide the real one again |
+| **Also keep each known shard's highest term among those that it has reached** | Chosen. Members then report each new term to the directory nodes |
+
+## Keys that the lab has given up
+
+A review by another model found both cases. Two heads of term 2^40 under a retired key stopped all shards of a lab, and no
+resumption could pass that term. Evidence now stops a shard only in a term that the member has promised, and a retired key only in its own terms.
+
+And a lab could give the replicas a signer under its old root key, and everyone else a rotated list without it. Merging
+old lists would let a stolen old key fill the node limit, and any bound on unmerged lists can be filled by the liar. So a fork
+now carries a Merkle proof of its signers from the signed list. The price is that a stolen old root key can convict its lab.
 
 ## No false evidence
 

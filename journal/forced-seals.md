@@ -64,6 +64,20 @@ Two runs of 100,000 seeds then found one bug each. Evidence with one id stopped 
 id now covers the stopped range (23928). And comparing unlogged heads in pairs produced 60 items for one term, which
 displaced another term's evidence (42588).
 
+## A second seal of an old shard
+
+Every replica retires in the end. A forced seal of such a shard then needed only the owner's receipt, so the owner could give
+new clients a second lineage with any contents.
+
+| Option | Result |
+|---|---|
+| Never force a seal without a replica | A range that lost all five can never continue |
+| Ask the five replicas' labs | They may have left the pool |
+| Any three directory nodes | The owner picks them, or waits for three with new disks |
+| **Directory nodes of half of the founders, within 10 minutes** | Chosen. The candidate already asked them all; now they sign. About 5 KB at 60 labs, only in seals without a quorum |
+
+A witness also signs how many replicas remain. Otherwise the owner could collect witnesses before the real seal and use them later.
+
 ## Model
 
 `model/src/forced_seals/` has five honest replicas, of which up to four are destroyed. It omits liars, the owner's index,
@@ -82,6 +96,11 @@ now rejects a term whose supporters are all missing from its forced seal.
 
 Two of the first violations were mistakes in the model. It ordered losses by term instead of by time. And its progress
 check let gone replicas promise, which showed only because the mutation `resume-only-with-five` went undetected.
+
+## Jobs after a loss
+
+I had documented that a requester's nodes need a restart after a forced seal. A test showed something worse: the node
+answered a repeated task with the lost receipt from memory. Nodes now clear that table and their own lab's watermarks.
 
 ## Full disks
 

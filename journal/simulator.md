@@ -113,3 +113,9 @@ Extreme integers in 3.5 million packets (5,000 runs) caused no panic in the prod
 under load or in an outage, and the median node's peers grew by about a third to a half. One cost grows: when every owner
 splits at once, the busiest node's message rate rose sixfold and its peers fourfold. The likely cause is that every
 directory node receives every succession; I did not confirm it.
+
+## Forged term openings
+
+The lying owner used to start terms only without promises, so 100,000 seeds missed an attack with real ones. It now collects
+promises and signs a random term start or forced seal. With the rule against that attack disabled (`validate-branch`), 18 of 500
+seeds fail. With it, 14 of 173 such openings were valid and accepted, and none removed a saved write.

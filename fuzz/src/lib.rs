@@ -36,7 +36,7 @@ pub static SAVED_WRITE: LazyLock<Write> = LazyLock::new(|| Write::create("saved 
 pub static EVIDENCE: LazyLock<Evidence> = LazyLock::new(|| {
     let heads = [SAVED_WRITE.commit.head.clone(), Write::create("forked value").commit.head];
     let branches = heads.map(|head| Branch { descriptor: get_descriptor().clone(), head });
-    Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+    Evidence::new_fork(branches, Conflict::SameCounter)
 });
 
 pub static WORK_RECEIPT: LazyLock<WorkReceipt> = LazyLock::new(|| {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeId, RecordHeader, Signable,
-    Signed, Term, Verifier, VerifyError, hash_object,
+    BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeId, NodeProof, RecordHeader,
+    Signable, Signed, Term, Verifier, VerifyError, hash_object,
 };
 
 /// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
@@ -29,6 +29,8 @@ pub enum Conflict {
 pub struct Fork {
     pub branches: [Branch; 2],
     pub conflict: Conflict,
+    /// Per branch, for verifiers whose membership lacks its signer.
+    pub signer_proofs: [Option<NodeProof>; 2],
 }
 
 /// A node's signed answer to an audit: its stored value of a record has `value_hash`.
@@ -57,6 +59,20 @@ impl Signable for AuditStatement {
 }
 
 impl Evidence {
+    pub fn new_fork(branches: [Branch; 2], conflict: Conflict) -> Self {
+        Self::Fork(Box::new(Fork { branches, conflict, signer_proofs: [None, None] }))
+    }
+
+    /// Makes a fork that verifies against `membership` also verify against any other that has its offender.
+    pub fn attach_signer_proofs(&mut self, membership: &Membership) {
+        let Self::Fork(fork) = self else { return };
+        for (branch, proof) in fork.branches.iter().zip(&mut fork.signer_proofs) {
+            if membership.is_known_node(&branch.head.signer.node) {
+                *proof = membership.prove_node(&branch.head.signer.node);
+            }
+        }
+    }
+
     /// Returns an id that depends only on the signed payloads, not on their order or signatures.
     pub fn compute_id(&self) -> Hash {
         match self {
@@ -121,11 +137,19 @@ impl Fork {
     }
 
     fn verify(&self, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
-        for Branch { descriptor, head } in &self.branches {
+        for (Branch { descriptor, head }, proof) in self.branches.iter().zip(&self.signer_proofs) {
             if head.shard != descriptor.compute_id() {
                 return Err(VerifyError::WrongShard);
             }
-            head.verify_signer(descriptor, membership, verifier)?;
+            match (head.verify_signer(descriptor, membership, verifier), proof) {
+                (Err(VerifyError::UnknownSigner(signer)), Some(proof))
+                    if membership.get_lab(&signer.lab).is_some() =>
+                {
+                    proof.verify(&signer, verifier)?;
+                    verifier.verify(&signer.key, head)?;
+                }
+                (result, _) => result?,
+            }
         }
         let [first, second] = &self.branches;
         let [first_hash, second_hash] = self.list_conflicting_hashes();

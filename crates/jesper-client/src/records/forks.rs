@@ -1,7 +1,7 @@
 //! Turns two heads that a client could not reconcile into fork evidence, and reports it.
 
 use jesper_types::{
-    Branch, Conflict, Evidence, Fork, Head, QUORUM_SIZE, REPLICA_COUNT, Signed,
+    Branch, Conflict, Evidence, Head, QUORUM_SIZE, REPLICA_COUNT, Signed,
     wire::{Refusal, Request, Response},
 };
 
@@ -51,7 +51,7 @@ impl<E: Environment> RecordClient<E> {
             Some(Branch { descriptor: shard.descriptor.clone(), head: head.clone() })
         };
         let branches = [create_branch(first)?, create_branch(second)?];
-        Some(Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter })))
+        Some(Evidence::new_fork(branches, Conflict::SameCounter))
     }
 }
 

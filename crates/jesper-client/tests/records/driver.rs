@@ -99,5 +99,5 @@ pub fn create_fork_evidence(copies: [&FakePool; 2]) -> Evidence {
         descriptor: pool.shards[0].descriptor.clone(),
         head: pool.get_head().head.clone(),
     });
-    Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+    Evidence::new_fork(branches, Conflict::SameCounter)
 }

@@ -48,8 +48,9 @@ impl Gossip {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        evidence: Evidence,
+        mut evidence: Evidence,
     ) -> Result<(), VerifyError> {
+        evidence.attach_signer_proofs(&context.membership);
         if !self.evidence.insert(context, &self.sizes, &evidence)? {
             return Ok(());
         }

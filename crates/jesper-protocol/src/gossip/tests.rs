@@ -123,7 +123,7 @@ impl Network {
             head: self.certify_head(&descriptor, sequence, |head| head.tree_root = [byte; 32]).head,
             descriptor: descriptor.clone(),
         });
-        Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+        Evidence::new_fork(branches, Conflict::SameCounter)
     }
 
     fn create_split(&self, parent: &Descriptor, sequence: u64, key: u8) -> Arc<Succession> {

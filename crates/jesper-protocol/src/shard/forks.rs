@@ -204,11 +204,12 @@ pub(crate) fn compare_with_unlogged_heads(
     publish_fork(context, gossip, [other.clone(), head.clone()], Conflict::SameCounter)
 }
 
+/// A signer that this node knows only from the evidence counts as retired.
 fn list_retired_signers(context: &Context, fork: &Fork) -> impl Iterator<Item = NodeId> {
     fork.branches
         .iter()
         .map(|branch| branch.head.signer.node)
-        .filter(|node| context.membership.is_retired(node))
+        .filter(|node| context.membership.get_node(node).is_none_or(NodeEntry::is_retired))
 }
 
 fn publish_fork(
@@ -220,6 +221,7 @@ fn publish_fork(
     let [first, second] = heads.map(|head| {
         Some(Branch { descriptor: context.directory.get_shard(&head.shard)?.descriptor.clone(), head })
     });
-    let evidence = Evidence::Fork(Box::new(Fork { branches: [first?, second?], conflict }));
+    let mut evidence = Evidence::new_fork([first?, second?], conflict);
+    evidence.attach_signer_proofs(&context.membership);
     gossip.publish_evidence(context, evidence.clone()).ok().map(|_| evidence)
 }

@@ -89,6 +89,43 @@ pub fn fork_unreachable_term(simulation: &mut Simulation, Roles { writers, repli
     simulation.finish_run()
 }
 
+/// The replicas learn a signer from a list under the old root key. All other nodes first get a list under the next one.
+pub fn fork_with_signer_hidden_by_rotation(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let last_head = select_target(simulation, replicas[0]).last_head;
+    let ([key, next_root_key], pool) =
+        ([[1; 32], [2; 32]].map(SecretKey::from_seed), *simulation.verifier.pool());
+    let lab = &simulation.pool.labs[0];
+    let signer = Member { node: NodeId { lab: lab.id, key: key.public_key() }, incarnation: 0 };
+    let mut rotated =
+        simulation.membership.get_lab(&lab.id).expect("lab 0 is a founder").get_current_list().clone();
+    rotated.version += 1;
+    let mut extended = rotated.clone();
+    extended.nodes.push(NodeEntry {
+        name: "hidden".into(),
+        key: signer.node.key,
+        state: NodeState::Retired,
+        ..rotated.nodes[0].clone()
+    });
+    rotated.rotate_root_key(&lab.root_key, next_root_key.public_key());
+    let lists = [lab.root_key.sign(&pool, extended), next_root_key.sign(&pool, rotated)];
+    let updates = lists.map(|list| MembershipUpdate::NodeList(list.into()));
+    for index in 0..simulation.nodes.len() {
+        simulation.submit_request(
+            index,
+            Request::PublishMembership(updates[usize::from(!replicas.contains(&index))..].to_vec()),
+        );
+    }
+    simulation.submit_request(
+        replicas[0],
+        Request::ReportHead(Box::new(key.sign(&pool, Head { signer, ..*last_head }))),
+    );
+    simulation.check_fork_evidence(last_head.counter.term)?;
+    simulation.check_convictions()
+}
+
 /// Returns evidence that node `index` signed two heads of `descriptor` with one counter of `term`.
 fn create_fork(simulation: &Simulation, index: usize, descriptor: Descriptor, term: Term) -> Evidence {
     let node = &simulation.nodes[index];
@@ -105,5 +142,5 @@ fn create_fork(simulation: &Simulation, index: usize, descriptor: Descriptor, te
         };
         Branch { descriptor: descriptor.clone(), head: node.key.sign(simulation.verifier.pool(), head) }
     });
-    Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }))
+    Evidence::new_fork(branches, Conflict::SameCounter)
 }

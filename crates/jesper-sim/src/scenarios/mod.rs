@@ -140,6 +140,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     evidence::fork_after_filling_evidence,
     evidence::fork_with_retired_key,
     evidence::fork_unreachable_term,
+    evidence::fork_with_signer_hidden_by_rotation,
 ];
 
 impl Scenario {

@@ -38,7 +38,6 @@ impl GeneratedPool {
         Self { membership: Membership::new(&config), config, labs }
     }
 
-    /// Returns the secret key of `node`. Panics if it is not a node of this pool.
     /// Returns a witness of `shard` from each lab but the first.
     pub fn sign_witnesses(&self, shard: ShardId, remaining_count: u8) -> Vec<Signed<Witness>> {
         let sign_witness = |lab: &GeneratedLab| {
@@ -50,6 +49,7 @@ impl GeneratedPool {
         self.labs[1..].iter().map(sign_witness).collect()
     }
 
+    /// Returns the secret key of `node`. Panics if it is not a node of this pool.
     pub fn get_node_key(&self, node: &NodeId) -> &SecretKey {
         let mut keys = self.labs.iter().filter(|lab| lab.id == node.lab).flat_map(|lab| &lab.node_keys);
         keys.find(|key| key.public_key() == node.key).expect("the node belongs to this pool")

@@ -12,6 +12,7 @@ mod lab;
 mod limits;
 mod membership;
 mod node_list;
+mod node_proof;
 mod placement;
 #[cfg(test)]
 mod tests;
@@ -27,4 +28,5 @@ pub use lab::*;
 pub use limits::*;
 pub use membership::*;
 pub use node_list::*;
+pub use node_proof::*;
 pub use updates::*;

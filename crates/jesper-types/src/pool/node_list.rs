@@ -1,12 +1,12 @@
 //! A lab's signed, versioned list of its nodes and user keys.
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{MembershipError, Scope, hex_encoding};
-use crate::{LabId, PoolId, PublicKey, SecretKey, Signable, Signature, Signed, Verifier};
+use crate::{LabId, PoolId, PublicKey, SecretKey, Signable, Signature, Signed, Verifier, VerifyError};
 
 /// The most nodes, retired ones included, that one lab can list.
 pub const MAX_NODES_PER_LAB: usize = 2048;
@@ -86,10 +86,6 @@ pub struct UserEntry {
     pub scope: Scope,
 }
 
-impl Signable for NodeList {
-    const DOMAIN: &'static str = "jesper.node-list";
-}
-
 impl NodeList {
     pub fn new(name: String, first_root_key: PublicKey) -> Self {
         Self { name, first_root_key, version: 0, rotations: Vec::new(), nodes: Vec::new(), users: Vec::new() }
@@ -150,13 +146,7 @@ impl Signed<NodeList> {
     pub fn verify(&self, verifier: &Verifier) -> Result<(), MembershipError> {
         self.validate()?;
         verifier.verify(&self.get_root_key(), self)?;
-        if !self.rotations.is_empty() {
-            let rotation_verifier = Verifier::new(NO_POOL);
-            for (signer, rotation) in self.list_root_keys().zip(&self.rotations) {
-                let payload = RotationPayload(self.first_root_key, rotation.root_key);
-                rotation_verifier.verify_detached(&signer, &payload, &rotation.signature)?;
-            }
-        }
+        verify_rotations(self.first_root_key, &self.rotations)?;
         match self.list_delegated_keys().find(|(_, _, key)| !key.is_valid()) {
             Some((kind, name, _)) => Err(MembershipError::WeakKey { kind, name: name.into() }),
             None => Ok(()),
@@ -221,6 +211,18 @@ pub fn validate_name(kind: &'static str, name: &str) -> Result<(), MembershipErr
         return Ok(());
     }
     Err(MembershipError::InvalidName { kind, name: name.chars().take(2 * MAX_NAME_BYTES).collect() })
+}
+
+/// Verifies that each root key has signed the next one, and returns the last.
+pub(super) fn verify_rotations(
+    first_root_key: PublicKey,
+    rotations: &[RootRotation],
+) -> Result<PublicKey, VerifyError> {
+    let verifier = LazyCell::new(|| Verifier::new(NO_POOL));
+    rotations.iter().try_fold(first_root_key, |signer, rotation| {
+        let payload = RotationPayload(first_root_key, rotation.root_key);
+        verifier.verify_detached(&signer, &payload, &rotation.signature).map(|()| rotation.root_key)
+    })
 }
 
 /// The lab's first root key and its next one.

@@ -150,6 +150,31 @@ fn replaced_root_key_can_neither_sign_lists_nor_rotate_again() {
 }
 
 #[test]
+fn node_proof_holds_only_for_its_node_lab_and_root_keys() {
+    let (mut pool, verifier) = create_pool();
+    let [node_key, next_key] = [[1; 32], [2; 32]].map(SecretKey::from_seed);
+    let (node, old_key) =
+        (NodeId { lab: pool.labs[0].id, key: node_key.public_key() }, pool.labs[0].root_key.clone());
+    pool.labs[0].root_key = next_key.clone();
+    let update = pool.labs[0].update_list(&pool.config.id, |list| {
+        list.rotate_root_key(&old_key, next_key.public_key());
+        list.nodes.push(NodeEntry { name: "added".into(), key: node.key, ..list.nodes[0].clone() });
+    });
+    pool.membership.apply_update(&update, &verifier).unwrap();
+    assert_eq!(pool.membership.prove_node(&pool.labs[0].get_node(0)), None);
+    let proof = pool.membership.prove_node(&node).unwrap();
+    assert_eq!(proof.verify(&node, &verifier), Ok(()));
+    assert!(proof.verify(&NodeId { key: next_key.public_key(), ..node }, &verifier).is_err());
+    let other_node = NodeId { lab: pool.labs[1].id, ..node };
+    assert!(proof.verify(&other_node, &verifier).is_err());
+    let with_other_root = NodeProof { first_root_key: pool.labs[1].root_key.public_key(), ..proof.clone() };
+    assert!(with_other_root.verify(&other_node, &verifier).is_err());
+    let mut with_forged_rotation = proof;
+    with_forged_rotation.rotations[0].signature.bytes[0] ^= 1;
+    assert!(with_forged_rotation.verify(&node, &verifier).is_err());
+}
+
+#[test]
 fn scope_limits_namespaces_and_operations_until_revocation_ends_both() {
     let (mut pool, verifier) = create_pool();
     let scope = Scope {

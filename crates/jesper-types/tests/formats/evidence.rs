@@ -10,7 +10,7 @@ fn verify_fork(fixture: &Fixture, heads: [&Head; 2], conflict: Conflict) -> Resu
         descriptor: fixture.shard.descriptor.clone(),
         head: fixture.sign(head.signer, head.clone()),
     });
-    let evidence = Evidence::Fork(Box::new(Fork { branches, conflict }));
+    let evidence = Evidence::new_fork(branches, conflict);
     evidence.verify(&fixture.pool.membership, &fixture.verifier).map(|()| evidence.compute_id())
 }
 
@@ -46,7 +46,7 @@ fn forks_that_stop_different_ranges_have_different_ids() {
     let [child_id, parent_id] = [KeyRange::prefix(b"a"), KeyRange::full()].map(|range| {
         let branches = [KeyRange::prefix(b"a"), range].map(create_branch);
         let conflict = Conflict::Log { head_hash: [1; 32], path: Vec::new() };
-        Evidence::Fork(Box::new(Fork { branches, conflict })).compute_id()
+        Evidence::new_fork(branches, conflict).compute_id()
     });
     assert_ne!(child_id, parent_id);
 }
@@ -87,7 +87,7 @@ fn sibling_shards_may_share_a_counter() {
     let with_parent_descriptor =
         verify_fork(&fixture, [&branches[0].head, &branches[1].head], Conflict::SameCounter);
     assert_eq!(with_parent_descriptor, Err(VerifyError::WrongShard));
-    let evidence = Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }));
+    let evidence = Evidence::new_fork(branches, Conflict::SameCounter);
     assert_eq!(
         evidence.verify(&fixture.pool.membership, &fixture.verifier),
         Err(VerifyError::InvalidEvidence("the key ranges are disjoint"))

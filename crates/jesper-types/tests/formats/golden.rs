@@ -134,7 +134,9 @@ fn signature_digests_are_pinned() {
          01000000 {MEMBER_BYTES} {TERM_BYTES} 01000000 09*32"
     );
     let receipt = ReceiptPayload { head_hash: [0xf1; 32], member: MEMBER };
+    let witness = Witness { node: MEMBER.node, shard: head.shard, remaining_count: 2, signed_at: 3 };
     for (digest, domain, text) in [
+        (witness.compute_digest(&pool), "jesper.witness", "a1*16 a2*32 b1*32 02 03 00*7".into()),
         (head.compute_digest(&pool), "jesper.head", head_text),
         (receipt.compute_digest(&pool), "jesper.storage-receipt", format!("f1*32 {MEMBER_BYTES}")),
         (promise.compute_digest(&pool), "jesper.promise", promise_text),
@@ -171,10 +173,23 @@ fn certificate_and_evidence_bytes_are_pinned() {
     let fork = Fork {
         branches: [branch.clone(), branch],
         conflict: Conflict::Log { head_hash: [0xf3; 32], path: Vec::new() },
+        signer_proofs: [
+            None,
+            Some(NodeProof {
+                first_root_key: MEMBER.node.key,
+                rotations: Vec::new(),
+                list_hash: [0xf4; 32],
+                node_index: 1,
+                node_count: 2,
+                path: vec![[0xf5; 32]],
+                signature: create_signature(),
+            }),
+        ],
     };
+    let proof_text = format!("a2*32 00000000 f4*32 01000000 02000000 01000000 f5*32 {SIGNATURE_BYTES}");
     let branch_text = format!("{descriptor_text} {signed_text}");
     assert_eq!(
         encode(&Evidence::Fork(Box::new(fork))),
-        parse_bytes(&format!("00 {branch_text} {branch_text} 02 f3*32 00000000"))
+        parse_bytes(&format!("00 {branch_text} {branch_text} 02 f3*32 00000000 00 01 {proof_text}"))
     );
 }

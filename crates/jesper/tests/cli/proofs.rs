@@ -1,7 +1,7 @@
 //! `verify`, `locate` and `evidence`.
 
 use jesper_client::{CHUNK_BYTES, ReadOptions, RecordClient};
-use jesper_types::{Branch, ClientConfig, Conflict, Evidence, Fork, Head, Key, wire::Request};
+use jesper_types::{Branch, ClientConfig, Conflict, Evidence, Head, Key, wire::Request};
 use serde_json::json;
 
 use crate::harness::{Output, TestPool, run_jesper, wait_until};
@@ -33,7 +33,7 @@ pub async fn report_fork(pool: &TestPool) {
     let descriptor = &page.shard.descriptor;
     let branches =
         [page.head.head.clone(), forged].map(|head| Branch { descriptor: descriptor.clone(), head });
-    let evidence = Evidence::Fork(Box::new(Fork { branches, conflict: Conflict::SameCounter }));
+    let evidence = Evidence::new_fork(branches, Conflict::SameCounter);
     client.call_node(descriptor.replicas[0].node, Request::ReportEvidence(evidence)).await.unwrap();
 }
 
