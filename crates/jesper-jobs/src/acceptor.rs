@@ -114,7 +114,11 @@ impl Acceptor {
             (self.store.client.records().clone(), self.countersigner.clone(), run.result.clone());
         let save = tokio::spawn(async move {
             let _permit = permit;
-            retry_write(&client, &countersigner.countersign_result(result, is_confirmed).await?).await
+            let receipt = countersigner.countersign_result(result, is_confirmed).await?;
+            let started_at = Instant::now();
+            retry_write(&client, &receipt)
+                .await
+                .inspect(|_| countersigner.record_save_latency(started_at.elapsed()))
         });
         let save =
             save.map(|joined| joined.map_err(|error| error.to_string())?.map_err(|error| error.to_string()));

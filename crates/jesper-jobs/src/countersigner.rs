@@ -12,7 +12,8 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{JobError, Result};
 
-/// The least time between two batches. The first result after a longer pause does not wait.
+/// The least time between two batches, less the latency of a save: a slow writer forms batches by itself.
+/// The first result after a longer pause does not wait.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Countersigner {
@@ -20,6 +21,7 @@ pub(crate) struct Countersigner {
     key: SecretKey,
     open_batch: Mutex<Batch>,
     chain: Mutex<SignatureChain>,
+    save_latency: Mutex<Duration>,
 }
 
 struct Batch {
@@ -30,11 +32,11 @@ struct Batch {
 impl Countersigner {
     pub fn new(client: RecordClient, key: SecretKey) -> Arc<Self> {
         let open_batch = Mutex::new(Batch { acceptances: Vec::new(), due_at: Instant::now() });
-        Arc::new(Self { client, key, open_batch, chain: Mutex::default() })
+        Arc::new(Self { client, key, open_batch, chain: Mutex::default(), save_latency: Mutex::default() })
     }
 
     pub async fn countersign_result(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         result: Signed<WorkResult>,
         is_confirmed: bool,
     ) -> Result<WorkReceipt> {
@@ -43,6 +45,11 @@ impl Countersigner {
         let signature = self.enqueue_acceptance(payload).await;
         let signature = signature.map_err(|_| JobError::Unavailable("the node is stopping".into()))?;
         Ok(WorkReceipt { acceptance: Signed { payload, signature }, worker_signature: result.signature })
+    }
+
+    pub fn record_save_latency(&self, latency: Duration) {
+        let mut average = self.save_latency.lock();
+        *average = (*average * 3 + latency.min(2 * BATCH_INTERVAL)) / 4;
     }
 
     fn enqueue_acceptance(self: &Arc<Self>, acceptance: Acceptance) -> oneshot::Receiver<Signature> {
@@ -59,7 +66,8 @@ impl Countersigner {
         if due_at > Instant::now() {
             tokio::time::sleep_until(due_at).await;
         }
-        let next_batch = Batch { acceptances: Vec::new(), due_at: Instant::now() + BATCH_INTERVAL };
+        let interval = BATCH_INTERVAL.saturating_sub(*self.save_latency.lock());
+        let next_batch = Batch { acceptances: Vec::new(), due_at: Instant::now() + interval };
         let Batch { acceptances, .. } = std::mem::replace(&mut *self.open_batch.lock(), next_batch);
         let verifier = self.client.verifier();
         let digests = Vec::from_iter(

@@ -18,6 +18,7 @@ use crate::{
     liveness::Liveness,
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
+    receipt_cache::ReceiptCache,
     shard::ImportCredit,
     unlogged_heads::UnloggedHeads,
 };
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
     pub ledger: Ledger,
+    pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
     pub counters: Counters,
@@ -104,6 +106,7 @@ impl Context {
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             membership,
             ledger,
+            receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),
             counters: Counters::default(),
             import_credit: ImportCredit::default(),

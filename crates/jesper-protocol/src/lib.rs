@@ -9,6 +9,7 @@ pub mod gossip;
 mod liveness;
 pub mod message;
 mod owner_loads;
+mod receipt_cache;
 mod rollback;
 mod shard;
 mod unlogged_heads;

@@ -3,7 +3,7 @@
 //! A signer adds its previous root to each batch as one more leaf. Every signature is still an ordinary one that
 //! verifies alone, but whoever holds a run of them needs the curve arithmetic only for the last.
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 
 use crate::{Claim, Hash, MAX_PAYLOADS_PER_SIGNATURE, PublicKey, SecretKey, Signature, Verifier};
 
@@ -49,13 +49,13 @@ impl Verifier {
     /// covered by that item, so its own signature bytes are neither checked nor cached. Covering has no
     /// cycles, because a root is a hash of its path.
     pub fn verify_chained(&self, items: &[SignedDigest]) -> bool {
-        let mut covered_roots = HashSet::with_capacity_and_hasher(2 * items.len(), Default::default());
+        let mut covering_keys = HashMap::with_capacity_and_hasher(items.len(), Default::default());
         for item in items {
-            covered_roots.extend(item.signature.path.iter().map(|hash| (item.key, hash)));
+            covering_keys.extend(item.signature.path.iter().map(|hash| (hash, item.key)));
         }
         let claims = items.iter().filter_map(|&SignedDigest { key, digest, signature }| {
             let root = signature.compute_root(digest);
-            (!covered_roots.contains(&(key, &root))).then(|| Claim::new(*key, root, signature.bytes))
+            (covering_keys.get(&root) != Some(&key)).then(|| Claim::new(*key, root, signature.bytes))
         });
         self.verify_batch(claims.collect())
     }

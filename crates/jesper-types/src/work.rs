@@ -97,8 +97,13 @@ pub fn verify_receipt_record(
 impl TaskId {
     /// Returns `_receipts/<job>/<index>`. The index has ten digits, so keys sort by index.
     pub fn get_receipt_key(&self) -> Key {
-        Key::new(RECEIPTS_NAMESPACE, format!("{}/{:010}", self.job, self.index))
-            .expect("the key has 75 bytes")
+        // Every tally builds each receipt's key, and `format!` takes several times as long.
+        let mut name = [b'/'; 75];
+        hex::encode_to_slice(self.job.0, &mut name[..64]).expect("each byte has two digits");
+        for (digit, exponent) in name[65..].iter_mut().rev().zip(0..) {
+            *digit = b'0' + (self.index / 10u32.pow(exponent) % 10) as u8;
+        }
+        Key::new(RECEIPTS_NAMESPACE, name).expect("the key is short")
     }
 }
 
@@ -222,15 +227,21 @@ impl Signable for Acceptance {
 
 impl fmt::Display for JobId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let mut digits = [0; 2 * size_of::<Hash>()];
-        hex::encode_to_slice(self.0, &mut digits).expect("each byte has two digits");
-        formatter.pad(str::from_utf8(&digits).expect("hexadecimal digits are ASCII"))
+        formatter.pad(&hex::encode(self.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn receipt_key_has_the_job_in_hexadecimal_and_ten_index_digits() {
+        for index in [0, 907, u32::MAX] {
+            let task = TaskId { requester: LabId::default(), job: JobId([0xa7; 32]), index };
+            assert_eq!(task.get_receipt_key().name(), format!("{}/{index:010}", task.job).as_bytes());
+        }
+    }
 
     #[test]
     fn ring_of_min_requesters_labs_earns_no_tier() {

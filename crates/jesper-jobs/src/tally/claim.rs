@@ -17,7 +17,11 @@ use jesper_types::{
     encode, wire::Record,
 };
 
-use super::{TallyReport, scan::read_receipt_page, verify_receipt_records};
+use super::{
+    TallyReport,
+    scan::{Expectation, read_receipt_page},
+    verify_receipt_records,
+};
 use crate::{JobError, Result};
 
 /// The `kind` of a [`ProofClaim::Extension`] that holds a tier claim.
@@ -132,7 +136,10 @@ async fn find_receipt_keys(
 ) -> Result<Vec<Key>> {
     let (mut range, mut keys) = (Key::get_namespace_range(RECEIPTS_NAMESPACE), Vec::new());
     while keys.len() < limit {
-        let page = read_receipt_page(client, requester, &range, &ChangeCursor::default()).await?.into_inner();
+        let page =
+            read_receipt_page(client, requester, &range, &ChangeCursor::default(), Expectation::Receipts)
+                .await?
+                .into_inner();
         let credits_lab = |value: &[u8]| {
             decode::<WorkReceipt>(value).is_ok_and(|receipt| receipt.result().worker.lab == lab)
         };

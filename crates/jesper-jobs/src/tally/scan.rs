@@ -4,7 +4,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     num::NonZero,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -26,6 +29,11 @@ use crate::Result;
 
 const MAX_CONCURRENT_OWNERS: usize = 32;
 const MAX_CONCURRENT_SHARDS: usize = 4;
+/// A background pass reads an idle requester from one replica, but from a quorum in one of this many passes. A replica
+/// that hides new receipts thus delays a tier by at most that many passes, and never affects a requested count.
+const PASSES_PER_IDLE_QUORUM: usize = 6;
+/// So small a page needs no bulk connection.
+const IDLE_PAGE_ENTRIES: u32 = 16;
 
 /// The counts of every requester with the cursors at which they hold.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,11 +47,12 @@ pub(super) struct Scanner {
     sessions: Mutex<BTreeMap<LabId, RecordClient>>,
     /// Whether a pass fetches each requester's shards and reads them concurrently.
     lists_shards: bool,
+    pass_count: AtomicUsize,
     thread_count: usize,
     threads: Arc<Semaphore>,
 }
 
-/// Reads every lab's receipts with proofs and verifies both signatures of each, on all cores.
+/// Reads every lab's receipts with proofs and verifies that both parties signed each, on all cores.
 pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     client.refresh_membership().await?;
     let scanner = Scanner { lists_shards: true, ..Scanner::new(client.clone(), TallyState::default()) };
@@ -82,9 +91,20 @@ pub(super) async fn read_receipt_page(
     owner: LabId,
     range: &KeyRange,
     cursor: &ChangeCursor,
+    expectation: Expectation,
 ) -> Result<Verified<ProvedPage>, Error> {
-    let options = ReadOptions { consistency: Consistency::Saved, ..Default::default() };
-    client.read_changes(owner, range, cursor, MAX_PAGE_ENTRIES, options).await
+    let (consistency, limit) = match expectation {
+        Expectation::Receipts => (Consistency::Saved, MAX_PAGE_ENTRIES),
+        Expectation::Idle(consistency) => (consistency, IDLE_PAGE_ENTRIES),
+    };
+    client.read_changes(owner, range, cursor, limit, ReadOptions { consistency, ..Default::default() }).await
+}
+
+/// What a read will probably find.
+#[derive(Clone, Copy)]
+pub(super) enum Expectation {
+    Receipts,
+    Idle(Consistency),
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -97,6 +117,8 @@ struct RequesterTally {
     /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
     needs_reset: bool,
     unread_shards: Vec<UnreadShard>,
+    /// Whether the latest pass found a receipt.
+    is_active: bool,
 }
 
 impl TallyState {
@@ -122,29 +144,38 @@ impl Scanner {
             state: Mutex::new(state),
             sessions: Mutex::default(),
             lists_shards: false,
+            pass_count: AtomicUsize::new(0),
             thread_count,
             threads,
         }
     }
 
-    /// Starts the labs' scans at even intervals over `duration`.
+    /// Starts the labs' scans at even intervals over `duration`. If that is zero, every read has a quorum.
     pub async fn scan_pool(&self, duration: Duration) {
         let mut owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
         // Labs whose passes start together then read different shards.
         let own_index = owners.iter().position(|&lab| lab == self.client.lab()).unwrap_or(0);
         owners.rotate_left(own_index);
         let (started_at, interval) = (Instant::now(), duration / owners.len() as u32);
+        let idle_expectation = match self.pass_count.fetch_add(1, Ordering::Relaxed) % PASSES_PER_IDLE_QUORUM
+        {
+            _ if duration.is_zero() => Expectation::Receipts,
+            0 => Expectation::Idle(Consistency::Saved),
+            _ => Expectation::Idle(Consistency::AllowStale),
+        };
         let scan_when_due = |(index, owner)| async move {
             sleep_until(started_at + interval * index).await;
-            self.scan_owner(owner).await;
+            self.scan_owner(owner, idle_expectation).await;
         };
         stream::iter((0..).zip(owners)).for_each_concurrent(MAX_CONCURRENT_OWNERS, scan_when_due).await;
     }
 
-    async fn scan_owner(&self, owner: LabId) {
+    async fn scan_owner(&self, owner: LabId, idle_expectation: Expectation) {
+        let was_active = std::mem::take(&mut self.state.lock().0.entry(owner).or_default().is_active);
+        let expectation = if was_active { Expectation::Receipts } else { idle_expectation };
         loop {
-            let scans =
-                stream::iter(self.partition_receipts(owner).await).map(|range| self.scan_range(owner, range));
+            let scans = stream::iter(self.partition_receipts(owner).await)
+                .map(|range| self.scan_range(owner, range, expectation));
             let unread_shards =
                 scans.buffer_unordered(MAX_CONCURRENT_SHARDS.min(self.thread_count)).concat().boxed().await;
             let mut state = self.state.lock();
@@ -175,32 +206,36 @@ impl Scanner {
     }
 
     /// Reads the pages of `range` in order while earlier ones are verified.
-    async fn scan_range(&self, owner: LabId, range: KeyRange) -> Vec<UnreadShard> {
+    async fn scan_range(&self, owner: LabId, range: KeyRange, expectation: Expectation) -> Vec<UnreadShard> {
         let cursor = &self.state.lock().0.entry(owner).or_default().cursor.clone();
         let session = &self.sessions.lock().get(&owner).unwrap_or(&self.client).clone();
-        let pages = stream::unfold(Some(range), |range| async move {
+        let pages = stream::unfold((Some(range), expectation), |(range, mut expectation)| async move {
             let range = range.filter(|range| !range.is_empty())?;
-            let (next_start, page) = match read_receipt_page(session, owner, &range, cursor).await {
-                Ok(page) => (page.next_start.clone(), Ok(page)),
-                Err(error) => {
-                    let shard = self
-                        .client
-                        .list_shards(owner, &KeyRange::point(&range.start))
-                        .await
-                        .unwrap_or_default()
-                        .pop();
-                    shard.iter().for_each(|shard| self.record_forced_seals(owner, &shard.id));
-                    let unread = UnreadShard {
-                        owner,
-                        shard: shard.as_ref().map(|shard| shard.id),
-                        cause: error.to_string(),
-                    };
-                    (shard.and_then(|shard| shard.descriptor.range.end.clone()), Err(unread))
-                }
-            };
+            let (next_start, page) =
+                match read_receipt_page(session, owner, &range, cursor, expectation).await {
+                    Ok(page) => (page.next_start.clone(), Ok(page)),
+                    Err(error) => {
+                        let shard = self
+                            .client
+                            .list_shards(owner, &KeyRange::point(&range.start))
+                            .await
+                            .unwrap_or_default()
+                            .pop();
+                        shard.iter().for_each(|shard| self.record_forced_seals(owner, &shard.id));
+                        let unread = UnreadShard {
+                            owner,
+                            shard: shard.as_ref().map(|shard| shard.id),
+                            cause: error.to_string(),
+                        };
+                        (shard.and_then(|shard| shard.descriptor.range.end.clone()), Err(unread))
+                    }
+                };
+            if page.as_ref().is_ok_and(|page| !page.records.is_empty()) {
+                expectation = Expectation::Receipts;
+            }
             // Waiting here, before the next read, bounds the number of pages in memory.
             let thread = self.threads.clone().acquire_owned().await;
-            Some(((page, thread), next_start.map(|start| KeyRange { start, end: range.end })))
+            Some(((page, thread), (next_start.map(|start| KeyRange { start, end: range.end }), expectation)))
         });
         let counted_pages = pages.map(|(page, thread)| async move {
             let _thread = thread;
@@ -229,6 +264,7 @@ impl Scanner {
             return Ok(());
         }
         for record in tally.cursor.advance(&page) {
+            tally.is_active = true;
             match &workers[page.records.partition_point(|other| other.header.key < record.header.key)] {
                 Ok(worker) => *tally.counts_by_worker.entry(*worker).or_default() += 1,
                 Err(_) => tally.invalid_count += 1,

@@ -261,6 +261,7 @@ impl Core {
         context.transfer_budget = context.transfer_budget.saturating_add(budget).min(budget);
         context.penalized_labs = self.gossip.list_penalized_labs(context);
         self.gossip.handle_tick(context);
+        context.receipt_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
         self.auditor.handle_tick(context, &self.shards);
         self.balancer.handle_tick(context, &self.shards);

@@ -143,9 +143,14 @@ impl LocalShard {
             return;
         }
         self.comparison.reports.insert(from, (report.clone(), context.now));
+        let acceptable = report.get_last_counter().filter(|&counter| {
+            counter.term >= self.vote.term() && self.find_fork(counter.term).is_none()
+                || self.is_below_base(Some(counter))
+        });
         let certified_counter = report
             .certified
             .as_ref()
+            .filter(|certified| !self.shows_only_known_gap(context, certified, acceptable))
             .and_then(|certified| self.handle_reported_certificate(context, certified));
         if self.is_member_node(&from)
             && let Some(recovery) = &mut self.comparison.recovery
@@ -153,10 +158,6 @@ impl LocalShard {
             recovery.entry(from).or_insert(certified_counter);
         }
         if self.is_following(context) {
-            let acceptable = report.get_last_counter().filter(|&counter| {
-                counter.term >= self.vote.term() && self.find_fork(counter.term).is_none()
-                    || self.is_below_base(Some(counter))
-            });
             acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
         }
         if let Some((counter, receipt)) = report.get_last_counter().zip(report.last_receipt.clone()) {
@@ -309,6 +310,26 @@ impl LocalShard {
         })
     }
 
+    /// Returns whether `certified` needs no verification, because it could only confirm a gap up to `gap_counter`.
+    /// Under load most certificates are such, because reports overtake the queued commits.
+    fn shows_only_known_gap(
+        &self,
+        context: &Context,
+        certified: &CertifiedHead,
+        gap_counter: Option<Counter>,
+    ) -> bool {
+        let counter = certified.head.counter;
+        !self.is_recovering()
+            && counter.sequence >= self.get_state(context).next_sequence()
+            && Some(counter) <= gap_counter
+            && !self.has_own_receipt(context, certified)
+    }
+
+    fn has_own_receipt(&self, context: &Context, certified: &CertifiedHead) -> bool {
+        let find_member = |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head);
+        certified.receipts.iter().any(|receipt| find_member(receipt) == Some(context.me))
+    }
+
     /// Returns the head's counter if it is certified and this log lacks it.
     fn handle_reported_certificate(
         &mut self,
@@ -328,13 +349,11 @@ impl LocalShard {
         if counter.sequence < self.get_settled_length(context) && self.find_fork(counter.term).is_none() {
             self.is_divergent = true;
         }
-        let is_own =
-            |receipt: &Receipt| receipt.find_member(self.descriptor(), &certified.head) == Some(context.me);
         // A candidate drops its own commits to force a seal or to resume after a fork.
         let may_have_dropped =
             self.awaits_resumption(context) || (self.is_owner(context) && self.may_need_forced_seal(context));
         if Some(counter) > self.get_last_counter(context)
-            && certified.receipts.iter().any(is_own)
+            && self.has_own_receipt(context, certified)
             && !may_have_dropped
         {
             self.comparison.has_lost_receipted_head = true;

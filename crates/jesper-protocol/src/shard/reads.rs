@@ -162,7 +162,7 @@ impl LocalShard {
         let sequence = certified.head.counter.sequence;
         let (proof, locations) = context.ledger.prove(&self.shard.id, sequence, &request.query);
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
-        let response = match read_records(context, &locations, request.content, &mut self.history_cursors) {
+        let response = match read_records(context, &locations, request, &mut self.history_cursors) {
             Ok(records) => Response::Page(Box::new(Page {
                 head: request
                     .known_head
@@ -185,26 +185,15 @@ impl LocalShard {
 }
 
 fn read_records(
-    context: &Context,
+    context: &mut Context,
     locations: &[RecordLocation],
-    content: Content,
+    request: &ReadRequest,
     cursors: &mut Vec<HistoryCursor>,
 ) -> Result<Vec<Record>, ReadError> {
-    let ledger = &context.ledger;
-    let mut records = Vec::with_capacity(locations.len());
-    let Content::History { mut start, min_version, with_value } = content else {
-        let (mut reader, mut byte_count) = (ledger.create_page_reader(locations.len()), 0);
-        for &location in locations {
-            let (stored, value) = if content == Content::Values && byte_count < MAX_PAGE_VALUE_BYTES {
-                reader.read_with_value(location)?
-            } else {
-                (ledger.read_record(location)?, None)
-            };
-            byte_count += stored.header.value_size as usize;
-            records.push(Record { header: stored.header, value });
-        }
-        return Ok(records);
+    let Content::History { mut start, min_version, with_value } = request.content else {
+        return read_entries(context, locations, request);
     };
+    let (ledger, mut records) = (&context.ledger, Vec::new());
     let mut next = locations.first().copied();
     let mut latest = None;
     let (mut has_jumped, mut skipped) = (false, None);
@@ -240,6 +229,32 @@ fn read_records(
         }
         let next_hash = records.last().and_then(|record| record.header.previous);
         cursors.push(HistoryCursor { latest: locations[0], next, next_hash });
+    }
+    Ok(records)
+}
+
+fn read_entries(
+    context: &mut Context,
+    locations: &[RecordLocation],
+    request: &ReadRequest,
+) -> Result<Vec<Record>, ReadError> {
+    let (mut reader, mut byte_count) = (context.ledger.create_page_reader(locations.len()), 0);
+    // A recount reads old receipts, which would fill the cache.
+    let mut cache = request.query.changed_since.map(|_| &mut context.receipt_cache);
+    let mut records = Vec::with_capacity(locations.len());
+    for &location in locations {
+        let record = if request.content != Content::Values || byte_count >= MAX_PAGE_VALUE_BYTES {
+            Record { header: context.ledger.read_record(location)?.header, value: None }
+        } else if let Some(record) = cache.as_ref().and_then(|cache| cache.get_record(location)) {
+            record.clone()
+        } else {
+            let (stored, value) = reader.read_with_value(location)?;
+            let record = Record { header: stored.header, value };
+            cache.iter_mut().for_each(|cache| cache.insert_record(location, &record, context.now));
+            record
+        };
+        byte_count += record.header.value_size as usize;
+        records.push(record);
     }
     Ok(records)
 }
