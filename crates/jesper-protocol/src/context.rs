@@ -20,6 +20,7 @@ use crate::{
     owner_loads::OwnerLoads,
     receipt_cache::ReceiptCache,
     shard::ImportCredit,
+    transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
 };
 
@@ -71,8 +72,7 @@ pub(crate) struct Context {
     pub owner_loads: OwnerLoads,
     /// Per owner that is far above its quota, the growth that this replica has accepted nevertheless.
     pub excess_growth: BTreeMap<LabId, u64>,
-    /// The bytes that state transfers may still send in this tick.
-    pub transfer_budget: i64,
+    pub transfer_budget: TransferBudget,
     /// The items of state transfers that the current flush has exported.
     pub exported_item_count: usize,
     /// The bytes of all writes that are queued or not yet certified.
@@ -119,7 +119,7 @@ impl Context {
             penalized_labs: Default::default(),
             owner_loads: OwnerLoads::default(),
             excess_growth: BTreeMap::new(),
-            transfer_budget: 0,
+            transfer_budget: TransferBudget::default(),
             exported_item_count: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,

@@ -12,6 +12,7 @@ mod owner_loads;
 mod receipt_cache;
 mod rollback;
 mod shard;
+mod transfer_budget;
 mod unlogged_heads;
 
 pub use self::core::Core;

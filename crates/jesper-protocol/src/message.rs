@@ -92,6 +92,7 @@ pub struct NodeLoad {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CertificateNotice {
     pub counter: Counter,
+    #[borsh(deserialize_with = "decode_bounded_list::<{ REPLICA_COUNT + 1 }, Receipt, _>")]
     pub receipts: Arc<Vec<Receipt>>,
 }
 

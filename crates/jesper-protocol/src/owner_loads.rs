@@ -40,13 +40,12 @@ impl OwnerLoads {
         self.0.get(owner).is_none_or(|excess| !excess.is_reserve_used)
     }
 
-    pub fn admit_term(&mut self, owner: &LabId, now: Timestamp) -> bool {
-        let Some(Excess { term_opened_at, .. }) = self.0.get_mut(owner) else { return true };
-        let is_due = now.abs_diff(*term_opened_at) >= TERM_INTERVAL;
-        if is_due {
-            *term_opened_at = now;
-        }
-        is_due
+    pub fn admits_term(&self, owner: &LabId, now: Timestamp) -> bool {
+        self.0.get(owner).is_none_or(|excess| now.abs_diff(excess.term_opened_at) >= TERM_INTERVAL)
+    }
+
+    pub fn record_term(&mut self, owner: LabId, now: Timestamp) {
+        self.0.entry(owner).and_modify(|excess| excess.term_opened_at = now);
     }
 }
 

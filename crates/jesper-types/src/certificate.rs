@@ -26,6 +26,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedHead {
     pub head: Signed<Head>,
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<{ crate::REPLICA_COUNT + 1 }, Receipt, _>")]
     pub receipts: Vec<Receipt>,
 }
 

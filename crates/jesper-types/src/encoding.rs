@@ -20,6 +20,22 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> std::io::Result<T> {
     borsh::from_slice(bytes)
 }
 
+/// Decodes a list of at most `MAX_LENGTH` items. Nodes keep some messages unverified, so padding them must fail.
+pub fn decode_bounded_list<const MAX_LENGTH: usize, T: BorshDeserialize, L: From<Vec<T>>>(
+    reader: &mut impl std::io::Read,
+) -> std::io::Result<L> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        let message = format!("a list has {length} items, but its limit is {MAX_LENGTH}");
+        return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, message));
+    }
+    let mut items = Vec::with_capacity(length);
+    for _ in 0..length {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items.into())
+}
+
 /// Returns BLAKE3 of `domain`, a zero byte, the format version and the encoding of `value`.
 pub fn hash_object<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash {
     hash_preimage(domain, value, hash_value)

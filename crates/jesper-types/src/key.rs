@@ -20,6 +20,8 @@ pub const RECEIPTS_NAMESPACE: &str = "_receipts";
 pub const SNAPSHOTS_NAMESPACE: &str = "_snapshots";
 /// Holds the markers of unfinished uploads. Its keys have the same layout as chunk keys.
 pub const UPLOADS_NAMESPACE: &str = "_uploads";
+/// The first path segment of a chunk key with its slash. The second one is the namespace of the chunk's value.
+const STRIPE_SEGMENT_BYTES: usize = 9;
 
 /// A valid tree key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
@@ -61,6 +63,19 @@ impl Key {
 
     pub fn is_in_namespace(&self, namespace: &str) -> bool {
         self.0.get(namespace.len()) == Some(&0) && self.0.starts_with(namespace.as_bytes())
+    }
+
+    /// Returns the prefix under which a user key for one namespace can choose tree keys freely.
+    pub fn get_scope_prefix(&self) -> &[u8] {
+        let name = self.name();
+        let is_shared = self.is_in_namespace(CHUNKS_NAMESPACE) || self.is_in_namespace(UPLOADS_NAMESPACE);
+        let mut lengths = name.split_inclusive(|&byte| byte == b'/').map(<[u8]>::len);
+        let scope_length = match lengths.next().filter(|_| is_shared) {
+            None => 0,
+            Some(length) if length > STRIPE_SEGMENT_BYTES => STRIPE_SEGMENT_BYTES,
+            Some(length) => length + lengths.next().unwrap_or(0),
+        };
+        &self.0[..self.0.len() - name.len() + scope_length]
     }
 
     /// Returns the key within its namespace.

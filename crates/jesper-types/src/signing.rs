@@ -25,6 +25,7 @@ pub trait Signable: BorshSerialize {
 /// An Ed25519 signature on the root of a batch, with one payload's path to that root.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Signature {
+    #[borsh(deserialize_with = "crate::decode_bounded_list::<MAX_SIGNATURE_PATH_LENGTH, Hash, _>")]
     pub path: Vec<Hash>,
     pub bytes: [u8; 64],
 }

@@ -257,8 +257,8 @@ impl Core {
                 context.send(node, PeerMessage::Ping);
             }
         }
-        let budget = (context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL)) as i64;
-        context.transfer_budget = context.transfer_budget.saturating_add(budget).min(budget);
+        let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
+        context.transfer_budget.handle_tick(budget);
         context.penalized_labs = self.gossip.list_penalized_labs(context);
         self.gossip.handle_tick(context);
         context.receipt_cache.remove_expired(context.now);

@@ -37,9 +37,19 @@ struct Transfer {
     active_at: Timestamp,
     /// A writer's index is needed for failover and is not throttled.
     is_throttled: bool,
+    /// The size of the commits since the transfer began. Their values are not freed before it ends.
+    pinned_bytes: u64,
 }
 
 impl Exports {
+    pub fn record_commit(&mut self, commit: &Commit) {
+        self.0.values_mut().for_each(|transfer| transfer.pinned_bytes += commit.count_bytes() as u64);
+    }
+
+    pub fn get_pinned_bytes(&self) -> u64 {
+        self.0.values().map(|transfer| transfer.pinned_bytes).max().unwrap_or(0)
+    }
+
     pub fn cancel_all(&mut self, context: &mut Context) {
         std::mem::take(&mut self.0)
             .into_values()
@@ -54,17 +64,17 @@ impl Exports {
 }
 
 impl Transfer {
-    fn can_send_page(&self, context: &Context) -> bool {
+    fn can_send_page(&self, context: &Context, to: &NodeId) -> bool {
         self.unacknowledged_bytes.len() < WINDOW_PAGES
             && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
-            && (context.transfer_budget > 0 || !self.is_throttled || self.next_index == 0)
+            && (context.transfer_budget.can_send_page(&to.lab) || !self.is_throttled || self.next_index == 0)
     }
 }
 
 impl LocalShard {
     /// Returns whether a page waits for nothing but the next flush.
     pub fn has_pending_page(&self, context: &Context) -> bool {
-        self.exports.0.values().any(|transfer| transfer.can_send_page(context))
+        self.exports.0.iter().any(|(node, transfer)| transfer.can_send_page(context, node))
     }
 
     pub(super) fn advance_exports(&mut self, context: &mut Context) {
@@ -95,6 +105,7 @@ impl LocalShard {
         let can_export = (state.keeps_values() || !request.with_values)
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
+            && (!request.with_values || context.transfer_budget.can_start_transfer(&from.lab))
             && !is_withheld;
         let settled_length = self.get_settled_length(context);
         let reply = match self.get_transfer_target(context) {
@@ -111,6 +122,7 @@ impl LocalShard {
                     unacknowledged_bytes: VecDeque::new(),
                     active_at: context.now,
                     is_throttled: request.with_values,
+                    pinned_bytes: 0,
                 };
                 self.exports.0.insert(from, transfer);
                 return self.send_pages(context, from);
@@ -145,8 +157,10 @@ impl LocalShard {
     }
 
     fn send_pages(&mut self, context: &mut Context, to: NodeId) {
+        let missing_copy_count =
+            self.descriptor().replicas.iter().filter(|replica| context.is_down(&replica.node)).count();
         while let Some(transfer) = self.exports.0.get_mut(&to)
-            && transfer.can_send_page(context)
+            && transfer.can_send_page(context, &to)
             && (context.exported_item_count < MAX_ITEMS_PER_PAGE
                 || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
@@ -157,7 +171,9 @@ impl LocalShard {
                     let byte_count = page.byte_count();
                     transfer.unacknowledged_bytes.push_back(byte_count);
                     context.exported_item_count += page.items.len();
-                    context.transfer_budget -= if transfer.is_throttled { byte_count as i64 } else { 0 };
+                    if transfer.is_throttled {
+                        context.transfer_budget.record_page(to.lab, byte_count, missing_copy_count);
+                    }
                     let is_last = page.is_last;
                     (
                         FetchReply::Page { index, target: transfer.target.clone(), page: Box::new(page) },

@@ -11,6 +11,7 @@ mod forced_seal;
 mod forks;
 mod full_disk;
 mod leadership;
+mod move_backoff;
 mod pacing;
 mod placement;
 mod quota;
@@ -49,6 +50,7 @@ pub(crate) struct LocalShard {
     pub shard: Arc<Shard>,
     /// The ledger position from which a restart finds this shard, and its base if it has that.
     base_position: u64,
+    opened_at: Timestamp,
     vote: Vote,
     tail: Tail,
     comparison: Comparison,
@@ -79,6 +81,7 @@ impl LocalShard {
         }
         let mut local = Self {
             base_position: context.ledger.appended_position(),
+            opened_at: context.now,
             vote: Vote::load(context, &shard),
             tail: Tail::default(),
             comparison: Comparison::new(context.now),

@@ -48,6 +48,8 @@ impl LocalShard {
                 .iter()
                 .all(|member| current.contains(member) || placed.contains(member))
                 && current.iter().all(|member| plan.replicas.contains(member) || !placed.contains(member));
+            let mut additions = plan.replicas.iter().filter(|member| !current.contains(member));
+            is_supported &= additions.any(|member| self.is_move_due(context, &member.node.lab));
         }
         if is_supported {
             let signature = context.key.sign(context.verifier.pool(), plan.clone()).signature;

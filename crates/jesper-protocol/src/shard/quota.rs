@@ -66,20 +66,20 @@ impl LocalShard {
         let (usage, quota, tier) =
             (gossip.get_usage(owner), context.get_quota(owner), context.get_tier(owner));
         Err(Refusal::QuotaExceeded(format!(
-            "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge data or earn the next tier"
+            "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge values (record headers stay) or earn the next tier"
         )))
     }
 
-    /// Checks that this node has room to replay `commit`.
+    /// Checks that this node has room to replay `commit`. Returns its growth beyond the quota's tolerance.
     pub(super) fn admit_commit(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         gossip: &Gossip,
         commit: &Commit,
-    ) -> Result<(), Rejection> {
+    ) -> Result<u64, Rejection> {
         self.check_tail_size(context, commit)?;
         let (owner, mutations) = (self.descriptor().owner, commit.body.mutations());
-        if opens_term(commit) && !context.owner_loads.admit_term(&owner, context.now) {
+        if opens_term(commit) && !context.owner_loads.admits_term(&owner, context.now) {
             return Err(Rejection::DiskFull);
         }
         let has_space =
@@ -92,21 +92,27 @@ impl LocalShard {
                 .iter()
                 .any(|mutation| self.exceeds_quota(context, gossip, mutation, self.get_tolerance(context)));
         if has_space && !is_over_quota {
-            return Ok(());
+            return Ok(0);
         }
-        let growth = self.measure_growth(context, mutations).map_err(CommitError::from)?;
-        if growth == 0 {
-            return Ok(());
+        let max_growth = context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR;
+        match self.measure_growth(context, mutations).map_err(CommitError::from)? {
+            0 => Ok(0),
+            _ if !has_space => Err(Rejection::DiskFull),
+            _ if context.excess_growth.get(&owner) > Some(&max_growth) => Err(Rejection::OverQuota),
+            growth => Ok(growth),
         }
-        if !has_space {
-            return Err(Rejection::DiskFull);
+    }
+
+    /// Counts an appended commit against the owner's allowances. Any member can send one that fails to append.
+    pub(super) fn record_admission(&mut self, context: &mut Context, commit: &Commit, excess_growth: u64) {
+        let owner = self.descriptor().owner;
+        if opens_term(commit) {
+            context.owner_loads.record_term(owner, context.now);
         }
-        let accepted_bytes = context.excess_growth.entry(owner).or_default();
-        if *accepted_bytes > context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR {
-            return Err(Rejection::OverQuota);
+        if excess_growth > 0 {
+            *context.excess_growth.entry(owner).or_default() += excess_growth;
         }
-        *accepted_bytes += growth;
-        Ok(())
+        self.exports.record_commit(commit);
     }
 
     /// Returns the sum of the amounts by which each of `mutations` would raise its key's charge after the last head.
@@ -163,6 +169,6 @@ impl LocalShard {
         let memory_bytes = summary.leaf_count * LEAF_MEMORY_BYTES
             + state.tail_bytes()
             + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes) as u64;
-        disk_bytes + memory_bytes * MEMORY_WEIGHT
+        disk_bytes + self.exports.get_pinned_bytes() + memory_bytes * MEMORY_WEIGHT
     }
 }

@@ -136,7 +136,7 @@ impl LocalShard {
         if context.poll_interval(&mut state.reviewed_at, interval) {
             let mut state = std::mem::take(state);
             self.refresh_standby(context, &mut state, update_count);
-            let plan = self.plan_move(context, &mut state).or_else(|| self.plan_split(context, &mut state));
+            let plan = self.select_plan(context, &mut state);
             state.proposal.take_if(|(proposed, _)| Some(&*proposed) != plan.as_ref());
             if let Some(plan) = plan {
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
@@ -178,15 +178,34 @@ impl LocalShard {
         parts.into_iter().map(build_descriptor).collect()
     }
 
+    fn select_plan(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
+        let move_plan = self.plan_move(context, state);
+        let is_undelayed = |member: &Member| {
+            state.learners.contains(member) && self.compute_move_delay(context, &member.node.lab) == 0
+        };
+        if move_plan.as_ref().is_some_and(|plan| plan.replicas.iter().any(is_undelayed)) {
+            return move_plan;
+        }
+        // Restarted replicas approve a delayed move later, and a split must not wait for that.
+        self.plan_split(context, state).or(move_plan)
+    }
+
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let excluded = self.collect_exclusions(context, state);
         state.requested_node.take_if(|node| context.is_down(node));
         let placed = self.place_members(context, &excluded, state.requested_node.as_slice());
-        let learners: Vec<_> =
-            placed.iter().copied().filter(|member| !self.descriptor().replicas.contains(member)).collect();
-        if learners != state.learners {
-            (state.learners, state.learners_chosen_at) = (learners, context.now);
+        let learners: Vec<_> = placed
+            .iter()
+            .copied()
+            .filter(|member| {
+                !self.descriptor().replicas.contains(member) && self.is_move_due(context, &member.node.lab)
+            })
+            .collect();
+        // A lab that keeps changing its member must not postpone the timeout.
+        if !learners.iter().map(|new| new.node.lab).eq(state.learners.iter().map(|old| old.node.lab)) {
+            state.learners_chosen_at = context.now;
         }
+        state.learners = learners;
         let target = std::mem::replace(&mut state.reviewed_counter, self.get_certified_counter(context));
         let mut ready = Vec::new();
         for learner in &state.learners {

@@ -156,7 +156,7 @@ impl LocalShard {
         {
             return Err(Rejection::TooManyAbandonedCommits);
         }
-        self.admit_commit(context, gossip, commit)?;
+        let excess_growth = self.admit_commit(context, gossip, commit)?;
         if counter.sequence < self.get_state(context).next_sequence() {
             if counter.sequence < self.get_settled_length(context) {
                 return Err(Rejection::Conflict);
@@ -169,6 +169,7 @@ impl LocalShard {
         self.validate_commit(context, commit)?;
         self.cancel_import(context);
         context.ledger.append_commit(commit)?;
+        self.record_admission(context, commit, excess_growth);
         context.counters.replayed_commits += 1;
         let is_removal =
             |mutation: &Mutation| matches!(mutation.operation, Operation::Purge | Operation::Expire { .. });

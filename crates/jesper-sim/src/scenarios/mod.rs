@@ -15,6 +15,7 @@ mod obstruction;
 mod overload;
 mod quorums;
 mod quotas;
+mod repair_limits;
 mod seals;
 mod transfers;
 mod unlogged_heads;
@@ -84,7 +85,11 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     quotas::certify_only_oldest_commits,
     quotas::pad_uncertified_term_starts,
     quotas::start_terms_without_end after set_small_quota,
+    quotas::pin_purged_values_with_slow_transfer after set_small_quota,
     quotas::remove_records_far_above_quota after set_small_quota,
+    repair_limits::drain_repair_budget after set_small_repair_budget,
+    repair_limits::take_incarnations_repeatedly,
+    repair_limits::propose_move_without_change,
     seals::fail_over_after_uncertified_seal,
     seals::restart_signer_in_successor,
     seals::certify_seal_in_two_terms,

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use jesper_protocol::{ShardMessage, message::CertificateNotice};
+use jesper_protocol::{
+    ShardMessage,
+    message::{CertificateNotice, FetchRequest},
+};
 use jesper_types::*;
 
 use super::{Roles, forged_terms::ScriptedOwner};
@@ -128,6 +131,37 @@ pub fn start_terms_without_end(simulation: &mut Simulation, roles: Roles) -> Che
             }
         }
         Ok(true)
+    })
+}
+
+/// A transfer keeps purged values on the source's disk, where no quota counts them.
+pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let put = Operation::Put { value: vec![0; 400_000].into(), metadata: Vec::new() };
+    let mut page_index = 0;
+    require_refusal(simulation, roles, |simulation, writer| {
+        let message = if page_index == 0 {
+            let body = create_write(simulation, "data", &Operation::Delete, 450);
+            writer.append_certified(simulation, body)?;
+            simulation.run_for(11 * SECOND)?;
+            ShardMessage::Fetch(FetchRequest {
+                id: 0,
+                settled_length: 0,
+                last_entry: None,
+                with_values: false,
+            })
+        } else {
+            ShardMessage::FetchMore { id: 0, page_index: page_index / 4 }
+        };
+        writer.owner.send_message(simulation, roles.replicas[0], message);
+        page_index += 1;
+        let template = create_write(simulation, "data", &put, 1).mutations()[0].clone();
+        let mutations = [put.clone(), Operation::Purge].map(|operation| Mutation {
+            key: create_key(1),
+            operation,
+            ..template.clone()
+        });
+        let is_accepted = writer.append_certified(simulation, CommitBody::Write(mutations.into()))?;
+        simulation.run_for(3 * SECOND).map(|()| is_accepted)
     })
 }
 

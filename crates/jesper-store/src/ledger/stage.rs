@@ -1,8 +1,8 @@
 //! Staging: deriving a commit's records, tree version and head without changing the shard.
 
-use foldhash::{HashMap, HashMapExt};
-use jesper_tree::Root;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use jesper_tree::log::MerkleLog;
+use jesper_tree::{KeyRange, MAX_DEPTH, Root};
 use jesper_types::{
     CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
     ShardId, Term, Timestamp, hash_values,
@@ -13,6 +13,9 @@ use super::record::create_leaf;
 use super::release::RemovedVersions;
 use super::{AppliedBatch, Ledger, RecordLocation, ShardState};
 use crate::{CommitError, ReadError};
+
+/// The greatest height of one namespace's keys. The other levels are left for the branches between namespaces.
+const MAX_SCOPE_HEIGHT: usize = MAX_DEPTH - 160;
 
 /// Must be passed to [`Ledger::append_staged`] before any other change to its shard.
 #[must_use]
@@ -66,6 +69,11 @@ impl Ledger {
             }
         })?;
         drop(updates);
+        if let Some(index) = self.find_too_deep_key(root, &headers) {
+            self.forest.release(root);
+            let reason = format!("its namespace would exceed the tree depth limit of {MAX_SCOPE_HEIGHT}");
+            return Err(reject_mutation(index, reason));
+        }
         let log: MerkleLog = digests.into_iter().collect();
         let head = Head {
             shard: *shard_id,
@@ -75,7 +83,7 @@ impl Ledger {
             timestamp,
             tree_root: self.forest.get_root_hash(root),
             batch_root: body.compute_control_root().unwrap_or_else(|| log.get_root()),
-            log_root: shard.head_log.compute_root(),
+            log_root: self.state.shards[shard_id].head_log.compute_root(),
         };
         Ok(StagedCommit { head, root, batch: AppliedBatch { headers, log }, predecessors })
     }
@@ -83,6 +91,24 @@ impl Ledger {
     /// Abandons a staged commit instead of appending it.
     pub fn discard_staged(&mut self, staged: StagedCommit) {
         self.forest.release(staged.root);
+    }
+
+    /// Returns the index of the last new key in a namespace that is too high in the tree `root`.
+    fn find_too_deep_key(&mut self, root: Root, headers: &[RecordHeader]) -> Option<usize> {
+        if self.forest.get_height(root) <= MAX_SCOPE_HEIGHT {
+            return None;
+        }
+        let mut checked_prefixes = HashSet::default();
+        headers.iter().rposition(|header| {
+            let prefix = header.key.get_scope_prefix();
+            if header.previous.is_some() || !checked_prefixes.insert(prefix) {
+                return false;
+            }
+            let subtree = self.forest.restrict(root, &KeyRange::prefix(prefix));
+            let height = self.forest.get_height(subtree);
+            self.forest.release(subtree);
+            height > MAX_SCOPE_HEIGHT
+        })
     }
 
     fn derive_records(

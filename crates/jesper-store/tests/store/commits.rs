@@ -175,3 +175,25 @@ fn successors_start_from_the_settled_state_of_their_range() {
     let result = node.append(&lower_id, vec![create_put("a", "x"), create_put("d", "x")]);
     assert!(matches!(result, Err(CommitError::Mutation { index: 1, .. })));
 }
+
+#[test]
+fn the_keys_of_one_namespace_leave_tree_depth_for_the_others() {
+    for (namespace, prefix, other_key) in [
+        ("data", "", ("other", "")),
+        ("_uploads", "to/data/", ("_uploads", "to/other/")),
+        ("_chunks", "", ("_chunks", "0/other/")),
+    ] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        let mut put_key = |(namespace, name): (&str, &str)| {
+            let key = jesper_types::Key::new(namespace, name).unwrap();
+            node.append(&shard_id, vec![Mutation { key, ..create_put("", "value") }]).map(drop)
+        };
+        // Each key moves all earlier ones down by one level.
+        let names =
+            Vec::from_iter((0..600).rev().map(|length| format!("{prefix}{}/data/", "a".repeat(length))));
+        let accepted_count = names.iter().filter(|name| put_key((namespace, name)).is_ok()).count();
+        put_key(other_key).unwrap();
+        put_key((namespace, &names[0])).unwrap();
+        assert!((353..400).contains(&accepted_count), "{accepted_count} keys in {namespace}");
+    }
+}

@@ -193,3 +193,13 @@ fn certificate_and_evidence_bytes_are_pinned() {
         parse_bytes(&format!("00 {branch_text} {branch_text} 02 f3*32 00000000 00 01 {proof_text}"))
     );
 }
+
+#[test]
+fn padded_signatures_and_certificates_do_not_decode() {
+    for (path_length, receipt_count, is_valid) in [(8, 6, true), (9, 6, false), (8, 7, false)] {
+        let signature = Signature { path: vec![[0; 32]; path_length], bytes: [0; 64] };
+        let receipts = vec![Receipt { member_index: 0, signature }; receipt_count];
+        let bytes = encode(&CertifiedHead { head: create_head().0, receipts });
+        assert_eq!(decode::<CertifiedHead>(&bytes).is_ok(), is_valid);
+    }
+}

@@ -1,0 +1,37 @@
+//! Slows down repeated moves of a slot to one lab. Every node that routes to a shard keeps its whole lineage, and
+//! both a replica's lab and the owner can find new reasons for a move: an incarnation, or the lab's other node.
+//!
+//! The delay follows from the lineage, so all members agree on it and a restart does not reset it.
+
+use jesper_types::LabId;
+
+use super::LocalShard;
+use crate::{SECOND, context::Context};
+
+/// After this many moves, each doubles the delay of the next one.
+const UNDELAYED_MOVE_COUNT: usize = 8;
+const MIN_MOVE_DELAY: u64 = SECOND;
+/// The greatest delay is 18 hours.
+const MAX_DOUBLING_COUNT: usize = 16;
+
+impl LocalShard {
+    /// Returns whether this shard is old enough for a move that adds a member of `lab`.
+    pub(super) fn is_move_due(&self, context: &Context, lab: &LabId) -> bool {
+        context.has_elapsed(self.opened_at, self.compute_move_delay(context, lab))
+    }
+
+    pub(super) fn compute_move_delay(&self, context: &Context, lab: &LabId) -> u64 {
+        let (mut descriptor, mut move_count) = (self.descriptor(), 0);
+        while let Some(parent) =
+            descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
+            && parent.descriptor.slot.id == descriptor.slot.id
+        {
+            let member = descriptor.replicas.iter().find(|member| member.node.lab == *lab);
+            move_count +=
+                usize::from(member.is_some_and(|member| !parent.descriptor.replicas.contains(member)));
+            descriptor = &parent.descriptor;
+        }
+        let doubling_count = move_count.checked_sub(UNDELAYED_MOVE_COUNT);
+        doubling_count.map_or(0, |count| MIN_MOVE_DELAY << count.min(MAX_DOUBLING_COUNT))
+    }
+}
