@@ -42,7 +42,7 @@ impl Burst {
         };
         workload.validate_options()?;
         let pool = Arc::new(Pool::open(pool.directory(), options)?);
-        let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.list_runtimes().len());
+        let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.thread_counts);
         Ok(Self { executor: PoolExecutor::new(pool), assignment, workload })
     }
 

@@ -38,6 +38,10 @@ impl Executor for PoolExecutor {
         self.pool.list_runtimes()
     }
 
+    fn get_max_closed_loop_runtimes(&self) -> usize {
+        self.pool.thread_counts.unpaced.max(1)
+    }
+
     async fn execute_line(&self, line: &TraceLine) -> Outcome {
         let (mut outcome, had_quorum) = (Outcome::default(), self.has_quorum(line));
         if let Err(error) = self.try_execute(line, &mut outcome).await {

@@ -82,8 +82,7 @@ pub async fn run_phases(arguments: Arguments) -> Result<Report> {
     let phases = parse_plan(&arguments, pool.get_lab_count())?;
     let runs = phases.iter().filter(|phase| phase.step == Step::Run);
     let longest = runs.max_by_key(|phase| phase.workload.duration).context("the plan has no `run` phase")?;
-    let assignment =
-        ThreadAssignment::from_trace(longest.workload.generate_trace(), pool.list_runtimes().len());
+    let assignment = ThreadAssignment::from_trace(longest.workload.generate_trace(), pool.thread_counts);
     std::fs::create_dir_all(&arguments.output_directory)?;
     let executor = PoolExecutor::new(pool);
     let mut tasks = JoinSet::new();

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::outage::Outage;
 use crate::resources::{SENT_BYTES_COUNTER, UsageSamples};
-use crate::threads::{ClientThreads, ThreadAssignment, get_thread_index};
+use crate::threads::{ClientThreads, ThreadAssignment, ThreadCounts, get_thread_index};
 use crate::trace::{Fault, FaultAction, NodeSelection};
 
 /// Over all labs of this process.
@@ -32,7 +32,7 @@ pub struct PoolOptions {
     /// The time after which an operation is refused
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
-    /// Threads that run the clients [default: two fifths of the cores]
+    /// Threads that run the clients [default: two fifths of the cores, or two per core in a fast open loop]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroU8>,
 }
@@ -44,6 +44,7 @@ pub struct Pool {
     configs: Vec<ClientConfig>,
     /// Empty if the main runtime runs the clients.
     threads: ClientThreads,
+    pub thread_counts: ThreadCounts,
     /// By thread and lab index, created on first use.
     thread_clients: Vec<Vec<OnceLock<Client>>>,
     node_usage: Mutex<UsageSamples>,
@@ -208,15 +209,16 @@ impl Pool {
         let configs = lab_indexes.map(|index| ClientConfig::load(&dev_pool.get_client_config_path(index)));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         let core_count = std::thread::available_parallelism()?.get();
-        let thread_count = options.threads.map_or(core_count * 2 / 5, |count| count.get().into());
+        let thread_counts = ThreadCounts::new(options.threads.map(|count| count.get().into()), core_count);
         let first = RecordClient::new(membership, configs[0].lab, &configs[0].secret_key)
             .with_timeout(options.timeout);
         let create_client = |config| Client::new(create_identity(&first, config), config.data_keys.clone());
         Ok(Self {
             dev_pool,
             clients: configs.iter().map(create_client).collect(),
-            threads: ClientThreads::start(thread_count)?,
-            thread_clients: vec![vec![OnceLock::new(); configs.len()]; thread_count],
+            threads: ClientThreads::start(thread_counts.paced)?,
+            thread_counts,
+            thread_clients: vec![vec![OnceLock::new(); configs.len()]; thread_counts.paced],
             configs,
             node_usage: Mutex::default(),
             outage: Outage::default(),

@@ -124,7 +124,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
         history = preload_records(&executor, &workload, arguments.shards.unwrap_or(1)).await?;
     }
     pool.fetch_routes().await;
-    let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.list_runtimes().len());
+    let assignment = ThreadAssignment::from_trace(workload.generate_trace(), pool.thread_counts);
     let audit = if is_whole { TaskAudit::start(&pool).await } else { None };
     let burst =
         arguments.burst.map(|rate| Burst::new(&pool, &arguments.pool, &workload, rate)).transpose()?;
@@ -179,7 +179,7 @@ pub async fn replay_trace(arguments: ReplayArguments) -> Result<Report> {
     let detector = OverlapDetector::start(pool.directory())?;
     let has_tasks = trace.iter().any(|line| matches!(line.action, Action::Task { .. }));
     let audit = if has_tasks { TaskAudit::start(&pool).await } else { None };
-    let assignment = ThreadAssignment::from_trace(trace.iter().cloned(), pool.list_runtimes().len());
+    let assignment = ThreadAssignment::from_trace(trace.iter().cloned(), pool.thread_counts);
     let Measurement { start_us, mut history, mut report } =
         measure_trace(&executor, &assignment, trace.into_iter(), arguments.pacing).await;
     let partial = arguments.output.is_partial(&detector)?;

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use jesper_types::{Timestamp, get_system_time};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
 
-use crate::threads::{ThreadAssignment, extend_pacing, raise_thread_priority, record_latency};
+use crate::threads::{ThreadAssignment, extend_pacing, record_latency};
 use crate::trace::{Action, HistoryLine, Outcome, TraceLine};
 
 /// Bounds the generator's memory under overload. A delayed operation's latency still counts from `at_us`.
@@ -17,6 +17,8 @@ const MAX_OPEN_OPERATIONS: usize = 1_000_000;
 /// The dispatcher sleeps at least this long, so that each wake-up of a runtime starts several operations.
 const MIN_DISPATCH_INTERVAL_US: u64 = 1000;
 const MIN_OPEN_OPERATIONS_PER_RUNTIME: usize = 8;
+/// Finished operations are collected at this interval, so that each one does not wake the collecting thread.
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(5);
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Carries out trace lines against one system.
@@ -26,6 +28,10 @@ pub trait Executor: Send + Sync + 'static {
     /// Returns the runtimes over which the operations are spread.
     fn list_runtimes(&self) -> Vec<Handle> {
         vec![Handle::current()]
+    }
+
+    fn get_max_closed_loop_runtimes(&self) -> usize {
+        usize::MAX
     }
 }
 
@@ -44,58 +50,44 @@ pub async fn run_open_loop(
     trace: impl Iterator<Item = TraceLine> + Send + 'static,
     start_us: Timestamp,
 ) -> Vec<HistoryLine> {
-    let (sender, mut receiver) = mpsc::unbounded_channel();
-    let (executor, runtimes, assignment) = (executor.clone(), executor.list_runtimes(), assignment.clone());
-    let main_runtime = Handle::current();
+    let (history_sender, mut history_receiver) = mpsc::unbounded_channel();
+    let start_runner = |runtime: &Handle, mode| {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        runtime.spawn(start_operations(executor.clone(), receiver, history_sender.clone(), mode));
+        sender
+    };
+    let mode = if assignment.is_paced { StartMode::Paced } else { StartMode::Immediate };
+    let senders = Vec::from_iter(executor.list_runtimes().iter().map(|runtime| start_runner(runtime, mode)));
+    let (fault_sender, assignment) =
+        (start_runner(&Handle::current(), StartMode::Sequential), assignment.clone());
     // A thread of its own keeps the schedule while the runtime is busy, and sleeps more precisely.
     let dispatcher = std::thread::spawn(move || {
-        if assignment.is_paced {
-            raise_thread_priority();
-        }
         let permits = Arc::new(Semaphore::new(MAX_OPEN_OPERATIONS));
-        let mut last_fault: Option<JoinHandle<()>> = None;
         let lines = trace.map(|line| TraceLine { at_us: line.at_us.saturating_add(start_us), ..line });
         let mut lines = lines.enumerate().peekable();
-        while !sender.is_closed() {
+        while !history_sender.is_closed() {
             let now_us = get_time_us();
-            let mut batches = Vec::from_iter(runtimes.iter().map(|_| Vec::new()));
             while let Ok(permit) = permits.clone().try_acquire_owned()
                 && let Some((index, line)) = lines.next_if(|(_, line)| line.at_us <= now_us)
             {
-                let (is_fault, thread_index) =
-                    (matches!(line.action, Action::Fault(_)), assignment.select_thread(&line));
-                let previous_fault = last_fault.take_if(|_| is_fault);
-                let (executor, sender) = (executor.clone(), sender.clone());
-                let operation = async move {
-                    if let Some(previous_fault) = previous_fault {
-                        let _ = previous_fault.await;
-                    }
-                    let _ = sender.send((index, record_operation(&*executor, line).await));
-                    drop(permit);
+                let sender = match line.action {
+                    Action::Fault(_) => &fault_sender,
+                    _ => &senders[assignment.select_thread(&line)],
                 };
-                if is_fault {
-                    last_fault = Some(main_runtime.spawn(operation));
-                } else {
-                    batches[thread_index].push(operation);
-                }
-            }
-            for (runtime, batch) in runtimes.iter().zip(batches).filter(|(_, batch)| !batch.is_empty()) {
-                runtime.spawn(async move {
-                    if assignment.is_paced {
-                        extend_pacing();
-                    }
-                    batch.into_iter().for_each(|operation| drop(tokio::spawn(operation)));
-                });
+                let _ = sender.send((index, line, permit));
             }
             let Some((_, next)) = lines.peek() else { return };
             let delay_us = next.at_us.max(now_us + MIN_DISPATCH_INTERVAL_US).saturating_sub(get_time_us());
             std::thread::sleep(Duration::from_micros(delay_us).min(CANCELLATION_POLL_INTERVAL));
         }
     });
-    let mut history = Vec::new();
-    while let Some((index, entry)) = receiver.recv().await {
-        history.resize_with(history.len().max(index + 1), || None);
-        history[index] = Some(entry);
+    let (mut history, mut entries) = (Vec::new(), Vec::new());
+    while history_receiver.recv_many(&mut entries, usize::MAX).await > 0 {
+        for (index, entry) in entries.drain(..) {
+            history.resize_with(history.len().max(index + 1), || None);
+            history[index] = Some(entry);
+        }
+        tokio::time::sleep(COLLECTION_INTERVAL).await;
     }
     dispatcher.join().expect("the dispatcher does not panic");
     history.into_iter().map(|entry| entry.expect("every operation reports an outcome")).collect()
@@ -108,7 +100,8 @@ pub async fn run_closed_loop(
     concurrency: usize,
 ) -> Vec<HistoryLine> {
     let trace = Arc::new(Mutex::new(trace.fuse()));
-    let (runtimes, mut workers) = (executor.list_runtimes(), JoinSet::new());
+    let (mut runtimes, mut workers) = (executor.list_runtimes(), JoinSet::new());
+    runtimes.truncate(executor.get_max_closed_loop_runtimes());
     for index in 0..concurrency {
         let (executor, trace) = (executor.clone(), trace.clone());
         let worker = async move {
@@ -125,6 +118,38 @@ pub async fn run_closed_loop(
     history.extend(parts.into_iter().flatten());
     history.sort_by_cached_key(|entry| entry.trace.at_us);
     history
+}
+
+#[derive(Clone, Copy)]
+enum StartMode {
+    Immediate,
+    Paced,
+    /// Each operation waits for the previous one.
+    Sequential,
+}
+
+/// Starts each of the numbered `lines` on the current runtime, and sends its outcome to `history`.
+async fn start_operations(
+    executor: Arc<impl Executor>,
+    mut lines: mpsc::UnboundedReceiver<(usize, TraceLine, OwnedSemaphorePermit)>,
+    history: mpsc::UnboundedSender<(usize, HistoryLine)>,
+    mode: StartMode,
+) {
+    // Only this thread changes the reference count.
+    let shared = Arc::new((executor, history));
+    while let Some((index, line, permit)) = lines.recv().await {
+        let shared = shared.clone();
+        let operation = tokio::spawn(async move {
+            let (executor, history) = &*shared;
+            let _ = history.send((index, record_operation(&**executor, line).await));
+            drop(permit);
+        });
+        match mode {
+            StartMode::Immediate => {}
+            StartMode::Paced => extend_pacing(),
+            StartMode::Sequential => drop(operation.await),
+        }
+    }
 }
 
 async fn record_operation(executor: &impl Executor, trace: TraceLine) -> HistoryLine {

@@ -20,7 +20,7 @@ const READ_COST: f64 = 3.0;
 const SAMPLE_LINE_COUNT: usize = 20_000;
 /// A lab gets one more thread, with more connections, once it exceeds its threads' shares by this much of one share.
 const TOLERATED_IMBALANCE: f64 = 0.25;
-/// Above this many operations per second on each thread, the threads wake once per poll interval, and not once
+/// Above this many operations per second on each unpaced thread, the threads wake once per poll interval, and not once
 /// per reply. The delay counts towards the measured latencies.
 const MIN_PACED_RATE: f64 = 1000.0;
 /// The poll interval is this fraction of the operations' mean latency, within the bounds.
@@ -31,14 +31,21 @@ const MAX_POLL_INTERVAL_US: u64 = 8000;
 const AVERAGED_OPERATION_COUNT: u64 = 256;
 /// How long one call of [`extend_pacing`] stays in effect.
 const PACING_DURATION: Duration = Duration::from_millis(20);
-/// At equal priority, 120 busy nodes leave ten client threads too little CPU time to keep the schedule.
-const PACED_NICE_VALUE: i32 = -15;
 
 thread_local! {
     static THREAD_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
     static MEAN_LATENCY_US: Cell<u64> = const { Cell::new(0) };
     static WOKE_AT: Cell<Instant> = Cell::new(Instant::now());
     static PACED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// How many of the [`ClientThreads`] a load uses.
+#[derive(Clone, Copy)]
+pub struct ThreadCounts {
+    pub unpaced: usize,
+    /// A thread that needs most of a core starves beside many busy nodes, and at a higher priority it stalls those
+    /// on its core. A paced load therefore gets enough threads that each is no busier than a node.
+    pub paced: usize,
 }
 
 /// Dropping it stops the threads.
@@ -65,14 +72,7 @@ pub fn get_thread_index() -> Option<usize> {
 
 /// Makes the calling thread sleep out its poll interval whenever it runs out of work, so that replies accumulate.
 pub fn extend_pacing() {
-    if PACED_UNTIL.replace(Some(Instant::now() + PACING_DURATION)).is_none() {
-        raise_thread_priority();
-    }
-}
-
-/// Without the privilege, the calling thread's priority stays as it is.
-pub fn raise_thread_priority() {
-    let _ = rustix::process::setpriority_process(None, PACED_NICE_VALUE);
+    PACED_UNTIL.set(Some(Instant::now() + PACING_DURATION));
 }
 
 /// Adapts the calling thread's poll interval to an operation that took `latency_us`.
@@ -80,6 +80,13 @@ pub fn record_latency(latency_us: u64) {
     let sample = latency_us.min(POLLS_PER_LATENCY * MAX_POLL_INTERVAL_US);
     MEAN_LATENCY_US
         .set((MEAN_LATENCY_US.get() * (AVERAGED_OPERATION_COUNT - 1) + sample) / AVERAGED_OPERATION_COUNT);
+}
+
+impl ThreadCounts {
+    pub fn new(requested_count: Option<usize>, core_count: usize) -> Self {
+        let unpaced = requested_count.unwrap_or(core_count * 2 / 5);
+        Self { unpaced, paced: requested_count.unwrap_or(5 * unpaced) }
+    }
 }
 
 impl ClientThreads {
@@ -104,8 +111,11 @@ impl ClientThreads {
 }
 
 impl ThreadAssignment {
-    pub fn from_trace(trace: impl Iterator<Item = TraceLine>, thread_count: usize) -> Self {
+    pub fn from_trace(trace: impl Iterator<Item = TraceLine>, counts: ThreadCounts) -> Self {
         let sample = Vec::from_iter(trace.take(SAMPLE_LINE_COUNT));
+        let seconds = sample.last().map_or(0, |line| line.at_us) as f64 / 1e6;
+        let is_paced = sample.len() as f64 > MIN_PACED_RATE * counts.unpaced.max(1) as f64 * seconds;
+        let thread_count = if is_paced { counts.paced } else { counts.unpaced }.max(1);
         let mut labs = BTreeMap::<usize, (f64, bool)>::new();
         for line in &sample {
             let (cost, is_reader) = labs.entry(line.lab).or_default();
@@ -125,12 +135,11 @@ impl ThreadAssignment {
             loads[index] += cost;
             threads_by_lab.entry(lab).or_default().push(index);
         }
-        let seconds = sample.last().map_or(0, |line| line.at_us) as f64 / 1e6;
         Self {
             threads_by_lab,
             thread_count,
             reading_labs: labs.iter().filter(|(_, (_, is_reader))| *is_reader).map(|(&lab, _)| lab).collect(),
-            is_paced: sample.len() as f64 > MIN_PACED_RATE * thread_count as f64 * seconds,
+            is_paced,
         }
     }
 
@@ -168,7 +177,8 @@ mod tests {
             [("--labs=60", 60), ("--labs=60 --owners=1 --reads-per-update=0", 66)]
         {
             let workload = Workload::parse_from(format!("run peak {options}").split(' '));
-            let assignment = ThreadAssignment::from_trace(workload.generate_trace(), 8);
+            let assignment =
+                ThreadAssignment::from_trace(workload.generate_trace(), ThreadCounts::new(Some(8), 32));
             assert_eq!(assignment.threads_by_lab.values().map(Vec::len).sum::<usize>(), expected_slice_count);
             let mut line_counts = [0; 8];
             workload.generate_trace().for_each(|line| line_counts[assignment.select_thread(&line)] += 1);
