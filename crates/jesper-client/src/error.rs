@@ -50,7 +50,7 @@ pub struct Answers(pub Vec<(String, Answer)>);
 pub enum Answer {
     #[error("no reply before the timeout")]
     NoReply,
-    #[error("is overloaded, so the write was not sent; retry later")]
+    #[error("is overloaded, so the request was not sent; retry later")]
     Backlogged,
     #[error("voted")]
     Voted,

@@ -43,6 +43,7 @@ pub struct AttemptOutcome {
 
 /// Has a node of the client's lab lease `attempt` and accept its result.
 pub async fn run_attempt(client: &RecordClient, attempt: Attempt) -> Result<AttemptOutcome> {
+    let _permit = client.admit_operation().await?;
     // A lab's attempts prefer one node, which batches their receipts and answers duplicates from memory.
     let nodes = select_nodes(client, client.lab());
     call_any_node(client, nodes, &ServiceRequest::RunAttempt(attempt)).await

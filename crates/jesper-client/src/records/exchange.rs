@@ -6,7 +6,6 @@
 use std::{
     future::poll_fn,
     sync::Arc,
-    sync::atomic::Ordering::Relaxed,
     task::{Context, Poll, Waker},
 };
 
@@ -19,8 +18,9 @@ use jesper_types::{
 use super::{Environment, LinkError, RecordClient, view::Route};
 use crate::{Answer, Answers, Violation};
 
-/// One process asks for a shard's routes and the membership at most once in this time.
-const DISCOVERY_INTERVAL_US: u64 = 200_000;
+/// One process asks for a shard's routes and the membership at most once per interval. It doubles in an outage.
+const MIN_DISCOVERY_INTERVAL_US: u64 = 200_000;
+const MAX_DISCOVERY_INTERVAL_US: u64 = 1_600_000;
 const MIN_BACKOFF_US: u64 = 10_000;
 const MAX_BACKOFF_US: u64 = 400_000;
 /// With an exhausted retry budget, a request that was refused for overload waits this much longer.
@@ -59,6 +59,12 @@ pub(super) enum Event<P> {
     /// The shard has verified successors, so the operation must be routed again.
     Sealed,
     Deadline,
+}
+
+#[derive(Default)]
+pub(super) struct DiscoveryBackoff {
+    next_at: Timestamp,
+    interval: u64,
 }
 
 enum Input {
@@ -138,8 +144,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
 
     /// Asks a node of the owner and a node of any lab whether the shard or the membership has changed.
     pub fn start_discovery(&mut self) {
-        let claim_turn = |next| (self.now >= next).then_some(self.now + DISCOVERY_INTERVAL_US);
-        if self.route.next_discovery_at.fetch_update(Relaxed, Relaxed, claim_turn).is_err() {
+        if !self.route.discovery.lock().try_start(self.now) {
             return;
         }
         let writers = self.membership.list_writers(&self.route.shard.descriptor);
@@ -258,6 +263,18 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             _ => return,
         };
         let _ = self.add_successions(&successions);
+    }
+}
+
+impl DiscoveryBackoff {
+    fn try_start(&mut self, now: Timestamp) -> bool {
+        if now < self.next_at {
+            return false;
+        }
+        let interval = if now < self.next_at + MAX_DISCOVERY_INTERVAL_US { 2 * self.interval } else { 0 };
+        self.interval = interval.clamp(MIN_DISCOVERY_INTERVAL_US, MAX_DISCOVERY_INTERVAL_US);
+        self.next_at = now + self.interval;
+        true
     }
 }
 

@@ -9,9 +9,14 @@ use jesper_types::{REPLICA_COUNT, Timestamp};
 
 /// An estimate this old is ignored once, so that one request measures the node again.
 const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
-/// The time between two probes of an avoided node is this value, doubled for each of its failures.
+/// The time between two probes of an avoided node is at most this value, doubled for each of its failures.
 const BASE_PROBE_INTERVAL_US: u64 = 100_000;
 const MAX_FAILURE_COUNT: u64 = 7;
+/// A node that left a vote unanswered must answer three probes. A late page may only have waited for a commit.
+const STALL_FAILURE_COUNT: u64 = 4;
+/// The base round trip rises by at most this much per second, so that one low sample does not count forever.
+const BASE_DRIFT_US: u64 = 500;
+const SECOND_US: u64 = 1_000_000;
 /// Replicas whose round trips differ by much less than this serve equal shares of a download.
 const CHUNK_TRANSFER_US: u64 = 20_000;
 /// One extra request is allowed per this many operations.
@@ -21,6 +26,9 @@ const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
 #[derive(Default)]
 pub(super) struct NodeHealth {
     pub round_trip: LatencyEstimate,
+    /// The round trip without queueing, or 0 before the first sample.
+    base_round_trip: AtomicU64,
+    measured_at: AtomicU64,
     /// Reads avoid the node while this is above 0. Only its replies lower it, never the passage of time.
     failure_count: AtomicU64,
     /// The time of the last request or failure.
@@ -83,7 +91,25 @@ impl NodeHealth {
 
     pub fn needs_probe(&self, now: Timestamp) -> bool {
         let failure_count = self.get_failure_count();
-        failure_count > 0 && self.get_idle_time(now) >= BASE_PROBE_INTERVAL_US << failure_count
+        let interval = BASE_PROBE_INTERVAL_US << failure_count;
+        // Without jitter, consecutive probes can all fall into the same phase of a periodic stall.
+        let compute_jitter =
+            || self.used_at.load(Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15) % (interval / 2);
+        failure_count > 0 && self.get_idle_time(now) >= interval - compute_jitter()
+    }
+
+    /// Records the `latency` of a vote, and returns the part of it that was spent in queues. Samples from
+    /// before `reset_at` are ignored.
+    pub fn record_round_trip(&self, now: Timestamp, latency: u64, reset_at: Timestamp) -> u64 {
+        self.round_trip.record_latency(latency);
+        let measured_at = self.measured_at.swap(now, Relaxed);
+        let drift = now.saturating_sub(measured_at).min(SECOND_US) * BASE_DRIFT_US / SECOND_US;
+        let base = match self.base_round_trip.load(Relaxed) {
+            base @ 1.. if measured_at > reset_at => latency.min(base + drift),
+            _ => latency,
+        };
+        self.base_round_trip.store(base.max(1), Relaxed);
+        latency - base
     }
 
     pub fn record_request(&self, now: Timestamp) {
@@ -98,6 +124,11 @@ impl NodeHealth {
     pub fn record_failure(&self, now: Timestamp) {
         self.failure_count.store(MAX_FAILURE_COUNT.min(self.failure_count.load(Relaxed) + 1), Relaxed);
         self.record_request(now);
+    }
+
+    pub fn record_stall(&self, now: Timestamp) {
+        self.record_failure(now);
+        self.failure_count.fetch_max(STALL_FAILURE_COUNT, Relaxed);
     }
 
     pub fn record_violation(&self, now: Timestamp) {

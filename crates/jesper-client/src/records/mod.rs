@@ -5,6 +5,7 @@
 //! machine without I/O with [`ManualEnvironment`].
 
 mod changes;
+mod circuit_breaker;
 mod control;
 mod environment;
 mod exchange;
@@ -16,12 +17,14 @@ mod history;
 mod manual;
 mod network;
 pub(crate) mod page;
+mod pool_window;
 mod quorum;
 mod read;
 mod state_directory;
 mod submit;
 mod view;
 mod watermark;
+mod window;
 mod write;
 mod write_hint;
 mod write_window;
@@ -41,6 +44,7 @@ pub use manual::{ManualEnvironment, PendingOperation};
 pub use network::NetEnvironment;
 pub use page::ProvedPage;
 pub use read::{Consistency, ReadOptions};
+pub use window::Permit;
 pub use write::{SaveProof, SavedWrite, WriteOptions};
 
 use self::{health::RequestBudget, state_directory::StateDirectory, view::PoolView, watermark::Watermarks};

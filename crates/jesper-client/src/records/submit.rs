@@ -2,9 +2,8 @@
 //!
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
-use std::{pin::pin, sync::atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::{Either, select};
 use jesper_types::{
     KeyRange, NodeId, Operation, Timestamp, get_required_receipt_count,
     wire::{Refusal, Request, Response, WriteRequest},
@@ -12,11 +11,12 @@ use jesper_types::{
 
 use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
+    circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     view::Route,
-    write_window::WritePermit,
+    window::WaitError,
 };
-use crate::{Answer, Error, Result, Violation};
+use crate::{Answer, Answers, Error, Result, Violation};
 
 /// A node that has shown no activity for this time is probed with a small request.
 const SILENCE_TIMEOUT_US: u64 = 500_000;
@@ -24,16 +24,16 @@ const SILENCE_TIMEOUT_US: u64 = 500_000;
 const PROBE_TIMEOUT_US: u64 = 600_000;
 /// A node is not probed for this time after it refused a write for overload. Its silence then means a long round,
 /// and a failover would add to the load.
-const OVERLOAD_DURATION_US: u64 = 3_000_000;
+const OVERLOAD_DURATION_US: u64 = 1_000_000;
 /// The next node is tried after this time even if the current one is active.
 const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 /// The probe and attempt timeouts grow by their own length per this many KiB of value.
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// Per earlier failure, a value is sent again at most at this rate.
 const RESEND_BYTES_PER_US: u64 = 4;
-/// A write that waits for a permit checks this often whether its shard has successors.
-const SEAL_POLL_INTERVAL_US: u64 = 500_000;
-const MIN_POLLS_PER_WAIT: u64 = 5;
+/// A write follows this many redirects without a backoff: to the lab's first node, to its delegate, and back to a
+/// writer that is still handing over.
+const MAX_IMMEDIATE_REDIRECTS: u32 = 3;
 
 /// What is known about a write's attempts, across shards.
 pub(super) struct Attempts {
@@ -58,6 +58,8 @@ pub(super) struct Submission<'a, E: Environment> {
     is_refused_for_overload: bool,
     /// The earliest time of the next attempt on any node.
     resend_at: Timestamp,
+    redirect_count: u32,
+    outage: Option<OutageGuard>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -97,57 +99,51 @@ impl<'a, E: Environment> Submission<'a, E> {
                 .filter(|node| exchange.membership.is_active(node));
             signer.or_else(|| exchange.membership.list_writers(&route.shard.descriptor).first().copied())
         });
-        Self { exchange, request, attempts, target, is_refused_for_overload: false, resend_at: 0 }
+        Self {
+            exchange,
+            request,
+            attempts,
+            target,
+            is_refused_for_overload: false,
+            resend_at: 0,
+            redirect_count: 0,
+            outage: None,
+        }
     }
 
-    /// Returns the saved write, or `None` if the shard has successors.
+    /// Returns the saved write, or `None` if it must be routed again.
     pub async fn run(mut self) -> Result<Option<SavedWrite>> {
-        let permit = match self.exchange.route.write_window.try_acquire_permit() {
-            None => Box::pin(self.wait_for_permit()).await?,
-            permit => permit,
+        let Exchange { client, route, deadline, .. } = self.exchange;
+        let find_outage = || route.write_breaker.find_outage(client.timeout());
+        let is_cancelled = |_| client.view().is_sealed(&route.shard.id) || find_outage().is_some();
+        let shard_permit = match find_outage() {
+            None => route.write_window.acquire_permit(client.environment(), deadline, is_cancelled).await,
+            Some(answers) => return Err(self.classify_error(Error::Unavailable(answers))),
         };
-        let Some(permit) = permit else { return Ok(None) };
-        let started_at = self.exchange.now;
+        let _shard_permit = match shard_permit {
+            Ok(permit) => permit,
+            Err(WaitError::Cancelled) => return Ok(None),
+            Err(WaitError::Shed) => return Err(self.create_error_with(Answer::Backlogged)),
+            Err(WaitError::Deadline) => return Err(self.create_error()),
+        };
+        let _pool_permit =
+            client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?;
+        let (started_at, in_flight_count) =
+            (client.environment().get_time(), route.write_window.count_in_flight());
+        self.exchange.now = started_at;
         let result = self.run_attempts().await;
+        let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
+        if is_saved {
+            route.write_window.record_success(now);
+            route.write_breaker.record_success();
+        }
         match self.is_refused_for_overload {
-            true => permit.record_congestion(),
-            false => permit
-                .record_outcome(self.exchange.now.saturating_sub(started_at), matches!(result, Ok(Some(_)))),
+            true => route.write_window.lower_limit(1),
+            false => {
+                route.write_window.record_outcome(in_flight_count, now.saturating_sub(started_at), is_saved)
+            }
         }
         result
-    }
-
-    /// Returns `None` if the shard has successors.
-    async fn wait_for_permit(&mut self) -> Result<Option<WritePermit<'a>>> {
-        let Exchange { client, route, deadline, now: queued_at, .. } = self.exchange;
-        if route.write_window.is_queue_full() {
-            return Err(self.create_error_with(Answer::Backlogged));
-        }
-        let poll_interval =
-            deadline.saturating_sub(queued_at).div_ceil(MIN_POLLS_PER_WAIT).min(SEAL_POLL_INTERVAL_US);
-        let mut acquisition = pin!(route.write_window.acquire_permit());
-        loop {
-            let timer = client.environment().sleep_until(deadline.min(self.exchange.now + poll_interval));
-            let input = select(&mut acquisition, timer).await;
-            self.exchange.now = client.environment().get_time();
-            if self.exchange.now >= deadline {
-                return Err(self.create_error());
-            }
-            if client.view().is_sealed(&self.request.shard) {
-                return Ok(None);
-            }
-            // Under a lasting overload, every write would otherwise start too late to be saved before its deadline.
-            let shed_at = queued_at.midpoint(deadline);
-            let is_making_progress = route.last_writer.lock().is_some_and(|(_, saved_at)| saved_at > shed_at);
-            match input {
-                Either::Left((permit, _)) => return Ok(Some(permit)),
-                _ if is_making_progress => {
-                    route.write_window.start_shedding();
-                    return Err(self.create_error_with(Answer::Backlogged));
-                }
-                _ => {}
-            }
-        }
     }
 
     async fn run_attempts(&mut self) -> Result<Option<SavedWrite>> {
@@ -306,11 +302,29 @@ impl<'a, E: Environment> Submission<'a, E> {
             _ => matches!(answer, Answer::Invalid(_)),
         };
         let count = self.attempts.find_failure(node).map_or(0, |failure| failure.count);
+        let hint = match answer {
+            Answer::Refused(Refusal::NotWriter { hint }) => {
+                hint.filter(|hint| hint.lab == node.lab && *hint != node)
+            }
+            _ => None,
+        };
+        if hint.is_some() && self.target == Some(node) && self.redirect_count < MAX_IMMEDIATE_REDIRECTS {
+            (self.target, self.redirect_count) = (hint, self.redirect_count + 1);
+            return Ok(());
+        }
         let retry_at = self.exchange.compute_retry_time(count, &answer);
         let total_count: u64 = self.attempts.failures.iter().map(|failure| u64::from(failure.count)).sum();
         self.resend_at = self.exchange.now + total_count * self.get_value_size() / RESEND_BYTES_PER_US;
         self.attempts.failures.retain(|failure| failure.node != node);
         self.attempts.failures.push(Failure { node, answer: answer.clone(), count: count + 1, retry_at });
+        // One unreachable node only starts a failover.
+        if matches!(
+            (&answer, count),
+            (Answer::Refused(Refusal::Unavailable(_) | Refusal::DiskFull), _) | (Answer::Unreachable(_), 1..)
+        ) {
+            let answers = self.list_answers(Answer::NoReply);
+            self.outage = Some(self.exchange.route.write_breaker.record_failure(self.exchange.now, answers));
+        }
 
         if let Answer::Refused(refusal) = &answer
             && let Some(error) = Error::from_final_refusal(refusal)
@@ -325,7 +339,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 self.is_refused_for_overload = true;
                 let health = self.exchange.client.view().get_health(node);
                 health.overloaded_until.store(self.exchange.now + OVERLOAD_DURATION_US, Relaxed);
-                self.exchange.route.write_window.record_overload();
+                self.exchange.route.write_window.lower_limit(0);
                 if retry_at.max(self.resend_at) >= self.exchange.deadline {
                     return Err(self.create_error());
                 }
@@ -333,11 +347,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             // A late failure of an earlier attempt does not end the current one.
             _ if self.target != Some(node) => {}
             Answer::UnconfirmedConflict => {}
-            Answer::Refused(Refusal::NotWriter { hint: Some(hint) })
-                if hint.lab == node.lab && hint != node =>
-            {
-                self.target = Some(hint)
-            }
+            _ if hint.is_some() => self.target = hint,
             // A writer is usually deposed by the first node in rendezvous order, or by that node's delegate.
             Answer::Refused(Refusal::OutcomeUnknown(_))
                 if total_count == 0 && self.exchange.calls.is_empty() =>
@@ -363,8 +373,16 @@ impl<'a, E: Environment> Submission<'a, E> {
         self.create_error_with(Answer::NoReply)
     }
 
-    /// `unsent_answer` explains a write that only waited for a permit.
     fn create_error_with(&self, unsent_answer: Answer) -> Error {
+        self.classify_error(self.list_answers(unsent_answer).into_error())
+    }
+
+    fn classify_error(&self, error: Error) -> Error {
+        if self.has_open_attempt() { mark_outcome_unknown(error) } else { error }
+    }
+
+    /// `unsent_answer` explains a write that only waited for a permit.
+    fn list_answers(&self, unsent_answer: Answer) -> Answers {
         let mut answers: Vec<_> =
             self.attempts.failures.iter().map(|failure| (failure.node, failure.answer.clone())).collect();
         for call in &self.exchange.calls {
@@ -375,8 +393,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         if answers.is_empty() {
             answers.extend(self.target.map(|node| (node, unsent_answer)));
         }
-        let error = self.exchange.name_answers(answers).into_error();
-        if self.has_open_attempt() { mark_outcome_unknown(error) } else { error }
+        self.exchange.name_answers(answers)
     }
 }
 

@@ -14,8 +14,11 @@ use jesper_types::{
 use parking_lot::{Mutex, RwLock};
 
 use super::{
+    circuit_breaker::CircuitBreaker,
+    exchange::DiscoveryBackoff,
     heads::{HeadCache, PendingClaims},
     health::{LatencyEstimate, NodeHealth, RequestBudget},
+    pool_window::PoolWindow,
     write_window::WriteWindow,
 };
 
@@ -26,6 +29,7 @@ pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,
     pub pending_claims: PendingClaims,
     pub hedge_budget: RequestBudget,
+    pub pool_window: PoolWindow,
     /// How much longer than a vote a page takes: for point reads, ranges and chunks.
     pub page_delays: [LatencyEstimate; 3],
     topology: Arc<Topology>,
@@ -49,7 +53,9 @@ pub(super) struct Route {
     pub heads: HeadCache,
     /// The node that last saved a write, and when.
     pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
-    pub next_discovery_at: AtomicU64,
+    pub discovery: Mutex<DiscoveryBackoff>,
+    pub read_breaker: CircuitBreaker,
+    pub write_breaker: CircuitBreaker,
     pub write_window: WriteWindow,
     /// `u64::MAX` before the first read.
     live_count: AtomicU64,
@@ -136,8 +142,8 @@ impl PoolView {
     }
 
     fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {
-        let (pending_claims, hedge_budget, page_delays, routes) = Default::default();
-        Self { verifier, pending_claims, hedge_budget, page_delays, topology, routes }
+        let (pending_claims, hedge_budget, pool_window, page_delays, routes) = Default::default();
+        Self { verifier, pending_claims, hedge_budget, pool_window, page_delays, topology, routes }
     }
 }
 
@@ -172,7 +178,9 @@ impl Routes {
                 .map(|replica| self.health.entry(replica.node).or_default().clone()),
             heads: HeadCache::default(),
             last_writer: Mutex::new(None),
-            next_discovery_at: AtomicU64::new(0),
+            discovery: Mutex::default(),
+            read_breaker: CircuitBreaker::default(),
+            write_breaker: CircuitBreaker::default(),
             live_count: AtomicU64::new(u64::MAX),
             shard,
         };

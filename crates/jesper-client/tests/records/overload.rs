@@ -1,4 +1,4 @@
-//! An open loop of writes against a writer that cannot keep up, in virtual time.
+//! An open loop of writes against a writer that cannot keep up or has no quorum, in virtual time.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -122,7 +122,7 @@ fn a_silent_writer_is_replaced_later_if_it_has_reported_overload() {
         false => pool.respond(request).into(),
     };
     run_operation(&client, client.put(create_key("a"), "value"), react).unwrap();
-    assert_eq!(client.environment().get_time() - started_at, 3_600_000 + 2 * ROUND_TRIP_US);
+    assert_eq!(client.environment().get_time() - started_at, 1_600_000 + 2 * ROUND_TRIP_US);
 }
 
 #[test]
@@ -132,4 +132,41 @@ fn retries_after_overload_refusals_stay_within_the_budget() {
     let (counts, write_count) = (load.run_steps(200, usize::MAX, refuse), 200 * WRITES_PER_STEP);
     assert!(counts.refused_later > write_count / 2, "{counts:?}");
     assert!(counts.requests <= write_count + 1000, "{counts:?}");
+}
+
+#[test]
+fn a_lasting_outage_refuses_new_writes_at_once_until_a_retry_succeeds() {
+    let mut pool = FakePool::new();
+    let mut load = OpenLoop::new(&pool);
+    let refuse = |_: &Request| Response::Refused(Refusal::Unavailable("the shard has no quorum".into()));
+    assert_eq!(load.run_steps(8, usize::MAX, refuse).refused_at_once, 0);
+    load.run_steps(4, usize::MAX, refuse);
+    assert_eq!(load.run_steps(10, usize::MAX, refuse).refused_at_once, 10 * WRITES_PER_STEP);
+    assert!(load.run_steps(6, usize::MAX, |request| pool.respond(request)).saved >= 8 * WRITES_PER_STEP);
+    assert_eq!(load.run_steps(2, usize::MAX, |request| pool.respond(request)).refused_at_once, 0);
+}
+
+#[test]
+fn a_lasting_outage_refuses_a_new_read_at_once_only_while_another_one_retries() {
+    let mut pool = FakePool::new();
+    let (client, key) = (create_client(&pool), create_key("a"));
+    let environment = client.environment();
+    let measure_read = async |delay_us| {
+        let started_at = environment.get_time() + delay_us;
+        environment.sleep_until(started_at).await;
+        let error = client.get(client.lab(), &key, ReadOptions::default()).await.unwrap_err();
+        assert_eq!(error.to_string().matches("connection failed").count(), 3, "{error}");
+        (environment.get_time() - started_at) / 1_000_000
+    };
+    let mut discovery_count = 0;
+    let reads = futures::future::join_all([0, 3_000_000, 11_000_000].map(measure_read));
+    let seconds = run_operation(&client, reads, |node, request| {
+        discovery_count += u32::from(matches!(request, Request::Routes { .. }));
+        match pool.get_member_index(node) {
+            0..3 => Reaction::Disconnect { is_unsent: true },
+            _ => pool.respond(request).into(),
+        }
+    });
+    assert_eq!(seconds, [10, 0, 10]);
+    assert!((10..40).contains(&discovery_count), "{discovery_count}");
 }

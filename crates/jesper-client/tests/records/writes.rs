@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use jesper_client::*;
 use jesper_types::{wire::*, *};
 
@@ -187,4 +188,46 @@ fn receipt_after_a_lost_reply_proves_the_written_version() {
     let ProofClaim::Record(proof) = client.export_write(&saved) else { panic!("expected a record proof") };
     let page = ProofVerifier::new((*client.get_membership()).clone()).verify_record(*proof).unwrap();
     assert_eq!(page.min_version, Some(saved.header.version));
+}
+
+#[test]
+fn writes_that_only_wait_for_the_window_name_the_full_disk() {
+    let client = create_client(&FakePool::new());
+    // The first round is slow and closes the window. The holders of its permits outlast the other writes.
+    for _ in 0..2 {
+        let clients =
+            [10, 2].map(|seconds| client.clone().with_timeout(std::time::Duration::from_secs(seconds)));
+        // The driver has no wakers, and `join_all` polls every future only if there are few.
+        let put_ten = |index: usize| {
+            join_all([&clients[index / 5]; 10].map(|client| client.put(create_key("a"), "mine")))
+        };
+        let results = run_operation(&client, join_all((0..10).map(put_ten)), |_, _| {
+            Response::Refused(Refusal::DiskFull)
+        });
+        for result in results.into_iter().flatten() {
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains("disk is full"), "{message}");
+        }
+    }
+}
+
+#[test]
+fn only_the_first_three_redirects_are_followed_without_a_backoff() {
+    let mut pool = FakePool::new();
+    let writers = pool.keys.membership.list_writers(&pool.shards[0].descriptor);
+    for redirect_count in [3, 5] {
+        let (client, mut attempt_count) = (create_client(&pool), 0);
+        let started_at = client.environment().get_time();
+        let react = |node, request: &Request| {
+            attempt_count += 1;
+            let hint = writers.iter().copied().find(|&writer| writer != node);
+            match attempt_count > redirect_count {
+                true => pool.respond(request),
+                false => Response::Refused(Refusal::NotWriter { hint }),
+            }
+        };
+        run_operation(&client, client.put(create_key("a"), vec![0; 1 << 20]), react).unwrap();
+        let backoff = client.environment().get_time() - started_at - attempt_count * ROUND_TRIP_US;
+        assert_eq!(backoff > 0, redirect_count > 3);
+    }
 }

@@ -19,7 +19,8 @@ const MAX_QUEUE_LENGTH: usize = 8192;
 const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
 pub(super) const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
-const NO_QUORUM_TIMEOUT: u64 = 3 * SECOND;
+const FAILOVER_TIMEOUT: u64 = 3 * SECOND;
+const NO_QUORUM_TIMEOUT: u64 = SECOND / 2;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
 const SLOW_WRITE_TIMEOUT: u64 = 20 * SECOND;
 const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
@@ -201,10 +202,10 @@ impl LocalShard {
 
     /// Returns how long a write may stay queued, and how long it may stay uncertified.
     pub(super) fn get_write_timeout(&self, context: &Context) -> u64 {
-        if self.writer.is_some() && self.count_writable_replicas(context) + 1 >= QUORUM_SIZE {
-            SLOW_WRITE_TIMEOUT
-        } else {
-            NO_QUORUM_TIMEOUT
+        match (self.writer.is_some(), self.count_writable_replicas(context)) {
+            (true, replica_count) if replica_count + 1 >= QUORUM_SIZE => SLOW_WRITE_TIMEOUT,
+            (false, QUORUM_SIZE..) => FAILOVER_TIMEOUT,
+            _ => NO_QUORUM_TIMEOUT,
         }
     }
 

@@ -78,8 +78,11 @@ impl<E: Environment> Fetch<'_, E> {
                 self.vote_latency.or(self.request.needs_quorum.then_some(latency)).or(self.hedge_delay);
             return page_delay.record_latency(latency.saturating_sub(round_trip.unwrap_or(0)));
         }
-        health.round_trip.record_latency(latency);
+        let pool_window = &self.exchange.client.view().pool_window;
+        let queueing_delay =
+            health.record_round_trip(self.exchange.now, latency, pool_window.get_reset_time());
         if self.vote_latency.is_none() {
+            pool_window.record_delay(self.exchange.now, queueing_delay);
             self.hedge_delay = Some(self.hedge_delay.unwrap_or(2 * latency).max(latency + latency / 4));
             let late_calls =
                 self.exchange.calls.iter_mut().filter(|call| call.purpose.state == CallState::Late);
@@ -101,7 +104,10 @@ impl<E: Environment> Fetch<'_, E> {
                 false => index == purpose.voter_index,
             };
             for index in (0..self.voters.len()).filter(is_at_fault) {
-                self.get_health(index).record_failure(self.exchange.now);
+                match (purpose.state, purpose.min_counter) {
+                    (CallState::Overdue, None) => self.get_health(index).record_stall(self.exchange.now),
+                    _ => self.get_health(index).record_failure(self.exchange.now),
+                }
             }
         }
     }

@@ -17,6 +17,7 @@ pub(super) use request::PageRequest;
 
 use super::{
     Environment, ProvedPage, RecordClient,
+    circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     heads::CachedHead,
     health::{NodeHealth, order_replicas},
@@ -32,10 +33,20 @@ impl<E: Environment> RecordClient<E> {
         request: PageRequest<'_>,
         deadline: Timestamp,
     ) -> Result<Option<ProvedPage>> {
+        if request.needs_quorum
+            && let Some(answers) = route.read_breaker.find_outage(self.timeout())
+        {
+            return Err(Error::Unavailable(answers));
+        }
+        let permit = self.acquire_pool_permit(deadline).await?;
         self.view().hedge_budget.record_operation();
         self.shared.retry_budget.record_operation();
         let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
         let result = fetch.run().await;
+        drop(permit);
+        if request.needs_quorum && result.is_ok() {
+            route.read_breaker.record_success();
+        }
         fetch.record_unanswered_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
             Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
@@ -64,6 +75,7 @@ struct Fetch<'a, E: Environment> {
     page: Option<ProvedPage>,
     /// A certified head that was not shown to extend the watermark.
     divergent_head: Option<Arc<CachedHead>>,
+    outage: Option<OutageGuard>,
 }
 
 struct Voter {
@@ -123,6 +135,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
             known_head: route.heads.get_latest(),
             page: None,
             divergent_head: None,
+            outage: None,
             exchange,
         }
     }

@@ -1,13 +1,13 @@
 //! Verifies the replies of a fetch, and decides when and with which error it fails.
 
 use jesper_types::{
-    Counter, Evidence, REPLICA_COUNT, Timestamp,
+    Counter, Evidence, QUORUM_SIZE, REPLICA_COUNT, Timestamp,
     wire::{Freshness, Page, Refusal, Response},
 };
 
 use super::{Fetch, Purpose, Voter};
 use crate::{
-    Answer, Environment, Error, ProvedPage, Result, Violation,
+    Answer, Answers, Environment, Error, ProvedPage, Result, Violation,
     records::exchange::{Call, Exchange},
 };
 
@@ -91,6 +91,7 @@ impl<E: Environment> Fetch<'_, E> {
         };
         voter.failure_count += 1;
         voter.failure = Some(answer);
+        self.detect_outage();
 
         let is_fork = |voter: &&Voter| self.get_active_fork(voter).is_some();
         let is_denial = |voter: &&Voter| voter.failure.as_ref().is_some_and(blames_caller);
@@ -110,6 +111,17 @@ impl<E: Environment> Fetch<'_, E> {
             Err(self.create_error())
         } else {
             Ok(())
+        }
+    }
+
+    fn detect_outage(&mut self) {
+        let is_down =
+            |voter: &&Voter| voter.vote.is_none() && matches!(voter.failure, Some(Answer::Unreachable(_)));
+        if self.request.needs_quorum
+            && self.voters.iter().filter(is_down).count() > REPLICA_COUNT + 1 - QUORUM_SIZE
+        {
+            self.outage =
+                Some(self.exchange.route.read_breaker.record_failure(self.exchange.now, self.list_answers()));
         }
     }
 
@@ -135,9 +147,13 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     pub(super) fn create_error(&self) -> Error {
-        if let Some(evidence) = self.find_active_fork() {
-            return Error::Forked(evidence.clone());
+        match self.find_active_fork() {
+            Some(evidence) => Error::Forked(evidence.clone()),
+            None => self.list_answers().into_error(),
         }
+    }
+
+    fn list_answers(&self) -> Answers {
         let is_newer =
             |vote: &Freshness| self.page.as_ref().is_some_and(|page| vote.counter > page.head.head.counter);
         let answers = self.voters.iter().enumerate().filter_map(|(index, voter)| {
@@ -151,7 +167,7 @@ impl<E: Environment> Fetch<'_, E> {
             };
             Some((voter.member.node, answer))
         });
-        self.exchange.name_answers(answers).into_error()
+        self.exchange.name_answers(answers)
     }
 }
 

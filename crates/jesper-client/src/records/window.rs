@@ -1,0 +1,182 @@
+//! An adjustable limit on the operations in flight, with a queue in arrival order and load shedding.
+//!
+//! An operation that waits in a socket still costs a node CPU time after its deadline. One that waits here can
+//! expire or take a new route at no cost to any node.
+
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use futures::future::{Either, select};
+use jesper_types::Timestamp;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Environment;
+
+/// This many operations may always be in flight.
+pub(super) const MIN_LIMIT: usize = 32;
+/// Stands for no limit.
+pub(super) const MAX_LIMIT: usize = 1 << 24;
+const MAX_POLL_INTERVAL_US: u64 = 500_000;
+const MIN_POLLS_PER_WAIT: u64 = 5;
+
+pub(super) struct Window {
+    permits: Semaphore,
+    limit: Mutex<usize>,
+    /// The held permits beyond the limit. They are not reissued.
+    excess_count: AtomicUsize,
+    waiting_count: AtomicUsize,
+    /// An operation has waited too long, and the queue has not been empty since.
+    is_shedding: AtomicBool,
+    succeeded_at: AtomicU64,
+}
+
+/// Counts as one operation in flight until it is dropped.
+pub struct Permit<'a>(&'a Window);
+
+#[derive(Debug, PartialEq)]
+pub(super) enum WaitError {
+    /// The queue is too long for the operation to finish before its deadline.
+    Shed,
+    Deadline,
+    Cancelled,
+}
+
+/// Counts as one waiting operation until it is dropped.
+struct Waiter<'a>(&'a AtomicUsize);
+
+impl Window {
+    pub fn new(limit: usize) -> Self {
+        let (excess_count, waiting_count, is_shedding, succeeded_at) = Default::default();
+        let (permits, limit) = (Semaphore::new(limit), Mutex::new(limit));
+        Self { permits, limit, excess_count, waiting_count, is_shedding, succeeded_at }
+    }
+
+    pub fn try_acquire_permit(&self) -> Option<Permit<'_>> {
+        let permit = self.permits.try_acquire().ok()?;
+        self.is_shedding.store(false, Relaxed);
+        Some(self.adopt_permit(permit))
+    }
+
+    /// While the operation waits, `is_cancelled` is called at least every [`MAX_POLL_INTERVAL_US`].
+    pub async fn acquire_permit(
+        &self,
+        environment: &impl Environment,
+        deadline: Timestamp,
+        is_cancelled: impl Fn(Timestamp) -> bool,
+    ) -> Result<Permit<'_>, WaitError> {
+        if let Some(permit) = self.try_acquire_permit() {
+            return Ok(permit);
+        }
+        // Only a lasting overload limits the queue, to one window.
+        if self.is_shedding.load(Relaxed) && self.waiting_count.load(Relaxed) >= self.get_limit() {
+            return Err(WaitError::Shed);
+        }
+        Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await
+    }
+
+    /// Only a window whose operations succeed sheds the waiting ones.
+    pub fn record_success(&self, now: Timestamp) {
+        self.succeeded_at.store(now, Relaxed);
+    }
+
+    pub fn get_limit(&self) -> usize {
+        *self.limit.lock()
+    }
+
+    pub fn count_in_flight(&self) -> usize {
+        let limit = self.limit.lock();
+        (*limit + self.excess_count.load(Relaxed)).saturating_sub(self.permits.available_permits())
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        self.waiting_count.load(Relaxed) > 0
+    }
+
+    /// Sets the limit to `compute_limit(limit, in_flight_count)`, within [`MIN_LIMIT`] and [`MAX_LIMIT`].
+    pub fn update_limit(&self, compute_limit: impl FnOnce(usize, usize) -> usize) {
+        let mut limit = self.limit.lock();
+        let permit_count = *limit + self.excess_count.swap(0, Relaxed);
+        let in_flight_count = permit_count - self.permits.available_permits();
+        *limit = compute_limit(*limit, in_flight_count).clamp(MIN_LIMIT, MAX_LIMIT);
+        if *limit >= permit_count {
+            return self.permits.add_permits(*limit - permit_count);
+        }
+        let surplus_count = permit_count - *limit;
+        self.excess_count.store(surplus_count - self.permits.forget_permits(surplus_count), Relaxed);
+    }
+
+    async fn wait_for_permit(
+        &self,
+        environment: &impl Environment,
+        deadline: Timestamp,
+        is_cancelled: impl Fn(Timestamp) -> bool,
+    ) -> Result<Permit<'_>, WaitError> {
+        self.waiting_count.fetch_add(1, Relaxed);
+        let _waiter = Waiter(&self.waiting_count);
+        let mut now = environment.get_time();
+        let poll_interval =
+            deadline.saturating_sub(now).div_ceil(MIN_POLLS_PER_WAIT).min(MAX_POLL_INTERVAL_US);
+        // Under a lasting overload, every operation would otherwise start too late to finish before its deadline.
+        let shed_at = now.midpoint(deadline);
+        let mut acquisition = pin!(self.permits.acquire());
+        loop {
+            let input =
+                select(&mut acquisition, environment.sleep_until(deadline.min(now + poll_interval))).await;
+            now = environment.get_time();
+            match input {
+                _ if now >= deadline => return Err(WaitError::Deadline),
+                _ if is_cancelled(now) => return Err(WaitError::Cancelled),
+                Either::Left((permit, _)) => {
+                    return Ok(self.adopt_permit(permit.expect("the semaphore is never closed")));
+                }
+                _ if self.succeeded_at.load(Relaxed) > shed_at => {
+                    self.is_shedding.store(true, Relaxed);
+                    return Err(WaitError::Shed);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn adopt_permit(&self, permit: SemaphorePermit) -> Permit<'_> {
+        permit.forget();
+        Permit(self)
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        if self.0.excess_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_err() {
+            self.0.permits.add_permits(1);
+        }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::ManualEnvironment;
+
+    #[test]
+    fn a_lower_limit_withholds_released_permits_and_a_waiting_operation_precedes_new_ones() {
+        let (window, environment) = (Window::new(100), ManualEnvironment::new(1, 0));
+        let mut permits = Vec::from_iter(std::iter::from_fn(|| window.try_acquire_permit()));
+        window.update_limit(|_, in_flight_count| in_flight_count / 2);
+        let mut waiting = Box::pin(window.acquire_permit(&environment, 1000, |_| false));
+        permits.truncate(50);
+        assert!((&mut waiting).now_or_never().is_none());
+        permits.pop();
+        assert!(window.try_acquire_permit().is_none() && matches!(waiting.now_or_never(), Some(Ok(_))));
+    }
+}
