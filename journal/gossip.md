@@ -40,8 +40,9 @@ the other nodes of its lab learn, and checksums also travel inside each lab.
 
 The first plan was a report per changed shard and second. By estimate that is 2,000 certificates a second at about 150 µs
 each, or 30% of a core on each of 180 directory nodes. Now a member reports at once only when the change exceeds the shard's
-share of 1/64 of the base quota, or when an owner that may be over its quota frees space. Smaller changes share 16 reports a
-second across the whole pool, so small pools see exact totals within seconds and large pools pay no more.
+share of 1/64 of the base quota, or when an owner that may be over its quota frees space. Smaller changes share 4 reports a
+second across the whole pool, so small pools see exact totals within seconds and large pools pay no more. The first rate, 16,
+still took 0.15 to 0.47 cores for the 120 directory nodes of the main job.
 
 Other nodes take totals from their own lab's directory nodes without proof, because a lab is the unit of trust. They poll
 instead of being pushed to: ordering pushed totals from three sources would have needed clocks.

@@ -6,6 +6,7 @@ use std::{
     os::unix::process::CommandExt,
     path::Path,
     process::{self, Stdio},
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,7 +17,7 @@ use tokio::{
 };
 use wasmtime::{Config, Engine};
 
-use super::{TaskError, TaskLimits};
+use super::{TaskError, TaskLimits, stacks::ReusingStackCreator};
 
 /// Names the running program even after an upgrade has replaced its file.
 pub(crate) const OWN_EXECUTABLE: &str = "/proc/self/exe";
@@ -38,7 +39,7 @@ pub fn run_compiler_if_requested() {
 }
 
 pub(super) fn create_engine() -> wasmtime::Result<Engine> {
-    Engine::new(Config::new().consume_fuel(true))
+    Engine::new(Config::new().consume_fuel(true).with_host_stack(Arc::new(ReusingStackCreator)))
 }
 
 /// Returns the machine code of `module`. Dropping the future kills the compiler.

@@ -6,6 +6,7 @@ mod module_cache;
 mod native;
 mod process_tree;
 mod seccomp;
+mod stacks;
 mod wasi;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

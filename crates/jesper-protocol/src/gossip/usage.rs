@@ -20,7 +20,7 @@ use crate::context::Context;
 
 const QUOTA_PRECISION_DIVISOR: u64 = 64;
 /// The number of small size changes that all nodes of a pool together report per round.
-const POOL_SMALL_REPORTS_PER_ROUND: usize = 16;
+const POOL_SMALL_REPORTS_PER_ROUND: usize = 4;
 const USAGE_POLL_ROUNDS: usize = 2;
 /// The most sizes that wait for their shard's succession.
 const MAX_EARLY_SIZES: usize = 1024;

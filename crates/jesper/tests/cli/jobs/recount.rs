@@ -4,7 +4,7 @@ use std::{ops::Range, process::Command, time::Instant};
 
 use futures::{StreamExt, stream};
 use jesper_client::Error;
-use jesper_jobs::{fetch_tally, recount_receipts};
+use jesper_jobs::{fetch_tally, fetch_tiers, recount_receipts};
 use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
 
 use super::{JobPool, read_size};
@@ -29,6 +29,19 @@ fn tally_stays_exact_across_pages_splits_and_restarts() {
     save_receipts(&pool, 1, 3200..3300);
     pool.start_all().unwrap();
     assert_eq!(pool.get_accepted_counts(), [660, 0, 660, 660, 660, 660]);
+}
+
+/// Nobody requests a count, so only background passes run. Each worker needs all of its receipts for the tier.
+#[test]
+fn background_scan_counts_all_receipts_of_a_requester_that_was_idle() {
+    let pool = JobPool::start(|layout| {
+        let table = &mut layout.settings.tier_table;
+        (table.min_requesters, table.tiers[1].threshold) = (1, 20);
+    });
+    save_receipts(&pool, 1, 0..100);
+    wait_until("five labs are in tier 1", || {
+        pool.runtime.block_on(fetch_tiers(&pool.clients[0])).unwrap().len() == 5
+    });
 }
 
 /// Two replicas miss 50 receipts, and the other four members lose their disks.

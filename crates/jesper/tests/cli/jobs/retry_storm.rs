@@ -14,7 +14,7 @@ use jesper_jobs::{
     protocol::{ServiceRequest, call_node},
     recount_receipts, run_attempt,
 };
-use jesper_types::{Key, LabId, WorkReceipt};
+use jesper_types::{Key, LabId, Verifier, WorkReceipt};
 use tokio::{task::JoinSet, time::sleep_until};
 
 use super::{
@@ -76,6 +76,20 @@ fn concurrent_results_share_countersignatures() {
     let signatures = outcomes.into_iter().map(|outcome| outcome.unwrap().receipt.acceptance.signature.bytes);
     assert!(BTreeSet::from_iter(signatures).len() < 64);
     assert_eq!(pool.get_accepted_counts(), [0, 64, 0, 0, 0, 0]);
+}
+
+#[test]
+fn consecutive_receipts_need_one_signature_check_per_signer() {
+    let pool = JobPool::start(|_| {});
+    let accept_task = |task: usize| {
+        let attempt = Attempt::new_trivial(task.to_string(), pool.clients[1 + task % 2].lab());
+        pool.runtime.block_on(run_attempt(&pool.clients[0], attempt)).unwrap().receipt
+    };
+    let (receipts, verifier) = (Vec::from_iter((0..10).map(accept_task)), Verifier::new(*pool.get_pool_id()));
+    let signatures =
+        Vec::from_iter(receipts.iter().flat_map(|receipt| receipt.list_signed_digests(verifier.pool())));
+    assert!(verifier.verify_chained(&signatures));
+    assert_eq!(signatures.iter().filter(|item| verifier.is_cached(&item.create_claim())).count(), 3);
 }
 
 /// The load of one part of a run.

@@ -98,6 +98,14 @@ async fn loops_and_sleeps_end_at_their_limits() {
 }
 
 #[tokio::test]
+async fn unbounded_recursion_traps_and_leaves_a_usable_stack() {
+    let call_start_function = "(call 7)";
+    let error = run_body(call_start_function, |_| {}).await.output.unwrap_err();
+    assert!(error.to_string().contains("call stack exhausted"), "{error}");
+    assert!(run_body("", |_| {}).await.output.is_ok());
+}
+
+#[tokio::test]
 async fn memory_is_limited() {
     let body = "(if (i32.lt_s (memory.grow (i32.const 100)) (i32.const 0)) (then unreachable))";
     assert!(run_body(body, |_| {}).await.output.is_ok());
