@@ -27,7 +27,7 @@ const KEYS_PER_READ_BACK_RANGE: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file with one phase per line: NAME START_SECONDS split|preload|connect|run WORKLOAD [OPTIONS]
+    /// A file with one phase per line: NAME START_SECONDS split|preload|connect|run|outage WORKLOAD [OPTIONS]
     plan: PathBuf,
     /// The directory of a running dev pool
     #[arg(long = "dir", value_name = "DIRECTORY")]
@@ -62,6 +62,9 @@ struct Phase {
     /// For `preload`: the open puts of each part
     #[arg(long, default_value = "1024")]
     concurrency: std::num::NonZeroU16,
+    /// For `outage`: the names of the nodes that are down
+    #[arg(long, value_delimiter = ',')]
+    down: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -74,6 +77,8 @@ enum Step {
     Connect,
     /// Run the workload in an open loop
     Run,
+    /// Expect the --down nodes, which another program stops, to be down for --duration
+    Outage,
 }
 
 /// Runs the plan, reads every written key back, and returns the violations in the whole history.
@@ -158,6 +163,14 @@ async fn run_phase(
         Step::Connect => {
             shard_count = pool.fetch_routes().await;
             pool.connect_readers(assignment).await?;
+        }
+        Step::Outage => {
+            let membership = pool.get_observer().get_membership();
+            let is_down = |node: &_| phase.down.contains(&membership.get_node_name(node));
+            let nodes = Vec::from_iter(membership.list_nodes().filter(is_down));
+            pool.outage.add_nodes(&nodes);
+            tokio::time::sleep(workload.duration).await;
+            pool.outage.remove_nodes(&nodes);
         }
         Step::Run => {
             let load = run_open_loop(executor, assignment, workload.generate_trace(), start_us);

@@ -19,6 +19,8 @@ const ROUND_INTERVAL: u64 = 4 * SECOND;
 /// Below this CPU utilization, queueing delays a write less than a handover does.
 const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
+/// Fewer updates per second are a small part of a busy machine's load, so a handover would only delay them.
+const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
 const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
 /// A node keeps up to its lab's median replica count times this factor, plus [`REPLICA_COUNT_SLACK`].
@@ -112,6 +114,9 @@ pub(crate) fn measure_load(context: &Context, shards: &Shards) -> NodeLoad {
 fn select_delegated_shard(context: &Context, shards: &Shards) -> Option<ShardId> {
     let rates = shards.iter().map(|(id, local)| (local.get_update_rate(), *id));
     let total_rate: u64 = rates.clone().map(|(rate, _)| rate).sum();
+    if total_rate < MIN_DELEGATING_UPDATE_RATE {
+        return None;
+    }
     let max_rate = context.membership.limits().split_updates_per_second.min(total_rate / 2);
     rates.filter(|(rate, _)| (1..=max_rate).contains(rate)).max().map(|(_, id)| id)
 }

@@ -115,9 +115,13 @@ impl Liveness {
             }
             if probe.tick_count > 1
                 && (probe.tick_count.is_power_of_two() || probe.tick_count % MAX_PING_INTERVAL_TICKS == 0)
-                && (probe.is_observed.take() || probe.down_since.is_none() || node.lab == self.own_lab)
             {
-                targets.push(*node);
+                if probe.is_observed.take() || probe.down_since.is_none() || node.lab == self.own_lab {
+                    targets.push(*node);
+                } else {
+                    // Only unanswered pings count towards `repair_grace_ms`.
+                    probe.down_since = Some(now);
+                }
             }
         }
         targets
@@ -133,15 +137,15 @@ mod tests {
     #[test]
     fn down_peer_is_pinged_only_if_it_is_observed_or_in_the_own_lab() {
         let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
-        let nodes @ [own, observed, _] = [0, 1, 2].map(|index| pool.labs[index].get_node(0));
+        let nodes @ [own, observed, unobserved] = [0, 1, 2].map(|index| pool.labs[index].get_node(0));
         let mut liveness = Liveness::new(own.lab);
         nodes.into_iter().for_each(|node| liveness.record_failure(node, 0));
         let mut targets = Vec::new();
         for _ in 0..MAX_PING_INTERVAL_TICKS {
             assert_eq!(liveness.get_down_since(&observed), Some(0));
-            targets.extend(liveness.handle_tick(0));
+            targets.extend(liveness.handle_tick(SECOND));
         }
         assert_eq!(nodes.map(|node| targets.contains(&node)), [true, true, false]);
-        assert_eq!(liveness.generation, 1);
+        assert_eq!((liveness.generation, liveness.get_down_since(&unobserved)), (1, Some(SECOND)));
     }
 }

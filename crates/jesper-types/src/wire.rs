@@ -64,6 +64,12 @@ pub enum Request {
         shard: ShardId,
         range: KeyRange,
     },
+    /// As `Freshness`, but only for a page with the first `limit` live records of `range`.
+    PageFreshness {
+        shard: ShardId,
+        range: KeyRange,
+        limit: u32,
+    },
 }
 
 /// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.

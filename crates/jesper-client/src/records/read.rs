@@ -12,6 +12,8 @@ use super::{Environment, ProvedPage, RecordClient, fetch::PageRequest, view::Rou
 use crate::{Error, Result, Verified};
 
 const MAX_PREFETCHED_SHARDS: usize = 3;
+/// Applies while no shard size is known.
+const DEFAULT_PREFETCHED_SHARDS: u64 = 2;
 /// A scan rarely leaves a shard that holds more than this many times its limit, so it prefetches nothing there.
 const MAX_PREFETCHED_SHARD_PAGES: u64 = 200;
 
@@ -139,7 +141,8 @@ impl<E: Environment> RecordClient<E> {
     fn list_prefetch_starts(&self, mut route: Arc<Route>, range: &KeyRange, limit: u32) -> Vec<Vec<u8>> {
         let mut starts = Vec::new();
         let mut missing_count = u64::from(limit);
-        let mut live_count = route.get_live_count().unwrap_or(missing_count);
+        let mut live_count =
+            route.get_live_count().unwrap_or(missing_count.div_ceil(DEFAULT_PREFETCHED_SHARDS));
         if limit > MAX_PAGE_ENTRIES
             || live_count > missing_count * MAX_PREFETCHED_SHARD_PAGES
             || route.is_distant() != Some(true)

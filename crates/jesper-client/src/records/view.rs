@@ -23,7 +23,7 @@ use super::{
 };
 
 /// Above this round trip, one more request is cheaper than one more round.
-const DISTANT_ROUND_TRIP_US: u64 = 20_000;
+pub(super) const DISTANT_ROUND_TRIP_US: u64 = 20_000;
 
 pub(super) struct PoolView {
     pub verifier: Arc<Verifier>,

@@ -168,6 +168,7 @@ impl FakePool {
         let id = match request {
             Request::Write(WriteRequest { shard, .. })
             | Request::Read(ReadRequest { shard, .. })
+            | Request::PageFreshness { shard, .. }
             | Request::Freshness { shard, .. } => *shard,
             Request::Routes { .. } => {
                 return Response::Routes(
@@ -186,7 +187,9 @@ impl FakePool {
         }
         match request {
             Request::Read(read) => Response::Page(Box::new(shard.create_page(read, self.term))),
-            Request::Freshness { range, .. } => Response::Freshness(shard.create_vote(range, self.term)),
+            Request::Freshness { range, .. } | Request::PageFreshness { range, .. } => {
+                Response::Freshness(shard.create_vote(range, self.term))
+            }
             Request::Write(write) => {
                 let chain = shard.chains.get(&write.key).map_or(&[][..], Vec::as_slice);
                 if let Some(link) = chain.iter().find(|link| link.header.request_id == write.request_id) {

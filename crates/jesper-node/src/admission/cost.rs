@@ -47,7 +47,10 @@ fn estimate_request_cost(request: &Request) -> u64 {
         Request::Write(_) => MUTATION_US,
         Request::Read(_) => PROOF_US,
         // Services have their own thread and their own limits per lab.
-        Request::Freshness { .. } | Request::SavedFreshness { .. } | Request::Service { .. } => 0,
+        Request::Freshness { .. }
+        | Request::SavedFreshness { .. }
+        | Request::PageFreshness { .. }
+        | Request::Service { .. } => 0,
         _ => CONTROL_REQUEST_US,
     }
 }

@@ -90,6 +90,7 @@ impl Core {
             let is_invited = match message {
                 ShardMessage::Learn => from.lab == descriptor.owner || descriptor.has_replica_node(&from),
                 ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
+                ShardMessage::Delegate(_) => descriptor.owner == me.lab && from.lab == me.lab,
                 _ => false,
             };
             if !is_invited && !descriptor.has_replica_node(&me) {

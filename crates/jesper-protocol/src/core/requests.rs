@@ -52,6 +52,10 @@ impl Core {
                 let (local, context, _) = self.find_shard(&shard, &range)?;
                 Some(Response::Freshness(local.get_freshness(context, &range)?))
             }
+            Request::PageFreshness { shard, range, limit } => {
+                let (local, context, _) = self.find_shard(&shard, &range)?;
+                Some(Response::Freshness(local.get_page_freshness(context, &range, limit)?))
+            }
             Request::SavedFreshness { shard, range } => {
                 let (local, context, _) = self.find_shard(&shard, &range)?;
                 Some(Response::Freshness(local.get_saved_freshness(context, &range)?))

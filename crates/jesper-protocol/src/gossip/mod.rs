@@ -54,6 +54,8 @@ pub(crate) struct Gossip {
     pub peer_clocks: clocks::PeerClocks,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
+    /// The successions for the next tick's message to each directory neighbour, with their sources.
+    unsent_successions: Vec<(NodeId, Arc<jesper_types::Succession>)>,
     sizes: SizeTable,
     changed_sizes: Vec<Arc<ShardSize>>,
     /// Sizes of shards that this node does not know yet, with the round in which they arrived.
@@ -123,6 +125,7 @@ impl Gossip {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.forward_membership(context);
+        self.flush_successions(context);
         // The absolute difference also starts a round after the clock has jumped backwards.
         if context.now.abs_diff(self.round_started_at) >= ROUND_INTERVAL_US {
             self.run_round(context);

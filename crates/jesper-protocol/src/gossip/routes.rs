@@ -54,10 +54,23 @@ impl Gossip {
             }
         }
         if self.is_directory_node {
-            self.forward_items(context, Group::Directory, from, &accepted, GossipMessage::Successions);
+            self.unsent_successions.extend(accepted.iter().map(|succession| (from, succession.clone())));
         }
         accepted.retain(|succession| get_owner(succession) == Some(context.me.node.lab));
         self.forward_items(context, Group::Lab, from, &accepted, GossipMessage::Successions);
+    }
+
+    /// Forwards the successions of one tick together, so that the message rate does not grow with the pool's seals.
+    pub(super) fn flush_successions(&mut self, context: &mut Context) {
+        if self.unsent_successions.is_empty() {
+            return;
+        }
+        let unsent = std::mem::take(&mut self.unsent_successions);
+        for neighbour in self.overlay.list_neighbours(&[Group::Directory], context.now) {
+            let foreign = unsent.iter().filter(|(source, _)| *source != neighbour);
+            let successions = Vec::from_iter(foreign.map(|(_, succession)| succession.clone()));
+            send_batches(context, [neighbour], &successions, GossipMessage::Successions);
+        }
     }
 
     pub(super) fn answer_directory_request(

@@ -48,6 +48,23 @@ impl LocalShard {
         self.get_saved_freshness(context, range)
     }
 
+    /// Returns the vote for the first `limit` live records of `range`. It includes the next live record, before which
+    /// the page ends. If no key up to that one has changed since the served head, then neither has the page.
+    pub fn get_page_freshness(
+        &self,
+        context: &Context,
+        range: &KeyRange,
+        limit: u32,
+    ) -> Result<Freshness, Refusal> {
+        match context.ledger.find_live_key(&self.shard.id, &range.start, limit.into()) {
+            Some(key) if range.contains(key) => self.get_freshness(
+                context,
+                &KeyRange { start: range.start.clone(), end: KeyRange::point(key).end },
+            ),
+            _ => self.get_freshness(context, range),
+        }
+    }
+
     /// Returns the vote even if the shard is stopped, because evidence never undoes a saved commit.
     pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
         if !self.can_vote(context) {
@@ -86,7 +103,12 @@ impl LocalShard {
             return Err(Refusal::CatchingUp);
         }
         // A forked shard has no vote, so current reads fail, but saved data remains provable.
-        let freshness = self.get_freshness(context, &request.query.range).ok();
+        let freshness = match request.query {
+            Query { ref range, changed_since: None, limit: limit @ 2.., .. } => {
+                self.get_page_freshness(context, range, limit).ok()
+            }
+            Query { ref range, .. } => self.get_freshness(context, range).ok(),
+        };
         let read = WaitingRead { token, request, freshness, received_at: context.now };
         let certified_counter = self.get_certified_counter(context);
         let needed =

@@ -26,7 +26,7 @@ pub fn delegate_writers(simulation: &mut Simulation, Roles { writers, .. }: Role
     let busy_index = writers.into_iter().max_by_key(|&index| count_writers(simulation, index)).unwrap_or(0);
     let initial_count = count_writers(simulation, busy_index);
     simulation.nodes[busy_index].process.as_mut().expect("the node runs").core.set_cpu_percent(100);
-    simulation.config.mean_call_interval = 10 * MILLISECOND;
+    simulation.config.mean_call_interval = 2 * MILLISECOND;
     (0..4).try_for_each(|_| simulation.run_fault_phase())?;
     let count = count_writers(simulation, busy_index);
     ensure!(count + 3 <= initial_count, Robustness, "the busy node writes {count} of {initial_count} shards");
@@ -38,6 +38,25 @@ pub fn delegate_writers(simulation: &mut Simulation, Roles { writers, .. }: Role
     simulation.run_fault_phase()?;
     simulation.wait_until(SECOND, 10 * SECOND, |simulation| {
         Ok((count_writers(simulation, busy_index) < SHARD_COUNT).then_some("some shards have no writer"))
+    })?;
+    simulation.finish_run()
+}
+
+/// The delegate need not hold the shard.
+pub fn delegate_to_node_without_copy(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let directory = simulation.merge_directories()?;
+    let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+    let message = PeerMessage::Shard(shard, ShardMessage::Delegate(simulation.nodes[writers[2]].id));
+    for destination in [writers[0], writers[2]].map(Endpoint::Node) {
+        let (source, payload) = (Endpoint::Node(writers[1]), Payload::Peer(message.clone()));
+        simulation.send_packet(Packet { source, destination, payload });
+    }
+    simulation.wait_until(100 * MILLISECOND, 2 * SECOND, |simulation| {
+        Ok((count_shards(simulation, writers[2], ShardRole::Writer) == 0)
+            .then_some("the delegate is no writer"))
     })?;
     simulation.finish_run()
 }

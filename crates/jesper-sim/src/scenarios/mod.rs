@@ -15,6 +15,7 @@ mod obstruction;
 mod overload;
 mod quorums;
 mod quotas;
+mod ranges;
 mod repair_limits;
 mod seals;
 mod transfers;
@@ -95,6 +96,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     seals::certify_seal_in_two_terms,
     seals::read_from_replaced_replicas,
     balancing::delegate_writers,
+    balancing::delegate_to_node_without_copy,
+    ranges::read_page_beside_pending_write,
     balancing::request_moves_repeatedly,
     balancing::drain_backlog_of_hot_key,
     balancing::hand_over_under_load,

@@ -30,6 +30,14 @@ impl Ledger {
         self.forest.get_max_sequence(self.get_shard(shard_id)?.get_last_root(), range)
     }
 
+    /// Returns the live key at `index` among those from `start` on, at the last head.
+    pub fn find_live_key(&self, shard_id: &ShardId, start: &[u8], index: u64) -> Option<&[u8]> {
+        let root = self.get_last_root(shard_id);
+        let skipped =
+            self.forest.summarize_range(root, &KeyRange { start: Vec::new(), end: Some(start.into()) });
+        self.forest.select_by_live_index(root, skipped.live_count + index).map(|(key, _)| key)
+    }
+
     /// Returns the totals at the last head.
     pub fn get_summary(&self, shard_id: &ShardId) -> Summary {
         self.forest.get_summary(self.get_last_root(shard_id))

@@ -5,12 +5,12 @@
 //! follow from that rule. A vote stays valid for the whole read, so a hot key cannot starve it.
 
 use jesper_types::{
-    Counter, Member, REPLICA_COUNT, Term,
+    Counter, Member, Query, REPLICA_COUNT, Term,
     wire::{Freshness, ReadRequest, Request},
 };
 
 use super::{CallState, Fetch, Purpose, Voter};
-use crate::records::{Environment, quorum::compute_required_counter};
+use crate::records::{Environment, quorum::compute_required_counter, view::DISTANT_ROUND_TRIP_US};
 
 /// The signer votes in place of a replica that has over this many failures more. It is the shard's busiest member.
 const SIGNER_RANK_OFFSET: u64 = 1;
@@ -84,9 +84,12 @@ impl<E: Environment> Fetch<'_, E> {
 
     pub(super) fn request_vote(&mut self, voter_index: usize, state: CallState) {
         let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
-        let request = match self.request.ignores_fork {
-            true => Request::SavedFreshness { shard, range },
-            false => Request::Freshness { shard, range },
+        let request = match *self.request.query {
+            _ if self.request.ignores_fork => Request::SavedFreshness { shard, range },
+            Query { changed_since: None, limit: limit @ 2.., .. } => {
+                Request::PageFreshness { shard, range, limit }
+            }
+            _ => Request::Freshness { shard, range },
         };
         self.send_request(request, Purpose { voter_index, min_counter: None, state });
     }
@@ -136,13 +139,16 @@ impl<E: Environment> Fetch<'_, E> {
                     .all(|purpose| purpose.min_counter.is_none_or(|pending| pending > min_counter))
         };
         // A replica that reported the commit is alive and holds it. After a wide-area round trip, so does
-        // any that voted. There, a page that waits for its pending commits can return after two round
-        // trips and still be below another vote, so the first page never waits.
+        // any that voted, but among distant ones a reporter is nearer to the writer and its certificate.
+        // There, a page that waits for its pending commits can return after two round trips and still be
+        // below another vote, so the first page never waits.
         let is_near = self.exchange.route.is_distant() == Some(false);
         let lacks_commit = |&index: &usize| {
+            let prefers_reporter =
+                is_near || self.get_health(index).round_trip.get_minimum() > Some(DISTANT_ROUND_TRIP_US);
             self.voters[index]
                 .vote
-                .is_none_or(|vote| is_near && self.page.is_some() && vote.counter < min_counter)
+                .is_none_or(|vote| prefers_reporter && self.page.is_some() && vote.counter < min_counter)
         };
         let Some(index) = self.order.into_iter().filter(is_available).min_by_key(lacks_commit) else {
             return;
