@@ -31,6 +31,14 @@ pub struct Summary {
     pub max_sequence: u64,
 }
 
+impl Leaf {
+    /// Returns the leaf whose summary is `summary`, without a location.
+    pub(crate) fn from_summary(digest: Hash, summary: &Summary) -> Self {
+        let Summary { live_count, byte_count, max_sequence: sequence, .. } = *summary;
+        Self { digest, sequence, byte_count, is_live: live_count > 0, location: 0 }
+    }
+}
+
 impl Summary {
     /// Returns the summary of the union of two disjoint sets of leaves.
     pub fn combine(self, other: Self) -> Self {
@@ -42,25 +50,23 @@ impl Summary {
         }
     }
 
-    /// Encodes the summary as it is hashed and stored. Both counts must fit in 32 bits.
+    /// Both counts must fit in 32 bits, and the other fields in 48.
     #[inline(always)]
     pub(crate) fn pack(self) -> PackedSummary {
-        // Whole words, because a load that spans several narrower stores stalls.
-        let mut packed = [0; 20];
-        packed[..8].copy_from_slice(&(self.leaf_count | self.live_count << 32).to_le_bytes());
-        packed[8..16].copy_from_slice(&(self.byte_count | self.max_sequence << 48).to_le_bytes());
-        packed[16..].copy_from_slice(&((self.max_sequence >> 16) as u32).to_le_bytes());
-        packed
+        PackedSummary {
+            counts: self.leaf_count | self.live_count << 32,
+            middle_word: self.byte_count | self.max_sequence << 48,
+            sequence_high_bits: (self.max_sequence >> 16) as u32,
+        }
     }
 
     #[inline(always)]
     pub(crate) fn unpack(packed: &PackedSummary) -> Self {
-        let middle_word = decode_integer(&packed[8..16]);
         Self {
-            leaf_count: decode_integer(&packed[..4]),
-            live_count: decode_integer(&packed[4..8]),
-            byte_count: middle_word & MAX_BYTE_COUNT,
-            max_sequence: middle_word >> 48 | decode_integer(&packed[16..]) << 16,
+            leaf_count: packed.counts & u64::from(u32::MAX),
+            live_count: packed.counts >> 32,
+            byte_count: packed.middle_word & MAX_BYTE_COUNT,
+            max_sequence: packed.middle_word >> 48 | u64::from(packed.sequence_high_bits) << 16,
         }
     }
 }
@@ -76,7 +82,44 @@ impl From<&Leaf> for Summary {
     }
 }
 
-pub(crate) type PackedSummary = [u8; 20];
+/// A summary as it is hashed and stored, in words that stay in registers.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+pub(crate) struct PackedSummary {
+    counts: u64,
+    middle_word: u64,
+    sequence_high_bits: u32,
+}
+
+pub(crate) const SUMMARY_BYTES: usize = size_of::<PackedSummary>();
+
+impl PackedSummary {
+    pub fn from_bytes(bytes: &[u8; SUMMARY_BYTES]) -> Self {
+        Self {
+            counts: decode_integer(&bytes[..8]),
+            middle_word: decode_integer(&bytes[8..16]),
+            sequence_high_bits: decode_integer(&bytes[16..]) as u32,
+        }
+    }
+
+    #[inline(always)]
+    pub fn to_bytes(self) -> [u8; SUMMARY_BYTES] {
+        let mut bytes = [0; SUMMARY_BYTES];
+        bytes[..8].copy_from_slice(&self.counts.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.middle_word.to_le_bytes());
+        bytes[16..].copy_from_slice(&self.sequence_high_bits.to_le_bytes());
+        bytes
+    }
+
+    /// Like [`Summary::combine`]. The sum of the leaf counts must fit in 32 bits.
+    #[inline(always)]
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            counts: self.counts.wrapping_add(other.counts),
+            ..Summary::unpack(&self).combine(Summary::unpack(&other)).pack()
+        }
+    }
+}
 
 pub(crate) fn encode_u48(value: u64) -> [u8; 6] {
     let [low_bytes @ .., _, _] = value.to_le_bytes();

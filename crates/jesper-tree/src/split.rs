@@ -4,19 +4,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::forest::nodes::NodeId;
-use crate::hashing::{BatchHasher, Commitment, hash_root};
+use crate::hashing::{Commitment, commit_inner, commit_leaf, hash_root};
 use crate::key_bits::{BitIndex, count_prefix_bytes, find_divergence, get_bit};
-use crate::leaf::PackedSummary;
+use crate::leaf::{PackedSummary, SUMMARY_BYTES};
 use crate::{Forest, Hash, Leaf, MAX_DEPTH, MAX_KEY_BYTES, ProofError, Root, Summary};
 
 /// Unverified until [`SplitProof::verify_halves`] accepts it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SplitProof {
     /// The leaf's key, digest and summary; `None` for the empty tree.
-    leaf: Option<(Vec<u8>, Hash, PackedSummary)>,
+    leaf: Option<(Vec<u8>, Hash, [u8; SUMMARY_BYTES])>,
     /// From the top down: each inner node's split bit, and the hash and summary of the child off the path.
-    siblings: Vec<(u16, Hash, PackedSummary)>,
+    siblings: Vec<(u16, Hash, [u8; SUMMARY_BYTES])>,
 }
 
 impl Forest {
@@ -27,20 +26,17 @@ impl Forest {
         while let Some(inner) = self.nodes.get_inner(id) {
             let side = get_bit(key, inner.split_bit());
             let Commitment { hash, summary } = self.compute_commitment(inner.children[1 - side]);
-            siblings.push((inner.split_bit() as u16, hash, summary));
+            siblings.push((inner.split_bit() as u16, hash, summary.to_bytes()));
             id = inner.children[side];
         }
         let leaf = self.nodes.get_leaf(id);
         SplitProof {
-            leaf: Some((self.nodes.get_key(id).to_vec(), leaf.digest, Summary::from(&leaf).pack())),
+            leaf: Some((
+                self.nodes.get_key(id).to_vec(),
+                leaf.digest,
+                Summary::from(&leaf).pack().to_bytes(),
+            )),
             siblings,
-        }
-    }
-
-    fn compute_commitment(&self, id: NodeId) -> Commitment {
-        match self.nodes.get_inner(id) {
-            Some(inner) => inner.commitment,
-            None => commit_leaf(self.nodes.get_key(id), &self.nodes.get_leaf(id)),
         }
     }
 }
@@ -64,15 +60,17 @@ impl SplitProof {
         if leaf_key.len() > MAX_KEY_BYTES {
             return Err(ProofError::OutOfRange { field: "key_length" });
         }
-        let Summary { live_count, byte_count, max_sequence: sequence, .. } = Summary::unpack(summary);
-        let leaf = Leaf { digest: *digest, sequence, byte_count, is_live: live_count > 0, location: 0 };
+        let leaf = Leaf::from_summary(*digest, &Summary::unpack(&PackedSummary::from_bytes(summary)));
         let (divergence, leaf_half) =
             (find_divergence(leaf_key, key), usize::from(leaf_key.as_slice() >= key));
         let mut top = commit_leaf(leaf_key, &leaf);
         let mut halves = [None; 2];
         halves[leaf_half] = Some(top);
         for &(split_bit, hash, summary) in self.siblings.iter().rev() {
-            let (split_bit, sibling) = (BitIndex::from(split_bit), Commitment { hash, summary });
+            let (split_bit, sibling) = (
+                BitIndex::from(split_bit),
+                Commitment { hash, summary: PackedSummary::from_bytes(&summary) },
+            );
             if split_bit == divergence || count_prefix_bytes(split_bit) > leaf_key.len() {
                 return Err(ProofError::OutOfRange { field: "split_bit" });
             }
@@ -84,20 +82,4 @@ impl SplitProof {
         }
         Ok((top, halves))
     }
-}
-
-fn commit_leaf(key: &[u8], leaf: &Leaf) -> Commitment {
-    let mut hasher = BatchHasher::default();
-    hasher.add_leaf(key, leaf);
-    Commitment::new(hasher.hash_batch()[0], leaf.into())
-}
-
-/// Returns the commitment of the parent of `sibling` and of `child`, which holds `key`.
-fn commit_inner(key: &[u8], split_bit: BitIndex, child: Commitment, sibling: Commitment) -> Commitment {
-    let mut children = [&child, &sibling];
-    children.rotate_left(get_bit(key, split_bit));
-    let mut hasher = BatchHasher::default();
-    hasher.add_inner(key, split_bit, children);
-    let summary = Summary::unpack(&child.summary).combine(Summary::unpack(&sibling.summary));
-    Commitment::new(hasher.hash_batch()[0], summary)
 }

@@ -111,6 +111,18 @@ pub fn compute_median(values: impl IntoIterator<Item = f64>) -> f64 {
     values[values.len() / 2]
 }
 
+/// Prints the mean CPU time of `call` over `inputs`, and returns its outputs.
+pub fn measure_calls<I, O>(
+    name: &str,
+    inputs: impl IntoIterator<Item = I>,
+    call: impl FnMut(I) -> O,
+) -> Vec<O> {
+    let start = get_cpu_seconds();
+    let outputs: Vec<_> = black_box(inputs.into_iter().map(call).collect());
+    println!("{name}: {:.2} µs", (get_cpu_seconds() - start) * 1e6 / outputs.len() as f64);
+    outputs
+}
+
 /// Times batches of new random overwrites, then reads the last batch back.
 pub async fn measure_updates(subject: &mut impl Subject, options: Options, batch_size: usize) -> Rate {
     let mut random = SmallRng::from_os_rng();

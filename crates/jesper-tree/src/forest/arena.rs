@@ -1,72 +1,75 @@
-//! A growable array in chunks, so that growth never copies more than [`MAX_COPIED_BYTES`].
+//! A growable array in its own memory mapping. Growth moves page tables instead of copying elements.
 
-use std::ops::{Index, IndexMut};
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
 
-/// The address space reserved per chunk. Pages become resident only when written.
-const CHUNK_BYTES: usize = 64 << 20;
-/// The first chunk doubles up to this size, which keeps a small forest small.
-const MAX_COPIED_BYTES: usize = 1 << 20;
+use memmap2::{Advice, MmapMut, RemapOptions};
 
-#[derive(Default)]
+/// Linux aligns a mapping of whole huge pages. Its pages become resident only when written.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const MIN_PAGE_BYTES: usize = 4096;
+
 pub(super) struct Arena<T> {
-    chunks: Vec<Vec<T>>,
+    mapping: MmapMut,
+    /// The number of initialized elements at the start of `mapping`.
+    length: usize,
+    element_type: PhantomData<T>,
 }
 
 impl<T: Copy + Default> Arena<T> {
-    const CHUNK_LENGTH: usize = CHUNK_BYTES / size_of::<T>();
-
-    /// Appends `count` contiguous elements and returns the index of the first.
+    /// Appends `count` elements and returns the index of the first.
     pub fn allocate(&mut self, count: usize) -> usize {
-        if self.chunks.last().is_none_or(|chunk| chunk.len() + count > Self::CHUNK_LENGTH) {
-            self.chunks.push(Vec::new());
+        let byte_count = (self.length + count) * size_of::<T>();
+        if byte_count > self.mapping.len() {
+            // SAFETY: the mapping is anonymous, so no part of it lies beyond the end of a file.
+            unsafe { self.mapping.remap(byte_count.next_power_of_two(), RemapOptions::new().may_move(true)) }
+                .unwrap_or_else(|error| panic!("cannot map {byte_count} bytes for tree nodes: {error}"));
+            // Without huge pages, nearly every node access in a large tree also misses the TLB. A failure only
+            // costs speed.
+            let _ = self.mapping.advise(Advice::HugePage);
         }
-        let index = self.get_end_index();
-        let chunk = self.chunks.last_mut().expect("chunks is not empty");
-        if (index + count) * size_of::<T>() > MAX_COPIED_BYTES && chunk.capacity() < Self::CHUNK_LENGTH {
-            chunk.reserve_exact(Self::CHUNK_LENGTH - chunk.len());
-            request_huge_pages(chunk.spare_capacity_mut());
+        let indices = self.length..self.length + count;
+        for index in indices.clone() {
+            // SAFETY: the element lies within the first `byte_count` bytes of the mapping, which is aligned for `T`.
+            unsafe { self.mapping.as_mut_ptr().cast::<T>().add(index).write(T::default()) };
         }
-        chunk.resize(chunk.len() + count, T::default());
-        index
-    }
-
-    pub fn get_end_index(&self) -> usize {
-        self.chunks.last().map_or(0, |chunk| (self.chunks.len() - 1) * Self::CHUNK_LENGTH + chunk.len())
-    }
-
-    /// Returns the elements from `index` to the end of its chunk.
-    #[inline(always)]
-    pub fn get_tail(&self, index: usize) -> &[T] {
-        &self.chunks[index / Self::CHUNK_LENGTH][index % Self::CHUNK_LENGTH..]
-    }
-
-    #[inline(always)]
-    pub fn get_tail_mut(&mut self, index: usize) -> &mut [T] {
-        &mut self.chunks[index / Self::CHUNK_LENGTH][index % Self::CHUNK_LENGTH..]
+        self.length = indices.end;
+        indices.start
     }
 
     /// Starts loading the cache line that is `byte_offset` bytes after the element at `index`.
     #[inline(always)]
     pub fn prefetch(&self, index: usize, byte_offset: usize) {
-        let element =
-            self.chunks[index / Self::CHUNK_LENGTH].as_ptr().wrapping_add(index % Self::CHUNK_LENGTH);
-        prefetch_address(element.cast::<i8>().wrapping_add(byte_offset));
+        prefetch_address(self.as_ptr().wrapping_add(index).cast::<i8>().wrapping_add(byte_offset));
     }
 }
 
-impl<T: Copy + Default> Index<usize> for Arena<T> {
-    type Output = T;
-
-    #[inline(always)]
-    fn index(&self, index: usize) -> &T {
-        &self.chunks[index / Self::CHUNK_LENGTH][index % Self::CHUNK_LENGTH]
+impl<T> Default for Arena<T> {
+    fn default() -> Self {
+        const { assert!(align_of::<T>() <= MIN_PAGE_BYTES) };
+        let mapping = MmapMut::map_anon(HUGE_PAGE_BYTES)
+            .unwrap_or_else(|error| panic!("cannot map {HUGE_PAGE_BYTES} bytes for tree nodes: {error}"));
+        // Keeps a small forest small.
+        let _ = mapping.advise(Advice::NoHugePage);
+        Self { mapping, length: 0, element_type: PhantomData }
     }
 }
 
-impl<T: Copy + Default> IndexMut<usize> for Arena<T> {
+impl<T> Deref for Arena<T> {
+    type Target = [T];
+
     #[inline(always)]
-    fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut self.chunks[index / Self::CHUNK_LENGTH][index % Self::CHUNK_LENGTH]
+    fn deref(&self) -> &[T] {
+        // SAFETY: the mapping is aligned for `T`, and `allocate` has initialized its first `length` elements.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.length) }
+    }
+}
+
+impl<T> DerefMut for Arena<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { std::slice::from_raw_parts_mut(self.mapping.as_mut_ptr().cast(), self.length) }
     }
 }
 
@@ -80,17 +83,3 @@ fn prefetch_address(address: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn prefetch_address(_address: *const i8) {}
-
-/// Without huge pages, nearly every node access in a large tree also misses the TLB.
-#[cfg(target_os = "linux")]
-fn request_huge_pages<T>(memory: &mut [T]) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    let start = memory.as_mut_ptr().cast::<u8>();
-    let padding = start.align_offset(HUGE_PAGE_BYTES);
-    let length = size_of_val(memory).saturating_sub(padding) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    // SAFETY: the range lies inside `memory`, and MADV_HUGEPAGE changes no contents. A failure only costs speed.
-    unsafe { libc::madvise(start.wrapping_add(padding).cast(), length, libc::MADV_HUGEPAGE) };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn request_huge_pages<T>(_memory: &mut [T]) {}

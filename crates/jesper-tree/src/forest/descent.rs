@@ -32,16 +32,16 @@ impl Nodes {
         let mut active_indices: [u8; LOCKSTEP_KEY_COUNT] = std::array::from_fn(|index| index as u8);
         let mut children = [[id; 2]; LOCKSTEP_KEY_COUNT];
         let mut active_count = items.len();
-        while active_count > 0 {
-            for position in 0..std::mem::take(&mut active_count) {
+        while let level_width @ 1.. = std::mem::take(&mut active_count) {
+            for position in 0..level_width {
                 let index = usize::from(active_indices[position]);
                 let Some(inner) = self.get_inner(cursors[index]) else { continue };
-                children[active_count] = inner.children;
+                children[position] = inner.children;
                 cursors[index] = inner.select_child(get_key(&items[index]));
                 active_indices[active_count] = index as u8;
-                active_count += 1;
+                active_count += usize::from(!cursors[index].is_leaf());
             }
-            children[..active_count].as_flattened().iter().for_each(|&child| self.prefetch_node(child));
+            children[..level_width].as_flattened().iter().for_each(|&child| self.prefetch_node(child));
         }
         cursors
     }

@@ -1,113 +1,105 @@
 //! New inner nodes that still need their hash.
-//!
-//! They are grouped by level: a node's level is above that of its unhashed children. The nodes of one
-//! level are independent, so they are hashed in SIMD batches.
 
 use super::nodes::{NodeId, Nodes};
-use crate::Summary;
-use crate::hashing::{BatchHasher, Commitment};
+use crate::hashing::{Child, ChildHash, NodeHasher, PendingHash};
 use crate::key_bits::BitIndex;
-
-/// Keeps the preimages of one batch in the L1 cache.
-const BATCH_NODE_COUNT: usize = 64;
+use crate::{Hash, Summary};
 
 /// One owned reference to a node whose hash may be pending.
 #[derive(Clone, Copy)]
 pub(super) struct Subtree {
     pub id: NodeId,
-    /// The lowest level at which a parent of this node can be hashed.
-    parent_level: u32,
+    /// Valid until the next [`DirtyNodes::hash_nodes`].
+    pending_hash: Option<PendingHash>,
+}
+
+/// An inner node of a new version that waits for its child on a path.
+pub(super) struct Step {
+    pub slot: NodeId,
+    pub split_bit: BitIndex,
+    /// The side on which the path continues.
+    pub side: u32,
+    pub sibling: Subtree,
+    /// The parent of `sibling` in the old version.
+    pub old_parent: Option<NodeId>,
 }
 
 #[derive(Default)]
 pub(super) struct DirtyNodes {
-    levels: Vec<Vec<DirtyNode>>,
-    level_count: usize,
-    node_count: usize,
-    hasher: BatchHasher,
-    leaf_commitments: Vec<Commitment>,
-}
-
-struct DirtyNode {
-    id: NodeId,
-    /// Identifies a key that has the node's prefix.
-    key_index: u32,
+    hasher: NodeHasher,
+    nodes: Vec<(NodeId, PendingHash)>,
 }
 
 impl Subtree {
     /// Wraps a leaf, or an inner node that has its hash.
     pub fn from_hashed(id: NodeId) -> Self {
-        Self { id, parent_level: 0 }
+        Self { id, pending_hash: None }
     }
 }
 
 impl DirtyNodes {
     pub fn node_count(&self) -> usize {
-        self.node_count
+        self.nodes.len()
     }
 
-    /// Creates the parent of `children` and schedules its hash.
-    #[inline]
-    pub fn join_children(
+    /// Creates the ancestors of `subtree`, from the bottom, schedules their hashes and returns the topmost one.
+    /// `key` has their prefixes.
+    #[inline(never)]
+    pub fn create_path(
         &mut self,
         nodes: &mut Nodes,
-        split_bit: BitIndex,
-        children: [Subtree; 2],
-        key_index: u32,
+        mut subtree: Subtree,
+        key: &[u8],
+        steps: impl Iterator<Item = Step>,
     ) -> Subtree {
-        let id = nodes.create_inner(split_bit, [children[0].id, children[1].id]);
-        let level = children[0].parent_level.max(children[1].parent_level);
-        self.level_count = self.level_count.max(level as usize + 1);
-        if self.levels.len() < self.level_count {
-            self.levels.resize_with(self.level_count, Vec::new);
+        let (child, mut height) = self.describe_child(nodes, subtree);
+        let mut summary = child.summary;
+        let mut known_hash = Hash::default();
+        match child.hash {
+            ChildHash::Known(hash) => known_hash = *hash,
+            ChildHash::Pending(pending_hash) => subtree.pending_hash = Some(pending_hash),
         }
-        self.levels[level as usize].push(DirtyNode { id, key_index });
-        self.node_count += 1;
-        Subtree { id, parent_level: level + 1 }
+        for Step { slot, split_bit, side, sibling, .. } in steps {
+            let (sibling_child, sibling_height) = self.describe_child(nodes, sibling);
+            let hash = subtree.pending_hash.map_or(ChildHash::Known(&known_hash), ChildHash::Pending);
+            let children = [Child { hash, summary }, sibling_child];
+            let pending_hash = self.hasher.add_inner(key, split_bit, children, side as usize);
+            (summary, height) = (summary.combine(sibling_child.summary), 1 + height.max(sibling_height));
+            let ids = std::hint::select_unpredictable(
+                side == 0,
+                [subtree.id, sibling.id],
+                [sibling.id, subtree.id],
+            );
+            nodes.write_inner(slot, split_bit, ids, summary, height);
+            self.nodes.push((slot, pending_hash));
+            subtree = Subtree { id: slot, pending_hash: Some(pending_hash) };
+        }
+        subtree
     }
 
-    /// Hashes all scheduled nodes. `keys` is indexed by the `key_index` of [`Self::join_children`].
-    pub fn hash_nodes(&mut self, nodes: &mut Nodes, keys: &[&[u8]]) {
-        let mut levels = std::mem::take(&mut self.levels);
-        for level in &mut levels[..self.level_count] {
-            for batch in level.chunks(BATCH_NODE_COUNT) {
-                self.hash_leaf_children(nodes, batch);
-                self.hash_parents(nodes, batch, keys);
-            }
-            level.clear();
+    /// Hashes all scheduled nodes.
+    pub fn hash_nodes(&mut self, nodes: &mut Nodes) {
+        self.hasher.hash_nodes();
+        for (id, pending_hash) in self.nodes.drain(..) {
+            nodes.set_hash(id, self.hasher.get_hash(pending_hash));
         }
-        self.levels = levels;
-        self.level_count = 0;
-        self.node_count = 0;
+        self.hasher.clear();
     }
 
-    fn hash_leaf_children(&mut self, nodes: &Nodes, batch: &[DirtyNode]) {
-        self.leaf_commitments.clear();
-        for inner in batch.iter().filter_map(|node| nodes.get_inner(node.id)) {
-            for &child in inner.children.iter().filter(|child| child.is_leaf()) {
-                let leaf = nodes.get_leaf(child);
-                self.hasher.add_leaf(nodes.get_key(child), &leaf);
-                self.leaf_commitments.push(Commitment::new([0; 32], Summary::from(&leaf)));
-            }
-        }
-        for (commitment, hash) in self.leaf_commitments.iter_mut().zip(self.hasher.hash_batch()) {
-            commitment.hash = *hash;
-        }
-    }
-
-    fn hash_parents(&mut self, nodes: &mut Nodes, batch: &[DirtyNode], keys: &[&[u8]]) {
-        let mut leaf_commitments = self.leaf_commitments.iter();
-        for node in batch {
-            let inner = nodes.get_inner(node.id).expect("only inner nodes are scheduled");
-            let mut get_commitment = |child| match nodes.get_inner(child) {
-                Some(child) => &child.commitment,
-                None => leaf_commitments.next().expect("every leaf child was hashed"),
-            };
-            let children = [get_commitment(inner.children[0]), get_commitment(inner.children[1])];
-            self.hasher.add_inner(keys[node.key_index as usize], inner.split_bit(), children);
-        }
-        for (node, hash) in batch.iter().zip(self.hasher.hash_batch()) {
-            nodes.set_hash(node.id, hash);
-        }
+    /// Returns what a parent commits to for `subtree`, and its height.
+    #[inline(always)]
+    fn describe_child<'a>(&mut self, nodes: &'a Nodes, subtree: Subtree) -> (Child<'a>, usize) {
+        let Some(inner) = nodes.get_inner(subtree.id) else {
+            std::hint::cold_path();
+            let leaf = nodes.get_leaf(subtree.id);
+            let hash = ChildHash::Pending(
+                subtree
+                    .pending_hash
+                    .unwrap_or_else(|| self.hasher.add_leaf(nodes.get_key(subtree.id), &leaf)),
+            );
+            return (Child { hash, summary: Summary::from(&leaf).pack() }, 0);
+        };
+        let hash = subtree.pending_hash.map_or(ChildHash::Known(&inner.commitment.hash), ChildHash::Pending);
+        (Child { hash, summary: inner.commitment.summary }, inner.height())
     }
 }

@@ -15,7 +15,7 @@ pub use iter::Iter;
 
 use self::descent::LOCKSTEP_KEY_COUNT;
 use self::nodes::{NodeId, Nodes};
-use crate::hashing::{BatchHasher, Commitment, hash_root};
+use crate::hashing::{Commitment, commit_leaf, hash_root};
 use crate::{Hash, Leaf, Summary};
 
 /// The number of references that one `release` subtracts, which takes about a millisecond.
@@ -25,7 +25,9 @@ const RELEASE_BUDGET: usize = 1 << 16;
 #[derive(Default)]
 pub struct Forest {
     pub(crate) nodes: Nodes,
+    // Both are empty between calls, and kept only for their buffers.
     dirty: dirty::DirtyNodes,
+    steps: Vec<dirty::Step>,
 }
 
 /// A handle to one immutable tree version in a [`Forest`].
@@ -46,7 +48,7 @@ impl Root {
 }
 
 impl Forest {
-    /// Creates a forest without allocating.
+    /// Creates an empty forest.
     pub fn new() -> Self {
         Self::default()
     }
@@ -56,12 +58,13 @@ impl Forest {
         Root(root.0.map(|id| self.nodes.retain(id)))
     }
 
-    /// Gives up one reference to `root`. A large tree is freed in steps, during later calls.
+    /// Gives up one reference to `root`. In a large forest, later calls of this method and of [`Self::update`]
+    /// free the nodes in steps.
     pub fn release(&mut self, root: Root) {
         if let Some(id) = root.0 {
             self.nodes.queue_release(id);
         }
-        self.nodes.process_releases(RELEASE_BUDGET);
+        self.nodes.process_due_releases(RELEASE_BUDGET);
     }
 
     /// Frees all released nodes at once.
@@ -101,13 +104,7 @@ impl Forest {
 
     /// Returns the hash that commits to all leaves and to the summary. It depends on the contents alone.
     pub fn get_root_hash(&self, root: Root) -> Hash {
-        let Some(id) = root.0 else { return Root::get_empty_hash() };
-        if let Some(inner) = self.nodes.get_inner(id) {
-            return hash_root(&inner.commitment);
-        }
-        let mut hasher = BatchHasher::default();
-        hasher.add_leaf(self.nodes.get_key(id), &self.nodes.get_leaf(id));
-        hash_root(&Commitment::new(hasher.hash_batch()[0], self.nodes.get_summary(id)))
+        hash_root(&root.0.map_or_else(Commitment::default, |id| self.compute_commitment(id)))
     }
 
     pub fn get_summary(&self, root: Root) -> Summary {
@@ -117,6 +114,13 @@ impl Forest {
     /// Returns the number of inner nodes on the longest path of `root`, which is at most [`crate::MAX_DEPTH`].
     pub fn get_height(&self, root: Root) -> usize {
         root.0.map_or(0, |id| self.nodes.get_height(id))
+    }
+
+    pub(crate) fn compute_commitment(&self, id: NodeId) -> Commitment {
+        match self.nodes.get_inner(id) {
+            Some(inner) => inner.commitment,
+            None => commit_leaf(self.nodes.get_key(id), &self.nodes.get_leaf(id)),
+        }
     }
 
     fn find_leaf(&self, root: Root, key: &[u8]) -> Option<NodeId> {

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::dirty::Subtree;
+use super::dirty::{Step, Subtree};
 use super::nodes::NodeId;
 use super::{Forest, Root};
 use crate::key_bits::{NO_DIVERGENCE, find_divergence, get_bit};
@@ -15,10 +15,10 @@ impl Forest {
     pub fn restrict(&mut self, root: Root, range: &KeyRange) -> Root {
         let Some((id, ranks)) = self.find_ranks(root, range) else { return Root::EMPTY };
         // Every new node is an ancestor of the first or the last remaining leaf.
-        let [first_key, last_key] = [ranks.start, ranks.end - 1]
+        let outer_keys = [ranks.start, ranks.end - 1]
             .map(|rank| self.select_by_index(root, rank).expect("rank is below leaf_count").0.to_vec());
-        let top = self.restrict_subtree(id, 0, &ranks);
-        self.dirty.hash_nodes(&mut self.nodes, &[&first_key, &last_key]);
+        let top = self.restrict_subtree(id, 0, &ranks, &outer_keys);
+        self.dirty.hash_nodes(&mut self.nodes);
         Root(top.map(|subtree| subtree.id))
     }
 
@@ -134,17 +134,25 @@ impl Forest {
         }
     }
 
-    fn restrict_subtree(&mut self, id: NodeId, first_rank: u64, ranks: &Range<u64>) -> Option<Subtree> {
+    fn restrict_subtree(
+        &mut self,
+        id: NodeId,
+        first_rank: u64,
+        ranks: &Range<u64>,
+        outer_keys: &[Vec<u8>; 2],
+    ) -> Option<Subtree> {
         let children = match self.classify_subtree(id, first_rank, ranks) {
             Overlap::Disjoint => return None,
             Overlap::Contained => return Some(Subtree::from_hashed(self.nodes.retain(id))),
             Overlap::Partial(children) => children,
         };
-        match children.map(|(child, rank)| self.restrict_subtree(child, rank, ranks)) {
+        match children.map(|(child, rank)| self.restrict_subtree(child, rank, ranks, outer_keys)) {
             [Some(left), Some(right)] => {
                 let split_bit = self.nodes.get_inner(id)?.split_bit();
-                let key_index = u32::from(first_rank > ranks.start);
-                Some(self.dirty.join_children(&mut self.nodes, split_bit, [left, right], key_index))
+                let (slot, key) =
+                    (self.nodes.allocate_inner(), &outer_keys[usize::from(first_rank > ranks.start)]);
+                let step = Step { slot, split_bit, side: 0, sibling: right, old_parent: None };
+                Some(self.dirty.create_path(&mut self.nodes, left, key, [step].into_iter()))
             }
             [left, right] => left.or(right),
         }

@@ -1,12 +1,12 @@
 //! Batch updates by path copying.
 //!
-//! The sorted batch is merged into the old version from the top. Groups of keys first descend in
-//! lockstep, so that their cache misses overlap and the merge finds its nodes in the cache.
+//! The keys are applied in order, and each one continues from the path of its predecessor. Groups of keys first
+//! descend in lockstep, so that their cache misses overlap and the copying finds its nodes in the cache.
 
 use std::cmp::Reverse;
 
 use super::descent::LOCKSTEP_KEY_COUNT;
-use super::dirty::{DirtyNodes, Subtree};
+use super::dirty::{DirtyNodes, Step, Subtree};
 use super::nodes::{NodeId, Nodes};
 use super::{Forest, Root};
 use crate::key_bits::{BitIndex, NO_DIVERGENCE, count_whole_bytes, find_divergence, get_bit};
@@ -25,31 +25,7 @@ impl Forest {
     ///
     /// `updates` may be in any order. Of several with one key, the last applies.
     pub fn update<K: AsRef<[u8]>>(&mut self, root: Root, updates: &[(K, Leaf)]) -> Result<Root, UpdateError> {
-        let mut changes = sort_updates(updates);
-        if changes.is_empty() {
-            return Ok(self.retain(root));
-        }
-        changes.iter().try_for_each(Change::check_limits)?;
-        if !self.nodes.has_capacity(changes.iter().map(|change| change.key.len())) {
-            return Err(UpdateError::ForestFull);
-        }
-        self.nodes.process_releases(changes.len() * RELEASE_BUDGET_PER_KEY);
-        let keys: Vec<_> = changes.iter().map(|change| change.key).collect();
-
-        let mut merge =
-            Merge { nodes: &mut self.nodes, dirty: &mut self.dirty, keys: &keys, too_deep_key: None };
-        let top = match root.0 {
-            Some(id) => merge.merge_subtree(None, id, &mut changes, 0),
-            None => merge.build_subtree(&changes, 0),
-        };
-        let too_deep_key = merge.too_deep_key;
-        self.dirty.hash_nodes(&mut self.nodes, &keys);
-        let new_root = Root(Some(top.id));
-        if let Some(key) = too_deep_key {
-            self.release(new_root);
-            return Err(UpdateError::TooDeep { key: key.to_vec() });
-        }
-        Ok(new_root)
+        self.apply_changes(root, &sort_updates(updates))
     }
 
     /// Builds a tree from a stream of leaves. Any order is correct; key order is fastest.
@@ -67,15 +43,29 @@ impl Forest {
         }
         Ok(root)
     }
+
+    fn apply_changes(&mut self, root: Root, changes: &[Change]) -> Result<Root, UpdateError> {
+        if changes.is_empty() {
+            return Ok(self.retain(root));
+        }
+        changes.iter().try_for_each(Change::check_limits)?;
+        if !self.nodes.has_capacity(changes.iter().map(|change| change.key.len())) {
+            return Err(UpdateError::ForestFull);
+        }
+        self.nodes.process_due_releases(changes.len() * RELEASE_BUDGET_PER_KEY);
+
+        let mut path =
+            Path { nodes: &mut self.nodes, dirty: &mut self.dirty, steps: &mut self.steps, end: None };
+        let result = changes.chunks(LOCKSTEP_KEY_COUNT).try_for_each(|group| path.apply_group(root, group));
+        let new_root = Root(path.finish_steps(0).map(|top| top.id));
+        self.dirty.hash_nodes(&mut self.nodes);
+        result.map(|()| new_root).inspect_err(|_| self.release(new_root))
+    }
 }
 
 struct Change<'a> {
     key: &'a [u8],
     leaf: Leaf,
-    /// The index among the sorted changes.
-    index: u32,
-    /// The first bit in which `key` differs from its nearest leaf in the old version, once known.
-    divergence: Option<BitIndex>,
 }
 
 impl Change<'_> {
@@ -91,124 +81,93 @@ impl Change<'_> {
     }
 }
 
-struct Merge<'a, 'k> {
+/// The path from the top of the new version to the last applied key. All nodes left of it are finished.
+struct Path<'a> {
     nodes: &'a mut Nodes,
     dirty: &'a mut DirtyNodes,
-    keys: &'a [&'k [u8]],
-    /// Once set, the merge still completes, so that releasing its result frees every new node.
-    too_deep_key: Option<&'k [u8]>,
+    steps: &'a mut Vec<Step>,
+    /// The leaf and the key of the last applied change.
+    end: Option<(NodeId, &'a [u8])>,
 }
 
-impl<'k> Merge<'_, 'k> {
-    /// Merges the sorted `changes`, whose keys all descend to `id`, into that subtree. `parent` is
-    /// the parent of `id` in the old version.
-    #[inline(always)]
-    fn merge_subtree(
-        &mut self,
-        parent: Option<NodeId>,
-        id: NodeId,
-        changes: &mut [Change<'k>],
-        depth: usize,
-    ) -> Subtree {
-        if changes.is_empty() || self.too_deep_key.is_some() {
-            return Subtree::from_hashed(self.nodes.retain(id));
-        }
-        self.merge_changes(parent, id, changes, depth)
-    }
-
-    fn merge_changes(
-        &mut self,
-        parent: Option<NodeId>,
-        id: NodeId,
-        changes: &mut [Change<'k>],
-        depth: usize,
-    ) -> Subtree {
-        let divergence = self.get_divergence(id, changes);
-        let Some(inner) = self.nodes.get_inner(id) else {
-            let is_overwrite = divergence == NO_DIVERGENCE && changes.len() == 1;
-            return if is_overwrite {
-                self.nodes.vacate_slot(parent, id);
-                self.build_subtree(changes, depth)
-            } else {
-                self.insert_above(parent, id, changes, depth)
-            };
-        };
-        let (split_bit, [left, right]) = (inner.split_bit(), inner.children);
-        if divergence < split_bit
-            || matches!(changes, [first, .., last] if find_divergence(first.key, last.key) < split_bit)
-        {
-            return self.insert_above(parent, id, changes, depth);
-        }
-        let (left_changes, right_changes) = changes.split_at_mut(count_left_changes(changes, split_bit));
-        let left = self.merge_subtree(Some(id), left, left_changes, depth + 1);
-        let right = self.merge_subtree(Some(id), right, right_changes, depth + 1);
-        self.nodes.vacate_slot(parent, id);
-        self.join_children(split_bit, [left, right], changes[0].index)
-    }
-
-    /// Merges `changes` of which at least one lacks the prefix of `id`, and so needs a new parent for it.
-    fn insert_above(
-        &mut self,
-        parent: Option<NodeId>,
-        id: NodeId,
-        changes: &mut [Change<'k>],
-        depth: usize,
-    ) -> Subtree {
-        // The subtree covers an interval of keys, so the first or the last key leaves it earliest.
-        let [first, last] =
-            [0, changes.len() - 1].map(|index| (self.get_divergence(id, &mut changes[index..]), index));
-        let (split_bit, outermost_index) = first.min(last);
-        let new_key = changes[outermost_index].key;
-        if depth + 1 + self.nodes.get_height(id) > MAX_DEPTH {
-            self.too_deep_key.get_or_insert(new_key);
-        }
-        let (left, right) = changes.split_at_mut(count_left_changes(changes, split_bit));
-        let children = match get_bit(new_key, split_bit) {
-            0 => [self.build_subtree(left, depth + 1), self.merge_subtree(parent, id, right, depth + 1)],
-            _ => [self.merge_subtree(parent, id, left, depth + 1), self.build_subtree(right, depth + 1)],
-        };
-        self.join_children(split_bit, children, changes[0].index)
-    }
-
-    /// Builds a subtree that holds only the sorted, non-empty `changes`.
-    fn build_subtree(&mut self, changes: &[Change<'k>], depth: usize) -> Subtree {
-        let first = &changes[0];
-        if let [_, .., last] = changes {
-            if depth < MAX_DEPTH {
-                let split_bit = find_divergence(first.key, last.key);
-                let (left, right) = changes.split_at(count_left_changes(changes, split_bit));
-                let children = [self.build_subtree(left, depth + 1), self.build_subtree(right, depth + 1)];
-                return self.join_children(split_bit, children, first.index);
-            }
-            self.too_deep_key.get_or_insert(last.key);
-        }
-        Subtree::from_hashed(self.nodes.create_leaf(first.key, &first.leaf))
-    }
-
-    #[inline(always)]
-    fn join_children(&mut self, split_bit: BitIndex, children: [Subtree; 2], key_index: u32) -> Subtree {
+impl<'a> Path<'a> {
+    /// After an error the path is still whole, so that releasing its top node frees every new node.
+    fn apply_group(&mut self, old_root: Root, changes: &[Change<'a>]) -> Result<(), UpdateError> {
         if self.dirty.node_count() >= MAX_DIRTY_NODES {
-            self.dirty.hash_nodes(self.nodes, self.keys);
+            self.dirty.hash_nodes(self.nodes);
+            self.steps.iter_mut().for_each(|step| step.sibling = Subtree::from_hashed(step.sibling.id));
         }
-        self.dirty.join_children(self.nodes, split_bit, children, key_index)
+        let mut divergences = [0; LOCKSTEP_KEY_COUNT];
+        if let Some(id) = old_root.0 {
+            let leaves = self.nodes.find_nearest_leaves(id, changes, |change| change.key);
+            for (index, change) in changes.iter().enumerate() {
+                divergences[index] = find_divergence(change.key, self.nodes.get_key(leaves[index]));
+            }
+        }
+        for (Change { key, leaf }, divergence) in changes.iter().zip(divergences) {
+            if let Some((old_parent, id)) = self.branch_off(old_root, key) {
+                self.copy_path(old_parent, id, key, divergence);
+            }
+            self.end = Some((self.nodes.create_leaf(key, leaf), key));
+            let sibling_height = self.steps.last().map_or(0, |step| self.nodes.get_height(step.sibling.id));
+            if self.steps.len() + sibling_height > MAX_DEPTH {
+                return Err(UpdateError::TooDeep { key: key.to_vec() });
+            }
+        }
+        Ok(())
     }
 
-    /// Returns the divergence of the first of `changes`.
+    /// Turns the path to the right where `key` leaves it. Returns the old subtree on that side, after its
+    /// old parent, or `None` if no old key lies there.
     #[inline(always)]
-    fn get_divergence(&self, id: NodeId, changes: &mut [Change<'k>]) -> BitIndex {
-        if changes[0].divergence.is_none() {
-            let group_length = changes.len().min(LOCKSTEP_KEY_COUNT);
-            self.find_divergences(id, &mut changes[..group_length]);
-        }
-        changes[0].divergence.expect("find_divergences sets divergence")
+    fn branch_off(&mut self, old_root: Root, key: &[u8]) -> Option<(Option<NodeId>, NodeId)> {
+        let Some((_, previous_key)) = self.end else { return Some((None, old_root.0?)) };
+        let split_bit = find_divergence(previous_key, key);
+        let left = self.finish_steps(split_bit + 1)?;
+        let Some(step) = self.steps.last_mut().filter(|step| step.split_bit == split_bit) else {
+            let slot = self.nodes.allocate_inner();
+            self.steps.push(Step { slot, split_bit, side: 1, sibling: left, old_parent: None });
+            return None;
+        };
+        step.side = 1;
+        let right = std::mem::replace(&mut step.sibling, left).id;
+        // The old version still refers to `right`.
+        self.nodes.subtract_reference(right);
+        Some((step.old_parent, right))
     }
 
-    #[inline(never)]
-    fn find_divergences(&self, id: NodeId, changes: &mut [Change<'k>]) {
-        let leaves = self.nodes.find_nearest_leaves(id, changes, |change| change.key);
-        for (change, &leaf) in changes.iter_mut().zip(&leaves) {
-            change.divergence = Some(find_divergence(change.key, self.nodes.get_key(leaf)));
+    /// Extends the path through the old subtree `id`. `divergence` is the first bit in which `key` differs
+    /// from its nearest leaf there.
+    #[inline(always)]
+    fn copy_path(
+        &mut self,
+        mut old_parent: Option<NodeId>,
+        mut id: NodeId,
+        key: &[u8],
+        divergence: BitIndex,
+    ) {
+        while let Some(inner) = self.nodes.get_inner(id).filter(|inner| inner.split_bit() < divergence) {
+            let split_bit = inner.split_bit();
+            let side = get_bit(key, split_bit);
+            let (child, sibling) = (inner.children[side], inner.children[1 - side]);
+            let (old_id, slot) = self.nodes.vacate_inner(old_parent, id);
+            (old_parent, id) = (Some(old_id), child);
+            let sibling = Subtree::from_hashed(self.nodes.retain(sibling));
+            self.steps.push(Step { slot, split_bit, side: side as u32, sibling, old_parent });
         }
+        if divergence == NO_DIVERGENCE {
+            return self.nodes.vacate_leaf(old_parent, id);
+        }
+        let (slot, sibling) = (self.nodes.allocate_inner(), Subtree::from_hashed(self.nodes.retain(id)));
+        let side = get_bit(key, divergence) as u32;
+        self.steps.push(Step { slot, split_bit: divergence, side, sibling, old_parent });
+    }
+
+    /// Creates the nodes of the steps that split at `min_split_bit` or later, and returns the topmost one.
+    fn finish_steps(&mut self, min_split_bit: BitIndex) -> Option<Subtree> {
+        let (leaf, key) = self.end?;
+        let steps = std::iter::from_fn(|| self.steps.pop_if(|step| step.split_bit >= min_split_bit));
+        Some(self.dirty.create_path(self.nodes, Subtree::from_hashed(leaf), key, steps))
     }
 }
 
@@ -226,15 +185,5 @@ fn sort_updates<K: AsRef<[u8]>>(updates: &[(K, Leaf)]) -> Vec<Change<'_>> {
         (0..updates.len()).map(|index| (abbreviate_key(index), get_key(index), Reverse(index))).collect();
     order.sort_unstable();
     order.dedup_by_key(|&mut (abbreviation, key, _)| (abbreviation, key));
-    let create_change = |((_, key, Reverse(source)), index)| {
-        let (_, leaf) = updates[source];
-        Change { key, leaf, index, divergence: None }
-    };
-    order.into_iter().zip(0..).map(create_change).collect()
-}
-
-/// The keys of `changes` must be sorted and share all bits before `split_bit`.
-#[inline(always)]
-fn count_left_changes(changes: &[Change<'_>], split_bit: BitIndex) -> usize {
-    changes.partition_point(|change| get_bit(change.key, split_bit) == 0)
+    order.into_iter().map(|(_, key, Reverse(index))| Change { key, leaf: updates[index].1 }).collect()
 }

@@ -1,156 +1,185 @@
-//! The canonical byte encoding of one proof node.
+//! The canonical encoding of proof nodes.
 //!
-//! A node starts with a varint whose two low bits are its kind. Keys and prefixes omit the whole
-//! bytes that the parent's prefix determines.
+//! A proof is the length of its byte section, that section with the hashes and keys, and a bit section with
+//! everything else. Keys and prefixes omit the whole bytes that the parent's prefix determines, and are left out
+//! where they match the start of the query's range.
 
+use super::bits::{BitReader, BitWriter, check_range};
 use super::page::Edge;
-use crate::key_bits::{BitIndex, SYMBOL_BITS, append_prefix, count_prefix_bytes, get_last_byte_mask};
-use crate::{Hash, Leaf, MAX_BYTE_COUNT, MAX_KEY_BYTES, MAX_SEQUENCE, ProofError, Summary};
+use crate::key_bits::{
+    BitIndex, SYMBOL_BITS, append_prefix, count_prefix_bytes, find_divergence, get_last_byte_mask,
+};
+use crate::leaf::decode_integer;
+use crate::{Hash, MAX_KEY_BYTES, ProofError};
 
-pub(super) const MAX_LEAF_COUNT: u64 = u32::MAX as u64;
+const HEADER_BYTES: usize = 3;
 const MAX_SPLIT_BIT: u64 = MAX_KEY_BYTES as u64 * SYMBOL_BITS as u64 - 1;
-/// Enough for every field: the largest has 48 bits.
-const MAX_VARINT_BYTES: usize = 7;
+const SKIPPED_BITS_ORDER: u32 = 0;
+const SUFFIX_LENGTH_ORDER: u32 = 5;
+// These hold a point proof of a large tree without reallocation.
+const INITIAL_PROOF_BYTES: usize = 1280;
+const INITIAL_BIT_SECTION_BYTES: usize = 256;
 
-const KIND_BITS: u32 = 2;
-const INNER: u64 = 0;
-const LEAF: u64 = 1;
-const PRUNED_ALL_LIVE: u64 = 2;
-const PRUNED_WITH_TOMBSTONES: u64 = 3;
-
-pub(super) enum ProofNode<'a> {
-    Inner { split_bit: BitIndex, suffix: &'a [u8] },
-    Leaf { leaf: Leaf, suffix: &'a [u8] },
-    Pruned { hash: Hash, summary: Summary },
-}
-
-pub(super) struct Encoder {
-    pub bytes: Vec<u8>,
+pub(super) struct Encoder<'a> {
+    pub bits: BitWriter,
+    /// The header and the byte section.
+    bytes: Vec<u8>,
+    start: &'a [u8],
 }
 
 pub(super) struct Decoder<'a> {
-    pub remaining: &'a [u8],
+    pub bits: BitReader<'a>,
+    byte_section_length: usize,
+    /// The unread part of the byte section.
+    remaining: &'a [u8],
+    start: &'a [u8],
 }
 
-impl Encoder {
-    /// `key` is any key under the node.
-    pub fn write_inner(&mut self, edge: Edge, key: &[u8], split_bit: BitIndex) {
-        self.write_header(INNER, (split_bit - edge.get_known_bit_count()).into());
-        append_prefix(&mut self.bytes, key, edge.get_shared_byte_count(), split_bit);
+impl<'a> Encoder<'a> {
+    /// `start` is the start of the query's range.
+    pub fn new(start: &'a [u8]) -> Self {
+        let mut bytes = Vec::with_capacity(INITIAL_PROOF_BYTES);
+        bytes.resize(HEADER_BYTES, 0);
+        Self { bits: BitWriter::with_capacity(INITIAL_BIT_SECTION_BYTES), bytes, start }
     }
 
-    pub fn write_leaf(&mut self, edge: Edge, key: &[u8], leaf: &Leaf) {
-        let suffix = &key[edge.get_shared_byte_count()..];
-        self.write_header(LEAF, (suffix.len() as u64) << 1 | u64::from(leaf.is_live));
-        self.bytes.extend_from_slice(suffix);
-        self.write_trailer(leaf.byte_count, leaf.sequence, &leaf.digest);
+    /// Returns the number of whole bytes in both sections.
+    pub fn get_offset(&self) -> usize {
+        self.bytes.len() - HEADER_BYTES + self.bits.count_whole_bytes()
     }
 
-    /// `hash` occupies the last bytes written.
-    pub fn write_pruned(&mut self, summary: &Summary, hash: &Hash) {
-        if summary.live_count == summary.leaf_count {
-            self.write_header(PRUNED_ALL_LIVE, summary.leaf_count);
-        } else {
-            self.write_header(PRUNED_WITH_TOMBSTONES, summary.leaf_count);
-            self.write_varint(summary.live_count);
+    /// `key` is any key under the node. The summaries of the children must follow.
+    #[inline(always)]
+    pub fn write_inner(&mut self, edge: &Edge, key: &[u8], split_bit: BitIndex) {
+        let matches_start = self.write_opening(edge, |start| find_divergence(start, key) >= split_bit);
+        self.bits.write_number((split_bit - edge.get_known_bit_count()).into(), SKIPPED_BITS_ORDER);
+        if !matches_start {
+            append_prefix(&mut self.bytes, key, edge.get_shared_byte_count(), split_bit);
         }
-        self.write_trailer(summary.byte_count, summary.max_sequence, hash);
     }
 
-    fn write_header(&mut self, kind: u64, value: u64) {
-        self.write_varint(value << KIND_BITS | kind);
+    #[inline(always)]
+    pub fn write_leaf(&mut self, edge: &Edge, key: &[u8], digest: &Hash) {
+        if !self.write_opening(edge, |start| start == key) {
+            let suffix = &key[edge.get_shared_byte_count()..];
+            self.bits.write_number(suffix.len() as u64, SUFFIX_LENGTH_ORDER);
+            self.bytes.extend_from_slice(suffix);
+        }
+        self.bytes.extend_from_slice(digest);
     }
 
-    fn write_trailer(&mut self, byte_count: u64, sequence: u64, hash: &Hash) {
-        self.write_varint(byte_count);
-        self.write_varint(sequence);
+    /// Returns the offset of `hash` in the proof.
+    #[inline(always)]
+    pub fn write_pruned(&mut self, hash: &Hash) -> usize {
+        self.bits.write_flag(false);
         self.bytes.extend_from_slice(hash);
+        self.bytes.len() - hash.len()
     }
 
-    fn write_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.bytes.push(value as u8 | 0x80);
-            value >>= 7;
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        let byte_section_length = self.bytes.len() - HEADER_BYTES;
+        self.bytes[..HEADER_BYTES].copy_from_slice(&byte_section_length.to_le_bytes()[..HEADER_BYTES]);
+        self.bits.append_to(&mut self.bytes);
+        self.bytes
+    }
+
+    /// Marks a node as opened, and returns whether it matches the start.
+    #[inline(always)]
+    fn write_opening(&mut self, edge: &Edge, is_match: impl FnOnce(&[u8]) -> bool) -> bool {
+        self.bits.write_flag(true);
+        if !edge.holds_start() {
+            return false;
         }
-        self.bytes.push(value as u8);
+        let matches_start = is_match(self.start);
+        self.bits.write_flag(matches_start);
+        matches_start
     }
 }
 
 impl<'a> Decoder<'a> {
-    #[inline]
-    pub fn read_node(&mut self, edge: Edge) -> Result<ProofNode<'a>, ProofError> {
-        let header = self.read_varint("header", u64::MAX)?;
-        let value = header >> KIND_BITS;
-        match header & ((1 << KIND_BITS) - 1) {
-            INNER => self.read_inner(edge, value),
-            LEAF => self.read_leaf(edge, value >> 1, value & 1 == 1),
-            kind => self.read_pruned(value, kind == PRUNED_WITH_TOMBSTONES),
-        }
+    pub fn new(proof: &'a [u8], start: &'a [u8]) -> Result<Self, ProofError> {
+        let (header, sections) = proof.split_at_checked(HEADER_BYTES).ok_or(ProofError::Truncated)?;
+        let byte_section_length = decode_integer(header) as usize;
+        let (remaining, bits) =
+            sections.split_at_checked(byte_section_length).ok_or(ProofError::Truncated)?;
+        Ok(Self { bits: BitReader::new(bits), byte_section_length, remaining, start })
     }
 
-    fn read_inner(&mut self, edge: Edge, skipped_bit_count: u64) -> Result<ProofNode<'a>, ProofError> {
+    /// Returns the number of whole bytes that were read from both sections.
+    pub fn get_offset(&self) -> usize {
+        self.byte_section_length - self.remaining.len() + self.bits.count_whole_bytes()
+    }
+
+    /// Returns whether the next node is opened. If not, its hash follows.
+    #[inline(always)]
+    pub fn read_opening(&mut self) -> Result<bool, ProofError> {
+        self.bits.read_flag()
+    }
+
+    /// Returns an inner node's split bit, and appends its prefix without the shared bytes to `output`.
+    #[inline(always)]
+    pub fn read_prefix(&mut self, edge: &Edge, output: &mut Vec<u8>) -> Result<BitIndex, ProofError> {
+        let matches_start = edge.holds_start() && self.bits.read_flag()?;
+        let skipped_bit_count = self.bits.read_number("split_bit", SKIPPED_BITS_ORDER, u64::MAX)?;
         let split_bit = u64::from(edge.get_known_bit_count()) + skipped_bit_count;
         let split_bit = check_range("split_bit", split_bit, MAX_SPLIT_BIT)? as BitIndex;
-        let suffix = self.read_bytes(count_prefix_bytes(split_bit) - edge.get_shared_byte_count())?;
-        if suffix.last().is_some_and(|last| last & !get_last_byte_mask(split_bit) != 0) {
+        let (shared_length, prefix_length) = (edge.get_shared_byte_count(), count_prefix_bytes(split_bit));
+        if matches_start {
+            check_range("split_bit", prefix_length as u64, self.start.len() as u64)?;
+            append_prefix(output, self.start, shared_length, split_bit);
+            return Ok(split_bit);
+        }
+        let suffix = self.read_bytes(prefix_length - shared_length)?;
+        let suffix_bit_count = split_bit - shared_length as BitIndex * SYMBOL_BITS;
+        if suffix.last().is_some_and(|last| last & !get_last_byte_mask(split_bit) != 0)
+            || self
+                .get_start_suffix(edge)
+                .is_some_and(|start| find_divergence(start, suffix) >= suffix_bit_count)
+        {
             return Err(ProofError::NonCanonical { field: "prefix" });
         }
-        Ok(ProofNode::Inner { split_bit, suffix })
+        output.extend_from_slice(suffix);
+        Ok(split_bit)
     }
 
-    fn read_leaf(
-        &mut self,
-        edge: Edge,
-        suffix_length: u64,
-        is_live: bool,
-    ) -> Result<ProofNode<'a>, ProofError> {
-        check_range("key_length", edge.get_shared_byte_count() as u64 + suffix_length, MAX_KEY_BYTES as u64)?;
-        let suffix = self.read_bytes(suffix_length as usize)?;
-        let (byte_count, sequence, digest) = self.read_trailer()?;
-        Ok(ProofNode::Leaf { leaf: Leaf { digest, sequence, byte_count, is_live, location: 0 }, suffix })
-    }
-
-    fn read_pruned(&mut self, leaf_count: u64, has_tombstones: bool) -> Result<ProofNode<'a>, ProofError> {
-        check_range("leaf_count", leaf_count, MAX_LEAF_COUNT)?;
-        let live_count =
-            if has_tombstones { self.read_varint("live_count", leaf_count)? } else { leaf_count };
-        if has_tombstones && live_count == leaf_count {
-            return Err(ProofError::NonCanonical { field: "live_count" });
+    /// Returns a leaf's key without the shared bytes. Its digest follows.
+    #[inline(always)]
+    pub fn read_key_suffix(&mut self, edge: &Edge) -> Result<&'a [u8], ProofError> {
+        let max_length = (MAX_KEY_BYTES - edge.get_shared_byte_count()) as u64;
+        let start_suffix = self.get_start_suffix(edge);
+        if let Some(suffix) = start_suffix
+            && self.bits.read_flag()?
+        {
+            return check_range("key_length", suffix.len() as u64, max_length).map(|_| suffix);
         }
-        let (byte_count, max_sequence, hash) = self.read_trailer()?;
-        Ok(ProofNode::Pruned { hash, summary: Summary { leaf_count, live_count, byte_count, max_sequence } })
+        let length = self.bits.read_number("key_length", SUFFIX_LENGTH_ORDER, max_length)?;
+        let suffix = self.read_bytes(length as usize)?;
+        if start_suffix == Some(suffix) {
+            return Err(ProofError::NonCanonical { field: "key" });
+        }
+        Ok(suffix)
     }
 
     #[inline(always)]
-    fn read_trailer(&mut self) -> Result<(u64, u64, Hash), ProofError> {
-        let byte_count = self.read_varint("byte_count", MAX_BYTE_COUNT)?;
-        let sequence = self.read_varint("sequence", MAX_SEQUENCE)?;
-        let hash =
-            self.read_bytes(size_of::<Hash>())?.try_into().expect("the slice has the length of a hash");
-        Ok((byte_count, sequence, hash))
+    pub fn read_hash(&mut self) -> Result<&'a Hash, ProofError> {
+        Ok(self.read_bytes(size_of::<Hash>())?.try_into().expect("the slice has the length of a hash"))
+    }
+
+    /// Checks that both sections were read completely.
+    pub fn finish_reading(self) -> Result<(), ProofError> {
+        match self.remaining.len() + self.bits.finish_reading()? {
+            0 => Ok(()),
+            byte_count => Err(ProofError::TrailingBytes { byte_count }),
+        }
+    }
+
+    /// Returns the start without the shared bytes, if the branch holds it. Its shared bytes then equal the parent's.
+    fn get_start_suffix(&self, edge: &Edge) -> Option<&'a [u8]> {
+        edge.holds_start().then(|| &self.start[edge.get_shared_byte_count()..])
     }
 
     #[inline(always)]
     fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], ProofError> {
         self.remaining.split_off(..length).ok_or(ProofError::Truncated)
     }
-
-    #[inline(always)]
-    fn read_varint(&mut self, field: &'static str, maximum: u64) -> Result<u64, ProofError> {
-        let mut value = 0;
-        for index in 0..MAX_VARINT_BYTES {
-            let byte = self.read_bytes(1)?[0];
-            value |= u64::from(byte & 0x7f) << (7 * index);
-            match byte {
-                0 if index > 0 => return Err(ProofError::NonCanonical { field }),
-                ..0x80 => return check_range(field, value, maximum),
-                _ => {}
-            }
-        }
-        Err(ProofError::OutOfRange { field })
-    }
-}
-
-pub(super) fn check_range(field: &'static str, value: u64, maximum: u64) -> Result<u64, ProofError> {
-    if value <= maximum { Ok(value) } else { Err(ProofError::OutOfRange { field }) }
 }

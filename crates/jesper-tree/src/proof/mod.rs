@@ -1,9 +1,11 @@
 //! The one proof format: a pruned trie in pre-order, for inclusion, absence, ranges and
 //! "changed since". For a given tree and query, exactly one byte string verifies.
 
+mod bits;
 mod encoding;
 mod page;
 mod prove;
+mod summaries;
 mod verify;
 
 use std::fmt;

@@ -5,7 +5,6 @@ use crate::key_bits::{BitIndex, count_whole_bytes, find_divergence, get_bit};
 use crate::{KeyRange, Query};
 
 /// What a node's ancestors determine about it.
-#[derive(Clone, Copy)]
 pub(super) struct Edge {
     /// The parent's split bit and the node's side; `None` for the top node.
     pub branch: Option<(BitIndex, u8)>,
@@ -27,8 +26,8 @@ impl Edge {
     }
 
     /// Returns the edges below the inner node whose prefix is the first `split_bit` bits of `key`.
-    #[inline]
-    pub fn split(self, range: &KeyRange, key: &[u8], split_bit: BitIndex) -> [Self; 2] {
+    #[inline(always)]
+    pub fn split(&self, range: &KeyRange, key: &[u8], split_bit: BitIndex) -> [Self; 2] {
         let [start, end] = self.get_bounds(range);
         let start = start.map_or(BEFORE_NODE, |start| locate_bound(start, key, split_bit));
         let end = end.map_or(AFTER_NODE, |end| locate_bound(end, key, split_bit));
@@ -41,20 +40,24 @@ impl Edge {
         [create_edge(0), create_edge(1)]
     }
 
+    pub fn holds_start(&self) -> bool {
+        self.holds_bound[0]
+    }
+
     /// Returns the start and the end of `range`, each only if this branch can hold it.
-    #[inline]
-    pub fn get_bounds(self, range: &KeyRange) -> [Option<&[u8]>; 2] {
+    #[inline(always)]
+    pub fn get_bounds<'a>(&self, range: &'a KeyRange) -> [Option<&'a [u8]>; 2] {
         let [holds_start, holds_end] = self.holds_bound;
         [holds_start.then_some(&range.start), range.end.as_deref().filter(|_| holds_end)]
     }
 
     /// Returns the number of leading bits that all keys of this branch share.
-    pub fn get_known_bit_count(self) -> BitIndex {
+    pub fn get_known_bit_count(&self) -> BitIndex {
         self.branch.map_or(0, |(split_bit, _)| split_bit + 1)
     }
 
     /// Returns the number of whole bytes in the parent's prefix.
-    pub fn get_shared_byte_count(self) -> usize {
+    pub fn get_shared_byte_count(&self) -> usize {
         self.branch.map_or(0, |(split_bit, _)| count_whole_bytes(split_bit))
     }
 }
@@ -68,7 +71,7 @@ const BEFORE_NODE: i8 = -1;
 const AFTER_NODE: i8 = 2;
 
 /// Returns the side of the node that can hold `bound`, or [`BEFORE_NODE`] or [`AFTER_NODE`].
-#[inline]
+#[inline(always)]
 fn locate_bound(bound: &[u8], key: &[u8], split_bit: BitIndex) -> i8 {
     let divergence = find_divergence(bound, key);
     if divergence < split_bit {

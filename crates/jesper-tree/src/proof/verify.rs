@@ -4,13 +4,14 @@
 //! is pruned exactly if the query excludes it or the page is full. A bottom-up pass then recomputes
 //! the root hash. Nothing is returned before both succeed.
 
-use super::encoding::{Decoder, MAX_LEAF_COUNT, ProofNode, check_range};
+use std::ops::Range;
+
+use super::encoding::Decoder;
 use super::page::{Edge, is_page_full};
 use super::{MAX_PROOF_BYTES, Proof};
-use crate::hashing::{BatchHasher, Commitment, hash_root};
-use crate::key_bits::{BitIndex, find_divergence, get_bit, get_smallest_key};
+use crate::hashing::{Child, ChildHash, Commitment, NodeHasher, PendingHash, hash_root};
+use crate::key_bits::{find_divergence, get_bit, get_smallest_key};
 use crate::{Hash, Leaf, MAX_DEPTH, ProofError, Query, Summary};
-use std::ops::Range;
 
 /// A leaf that a proof showed to be in the tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,105 +67,77 @@ pub fn verify_proof(root_hash: &Hash, query: &Query, proof: &Proof) -> Result<Pr
     if bytes.len() > MAX_PROOF_BYTES {
         return Err(ProofError::TooLarge { byte_count: bytes.len() });
     }
-    let mut verifier = Verifier::new(query, bytes);
-    let top = verifier.read_subtree(Edge::for_top_node(&query.range), 0..0)?;
-    if !verifier.decoder.remaining.is_empty() {
-        return Err(ProofError::TrailingBytes { byte_count: verifier.decoder.remaining.len() });
-    }
-    verifier.hash_opened_nodes();
-    if hash_root(&verifier.commitments[top.index]) != *root_hash {
+    let mut decoder = Decoder::new(bytes, &query.range.start)?;
+    let summary = decoder.bits.read_top_summary()?;
+    let mut verifier = Verifier {
+        query,
+        decoder,
+        top_sequence: summary.max_sequence,
+        entries: Vec::new(),
+        resume_key: None,
+        key_bytes: Vec::with_capacity(bytes.len()),
+        // Every node without children holds a hash, and those outnumber the inner nodes by one.
+        hasher: NodeHasher::with_capacity(2 * (bytes.len() / size_of::<Hash>())),
+    };
+    let top_hash = verifier.read_subtree(&summary, &Edge::for_top_node(&query.range), 0..0)?;
+    verifier.decoder.finish_reading()?;
+    verifier.hasher.hash_nodes();
+    let top_hash = match top_hash {
+        ChildHash::Known(hash) => hash,
+        ChildHash::Pending(pending_hash) => verifier.hasher.get_hash(pending_hash),
+    };
+    if hash_root(&Commitment::new(*top_hash, summary)) != *root_hash {
         return Err(ProofError::RootMismatch);
     }
     let resume_key = verifier.resume_key.filter(|key| query.range.end.as_ref().is_none_or(|end| key < end));
-    Ok(ProvedRange { entries: verifier.entries, resume_key, summary: top.summary })
+    Ok(ProvedRange { entries: verifier.entries, resume_key, summary })
 }
 
 struct Verifier<'a> {
     query: &'a Query,
     decoder: Decoder<'a>,
-    proof_length: usize,
+    top_sequence: u64,
     entries: Vec<ProvedEntry>,
     resume_key: Option<Vec<u8>>,
-    /// The concatenated keys and prefixes of the opened nodes.
+    /// The concatenated prefixes of the current node's ancestors.
     key_bytes: Vec<u8>,
-    /// One per node. An opened node gets its hash in `hash_opened_nodes`.
-    commitments: Vec<Commitment>,
-    /// The index in `commitments` of each leaf that was added to `hasher`.
-    leaf_indices: Vec<usize>,
-    inners: Vec<OpenedInner>,
-    hasher: BatchHasher,
-}
-
-struct OpenedInner {
-    index: usize,
-    child_indices: [usize; 2],
-    prefix: Range<usize>,
-    split_bit: BitIndex,
-    height: u32,
-}
-
-struct Subtree {
-    /// The index in `commitments`.
-    index: usize,
-    /// The height within the proof.
-    height: u32,
-    summary: Summary,
+    hasher: NodeHasher,
 }
 
 impl<'a> Verifier<'a> {
-    fn new(query: &'a Query, bytes: &'a [u8]) -> Self {
-        // Every node without children holds a hash, and those outnumber the inner nodes by one.
-        let max_inner_count = bytes.len() / size_of::<Hash>();
-        Self {
-            query,
-            decoder: Decoder { remaining: bytes },
-            proof_length: bytes.len(),
-            entries: Vec::new(),
-            resume_key: None,
-            key_bytes: Vec::with_capacity(bytes.len()),
-            commitments: Vec::with_capacity(2 * max_inner_count),
-            leaf_indices: Vec::new(),
-            inners: Vec::with_capacity(max_inner_count),
-            hasher: BatchHasher::default(),
+    /// `summary` is what the parent's hash, or the root hash, commits to for this node.
+    #[inline(always)]
+    fn read_subtree(
+        &mut self,
+        summary: &Summary,
+        edge: &Edge,
+        parent_prefix: Range<usize>,
+    ) -> Result<ChildHash<'a>, ProofError> {
+        let is_full = is_page_full(self.query, self.entries.len(), self.decoder.get_offset());
+        if !self.decoder.read_opening()? {
+            self.check_pruned(edge, parent_prefix, summary, is_full)?;
+            return self.decoder.read_hash().map(ChildHash::Known);
         }
-    }
-
-    fn read_subtree(&mut self, edge: Edge, parent_prefix: Range<usize>) -> Result<Subtree, ProofError> {
-        let offset = self.proof_length - self.decoder.remaining.len();
-        let is_full = is_page_full(self.query, self.entries.len(), offset);
-        let subtree = match self.decoder.read_node(edge)? {
-            ProofNode::Pruned { hash, summary } => {
-                self.check_pruned(edge, parent_prefix, &summary, is_full)?;
-                return Ok(self.add_commitment(hash, summary, 0));
-            }
-            _ if edge.is_outside_range || is_full => return Err(ProofError::SurplusNode),
-            ProofNode::Leaf { leaf, suffix } => {
-                let key = self.restore_key(edge, parent_prefix, suffix)?;
-                self.open_leaf(key, &leaf)
-            }
-            ProofNode::Inner { split_bit, suffix } => {
-                let prefix = self.restore_key(edge, parent_prefix, suffix)?;
-                self.open_inner(edge, prefix, split_bit)?
-            }
-        };
-        if self.query.excludes_summary(&subtree.summary) {
+        if edge.is_outside_range || is_full || self.query.excludes_summary(summary) {
             return Err(ProofError::SurplusNode);
         }
-        Ok(subtree)
+        // Every query excludes an empty tree, so an inner node has at least two leaves.
+        let pending_hash = match summary.leaf_count {
+            1 => self.open_leaf(summary, edge, parent_prefix)?,
+            _ => self.open_inner(summary, edge, parent_prefix)?,
+        };
+        Ok(ChildHash::Pending(pending_hash))
     }
 
     /// The completeness rule. The first subtree that is pruned only because the page is full sets the
     /// resume key.
     fn check_pruned(
         &mut self,
-        edge: Edge,
+        edge: &Edge,
         parent_prefix: Range<usize>,
         summary: &Summary,
         is_full: bool,
     ) -> Result<(), ProofError> {
-        if summary.leaf_count == 0 && edge.branch.is_some() {
-            return Err(ProofError::OutOfRange { field: "leaf_count" });
-        }
         if edge.is_outside_range || self.query.excludes_summary(summary) {
             return Ok(());
         }
@@ -174,17 +147,66 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    /// Appends a node's whole key or prefix to `key_bytes`, and checks that it lies on its branch.
-    fn restore_key(
+    fn open_leaf(
         &mut self,
-        edge: Edge,
+        summary: &Summary,
+        edge: &Edge,
         parent_prefix: Range<usize>,
-        suffix: &[u8],
-    ) -> Result<Range<usize>, ProofError> {
+    ) -> Result<PendingHash, ProofError> {
+        let offset = self.copy_shared_bytes(edge, &parent_prefix);
+        self.key_bytes.extend_from_slice(self.decoder.read_key_suffix(edge)?);
+        self.check_branch(edge, parent_prefix, offset)?;
+        let (key, &digest) = (&self.key_bytes[offset..], self.decoder.read_hash()?);
+        let leaf @ Leaf { sequence, byte_count, is_live, .. } = Leaf::from_summary(digest, summary);
+        // A leaf outside the range only shows where the range's leaves end.
+        if self.query.range.contains(key) {
+            self.entries.push(ProvedEntry { key: key.to_vec(), digest, sequence, byte_count, is_live });
+        }
+        let pending_hash = self.hasher.add_leaf(key, &leaf);
+        self.key_bytes.truncate(offset);
+        Ok(pending_hash)
+    }
+
+    fn open_inner(
+        &mut self,
+        summary: &Summary,
+        edge: &Edge,
+        parent_prefix: Range<usize>,
+    ) -> Result<PendingHash, ProofError> {
+        if usize::from(edge.depth) >= MAX_DEPTH {
+            return Err(ProofError::TooDeep);
+        }
+        let offset = self.copy_shared_bytes(edge, &parent_prefix);
+        let split_bit = self.decoder.read_prefix(edge, &mut self.key_bytes)?;
+        self.check_branch(edge, parent_prefix, offset)?;
+        let prefix = offset..self.key_bytes.len();
+        let [left, right] = self.decoder.bits.read_child_summaries(summary, self.top_sequence)?;
+        let edges = edge.split(&self.query.range, &self.key_bytes[offset..], split_bit);
+        let children = [
+            Child { hash: self.read_subtree(&left, &edges[0], prefix.clone())?, summary: left.pack() },
+            Child { hash: self.read_subtree(&right, &edges[1], prefix)?, summary: right.pack() },
+        ];
+        let pending_hash = self.hasher.add_inner(&self.key_bytes[offset..], split_bit, children, 0);
+        self.key_bytes.truncate(offset);
+        Ok(pending_hash)
+    }
+
+    /// Starts a node's key or prefix at the end of `key_bytes`, and returns its offset.
+    fn copy_shared_bytes(&mut self, edge: &Edge, parent_prefix: &Range<usize>) -> usize {
         let offset = self.key_bytes.len();
         self.key_bytes
             .extend_from_within(parent_prefix.start..parent_prefix.start + edge.get_shared_byte_count());
-        self.key_bytes.extend_from_slice(suffix);
+        offset
+    }
+
+    /// Checks that the key or prefix from `offset` of `key_bytes` on lies on its branch.
+    #[inline(always)]
+    fn check_branch(
+        &self,
+        edge: &Edge,
+        parent_prefix: Range<usize>,
+        offset: usize,
+    ) -> Result<(), ProofError> {
         let key = &self.key_bytes[offset..];
         if let Some((split_bit, side)) = edge.branch
             && (find_divergence(key, &self.key_bytes[parent_prefix]) < split_bit
@@ -192,66 +214,6 @@ impl<'a> Verifier<'a> {
         {
             return Err(ProofError::OutsideParent);
         }
-        Ok(offset..self.key_bytes.len())
-    }
-
-    fn open_leaf(&mut self, key: Range<usize>, leaf: &Leaf) -> Subtree {
-        let key = &self.key_bytes[key];
-        self.hasher.add_leaf(key, leaf);
-        self.leaf_indices.push(self.commitments.len());
-        // A leaf outside the range only shows where the range's leaves end.
-        if self.query.range.contains(key) {
-            let Leaf { digest, sequence, byte_count, is_live, .. } = *leaf;
-            self.entries.push(ProvedEntry { key: key.to_vec(), digest, sequence, byte_count, is_live });
-        }
-        self.add_commitment(Hash::default(), leaf.into(), 0)
-    }
-
-    fn open_inner(
-        &mut self,
-        edge: Edge,
-        prefix: Range<usize>,
-        split_bit: BitIndex,
-    ) -> Result<Subtree, ProofError> {
-        if usize::from(edge.depth) >= MAX_DEPTH {
-            return Err(ProofError::TooDeep);
-        }
-        let [left_edge, right_edge] =
-            edge.split(&self.query.range, &self.key_bytes[prefix.clone()], split_bit);
-        let left = self.read_subtree(left_edge, prefix.clone())?;
-        let right = self.read_subtree(right_edge, prefix.clone())?;
-        let summary = left.summary.combine(right.summary);
-        check_range("leaf_count", summary.leaf_count, MAX_LEAF_COUNT)?;
-        let (index, height) = (self.commitments.len(), 1 + left.height.max(right.height));
-        self.inners.push(OpenedInner {
-            index,
-            child_indices: [left.index, right.index],
-            prefix,
-            split_bit,
-            height,
-        });
-        Ok(self.add_commitment(Hash::default(), summary, height))
-    }
-
-    fn add_commitment(&mut self, hash: Hash, summary: Summary, height: u32) -> Subtree {
-        self.commitments.push(Commitment::new(hash, summary));
-        Subtree { index: self.commitments.len() - 1, height, summary }
-    }
-
-    /// Hashes the leaves, then the inner nodes in batches of equal height.
-    fn hash_opened_nodes(&mut self) {
-        for (&index, hash) in self.leaf_indices.iter().zip(self.hasher.hash_batch()) {
-            self.commitments[index].hash = *hash;
-        }
-        self.inners.sort_unstable_by_key(|inner| inner.height);
-        for level in self.inners.chunk_by(|first, second| first.height == second.height) {
-            for inner in level {
-                let children = inner.child_indices.map(|index| &self.commitments[index]);
-                self.hasher.add_inner(&self.key_bytes[inner.prefix.clone()], inner.split_bit, children);
-            }
-            for (inner, hash) in level.iter().zip(self.hasher.hash_batch()) {
-                self.commitments[inner.index].hash = *hash;
-            }
-        }
+        Ok(())
     }
 }

@@ -129,7 +129,44 @@ fn large_tree_is_freed_in_steps() {
 }
 
 #[test]
-fn long_keys_span_arena_chunks_and_pages() {
+fn deferred_releases_keep_retained_versions_and_bound_memory() {
+    let mut model = create_numbered_model(20_000);
+    let (mut forest, mut root) = build_forest(&model);
+    let (snapshot, snapshot_model, initial_bytes) =
+        (forest.retain(root), model.clone(), forest.get_used_bytes());
+    for sequence in 0..2000 {
+        let update = ((sequence % 10 * 2000_u32).to_be_bytes().to_vec(), create_leaf(sequence.into()));
+        let new_root = forest.update(root, std::slice::from_ref(&update)).unwrap();
+        forest.release(std::mem::replace(&mut root, new_root));
+        model.extend([update]);
+        assert!(forest.get_used_bytes() < initial_bytes + (64 << 10));
+    }
+    assert_full_range_matches(&forest, snapshot, &snapshot_model);
+    assert_full_range_matches(&forest, root, &model);
+
+    // Releases alone, without any growth, also free a large tree.
+    let small_root = forest.build(create_model(["a"])).unwrap();
+    let small_roots: Vec<_> = (0..40).map(|_| forest.retain(small_root)).collect();
+    for root in [snapshot, root, small_root].into_iter().chain(small_roots) {
+        forest.release(root);
+    }
+    assert_eq!(forest.get_used_bytes(), 0);
+}
+
+#[test]
+fn batch_that_is_hashed_in_several_steps_matches_the_reference() {
+    let create_key = |index: u64| create_leaf(index).digest;
+    let old_model = create_model((0..4000).map(create_key));
+    let updates = create_model((2000..6000).map(create_key));
+    let (mut forest, old_root) = build_forest(&old_model);
+    let root = forest.update(old_root, &Entries::from_iter(updates.clone())).unwrap();
+    let model: Model = old_model.clone().into_iter().chain(updates).collect();
+    assert_eq!(forest.get_root_hash(root), Node::from_model(&model).compute_root_hash());
+    assert_full_range_matches(&forest, old_root, &old_model);
+}
+
+#[test]
+fn long_keys_survive_arena_growth_and_span_pages() {
     let model = create_model((0..55_000_u32).map(|index| index.to_be_bytes().repeat(MAX_KEY_BYTES / 4)));
     let (forest, root) = build_forest(&model);
     assert!(forest.get_used_bytes() > 64 << 20);
@@ -141,7 +178,7 @@ fn long_keys_span_arena_chunks_and_pages() {
 #[test]
 fn page_without_matches_is_bounded_and_advances() {
     // Every inner node has an old live leaf and a new tombstone, so neither filter prunes it.
-    let mut model = create_numbered_model(60_000);
+    let mut model = create_numbered_model(70_000);
     for (leaf, index) in model.values_mut().zip(0..) {
         (leaf.is_live, leaf.sequence) = (index % 2 == 0, index % 2);
     }

@@ -2,9 +2,13 @@
 //! the families; those of the log are in `log.rs`.
 
 use jesper_tree::ProofError::*;
-use jesper_tree::{KeyRange, Leaf, MAX_PROOF_BYTES, Proof, ProofError, Query, Root, Summary, verify_proof};
+use jesper_tree::{
+    KeyRange, Leaf, MAX_BYTE_COUNT, MAX_KEY_BYTES, MAX_PROOF_BYTES, Proof, ProofError, Query, Root, Summary,
+    verify_proof,
+};
 
-use crate::reference::{Node, encode_varints};
+use crate::reference::Node;
+use crate::reference_encoder::Encoder;
 use crate::support::*;
 
 const KEYS: [&str; 8] = ["k0", "k1", "k2", "k3", "k4", "k5", "k6", "k7"];
@@ -16,7 +20,7 @@ fn create_tree() -> Node {
 
 /// Verifies `tree` against its own root hash, so that only the structural rules can reject it.
 fn verify_structure(tree: &Node, query: &Query) -> Result<String, ProofError> {
-    let page = verify_proof(&tree.compute_root_hash(), query, &tree.encode_proof())?;
+    let page = verify_proof(&tree.compute_root_hash(), query, &tree.encode_proof(query))?;
     let keys = page.into_entries().into_iter().map(|entry| String::from_utf8(entry.key).unwrap());
     Ok(keys.collect::<Vec<_>>().join(" "))
 }
@@ -25,6 +29,19 @@ fn verify_structure(tree: &Node, query: &Query) -> Result<String, ProofError> {
 fn get_point_error(bytes: &[u8]) -> ProofError {
     let proof = Proof::from_bytes(bytes.to_vec());
     verify_proof(&create_tree().compute_root_hash(), &Query::point("k0"), &proof).unwrap_err()
+}
+
+fn get_tree_error(tree: &Node) -> ProofError {
+    get_point_error(tree.encode_proof(&Query::point("k0")).as_bytes())
+}
+
+/// Returns the error for a proof whose top node has `summary`, is opened and continues as `write_rest` says.
+fn get_top_node_error(summary: Summary, write_rest: impl FnOnce(&mut Encoder)) -> ProofError {
+    let mut encoder = Encoder::default();
+    encoder.write_top_summary(summary);
+    encoder.bits.push(true);
+    write_rest(&mut encoder);
+    get_point_error(encoder.to_proof().as_bytes())
 }
 
 fn create_point_proof() -> Node {
@@ -49,7 +66,7 @@ fn inner_node_does_not_pass_as_leaf() {
     let Node::Pruned { hash: digest, summary } = *tree.get_descendant("L") else { unreachable!() };
     let leaf = Leaf { digest, byte_count: summary.byte_count, ..create_leaf(summary.max_sequence) };
     *tree.get_descendant("L") = Node::Leaf { key: "k1".into(), leaf };
-    assert_eq!(get_point_error(tree.encode_proof().as_bytes()), RootMismatch);
+    assert_eq!(get_tree_error(&tree), RootMismatch);
 }
 
 #[test]
@@ -57,8 +74,9 @@ fn leaf_does_not_pass_as_inner_node() {
     let subtree = Node::from_model(&create_model(["k0", "k1"]));
     let Node::Pruned { hash: digest, .. } = subtree.prune_paths(&[""]) else { unreachable!() };
     let leaf = Node::Leaf { key: "k0".into(), leaf: Leaf { digest, byte_count: 20, ..create_leaf(2) } };
+    let query = create_query(KeyRange::full());
     for root_hash in [leaf.compute_root_hash(), digest] {
-        let result = verify_proof(&root_hash, &create_query(KeyRange::full()), &subtree.encode_proof());
+        let result = verify_proof(&root_hash, &query, &subtree.encode_proof(&query));
         assert_eq!(result, Err(RootMismatch));
     }
 }
@@ -72,16 +90,30 @@ fn padding_with_an_empty_subtree_is_rejected() {
 
 #[test]
 fn second_encodings_are_rejected() {
-    let mut tree = create_point_proof();
-    let proof = tree.encode_proof();
-    let padded_varint = [&[proof.as_bytes()[0] | 0x80, 0], &proof.as_bytes()[1..]].concat();
-    assert_eq!(get_point_error(&padded_varint), NonCanonical { field: "header" });
-    assert_eq!(get_point_error(&[proof.as_bytes(), &[0]].concat()), TrailingBytes { byte_count: 1 });
-    assert_eq!(get_point_error(&encode_varints(&[4 * 8 + 3, 8])), NonCanonical { field: "live_count" });
+    let (mut tree, query) = (create_point_proof(), Query::point("k0"));
+    // The bit section then has padding.
+    get_leaf(&mut tree, "LLL").byte_count += 1;
+    let get_error = |explicit_depth, mutate_encoder: fn(&mut Encoder)| {
+        let mut encoder = Encoder::default();
+        encoder.explicit_depth = explicit_depth;
+        encoder = encoder.write_tree(&tree, &query);
+        mutate_encoder(&mut encoder);
+        get_point_error(encoder.to_proof().as_bytes())
+    };
+    assert_eq!(get_error(None, |encoder| encoder.bits.push(true)), NonCanonical { field: "padding" });
+    assert_eq!(get_error(None, |encoder| encoder.bits.extend([false; 8])), TrailingBytes { byte_count: 1 });
+    assert_eq!(get_error(None, |encoder| encoder.bytes.push(0)), TrailingBytes { byte_count: 1 });
+    for (depth, field) in ["prefix", "prefix", "prefix", "key"].into_iter().enumerate() {
+        assert_eq!(get_error(Some(depth), |_| ()), NonCanonical { field });
+    }
 
+    let mut tree = create_tree();
     let Node::Inner { prefix, .. } = &mut tree else { unreachable!() };
     prefix[1] |= 1;
-    assert_eq!(verify_structure(&tree, &Query::point("k0")), Err(NonCanonical { field: "prefix" }));
+    assert_eq!(
+        verify_structure(&tree, &create_query(KeyRange::full())),
+        Err(NonCanonical { field: "prefix" })
+    );
 }
 
 #[test]
@@ -103,7 +135,7 @@ fn every_field_is_hashed() {
     for mutate_tree in mutations {
         let mut tree = create_point_proof();
         mutate_tree(&mut tree);
-        assert_eq!(get_point_error(tree.encode_proof().as_bytes()), RootMismatch);
+        assert_eq!(get_tree_error(&tree), RootMismatch);
     }
 }
 
@@ -113,21 +145,23 @@ fn bits_above_the_hashed_width_are_rejected() {
         let mut tree = create_point_proof();
         mutate_tree(&mut tree);
         assert_eq!(tree.compute_root_hash(), create_tree().compute_root_hash());
-        get_point_error(tree.encode_proof().as_bytes())
+        get_tree_error(&tree)
     };
     assert_eq!(
         get_error(|tree| get_pruned_summary(tree, "R").leaf_count += 1 << 32),
         OutOfRange { field: "leaf_count" }
     );
     assert_eq!(
-        get_error(|tree| get_pruned_summary(tree, "R").live_count += 1 << 32),
-        OutOfRange { field: "live_count" }
-    );
-    assert_eq!(
         get_error(|tree| get_pruned_summary(tree, "R").max_sequence += 1 << 48),
         OutOfRange { field: "sequence" }
     );
-    assert_eq!(get_point_error(&encode_varints(&[4 + 2, 1 << 48])), OutOfRange { field: "byte_count" });
+    let summary = Summary { byte_count: 1 << 48, ..Summary::from(&create_leaf(1)) };
+    assert_eq!(get_top_node_error(summary, |_| ()), OutOfRange { field: "byte_count" });
+    // One leaf with 2^32 tombstones would be hashed as one live leaf.
+    let mut encoder = Encoder::default();
+    encoder.write_number(1, 16);
+    encoder.write_number(1 << 32, 0);
+    assert_eq!(get_point_error(encoder.to_proof().as_bytes()), OutOfRange { field: "live_count" });
 
     let mut tree = create_point_proof();
     get_pruned_summary(&mut tree, "R").leaf_count = u32::MAX.into();
@@ -135,12 +169,57 @@ fn bits_above_the_hashed_width_are_rejected() {
 }
 
 #[test]
+fn children_cannot_exceed_their_parent() {
+    let get_error = |parent, left, right| {
+        get_top_node_error(parent, |encoder| {
+            encoder.bits.push(true);
+            encoder.write_number(1, 0);
+            encoder.write_division(parent, left, right);
+        })
+    };
+    let half = Summary { leaf_count: 4, live_count: 3, byte_count: 40, max_sequence: 8 };
+    let parent = half.combine(half);
+    let cases = [
+        (parent, Summary { leaf_count: 0, ..half }, "leaf_count"),
+        (parent, Summary { leaf_count: 8, ..half }, "leaf_count"),
+        (parent, Summary { leaf_count: 4 + (1 << 32), ..half }, "leaf_count"),
+        (parent, Summary { live_count: 1, ..half }, "live_count"),
+        (parent, Summary { live_count: 5, ..half }, "live_count"),
+        (parent, Summary { live_count: 3 + (1 << 32), ..half }, "live_count"),
+        (Summary { live_count: 2, ..parent }, half, "live_count"),
+        (parent, Summary { byte_count: 81, ..half }, "byte_count"),
+        (Summary { byte_count: MAX_BYTE_COUNT, ..parent }, half, "byte_count"),
+        (parent, Summary { max_sequence: 17, ..half }, "sequence"),
+    ];
+    for (parent, left, field) in cases {
+        assert_eq!(get_error(parent, left, half), OutOfRange { field }, "{left:?}");
+    }
+    assert_eq!(
+        get_error(parent, half, Summary { max_sequence: 17, ..half }),
+        OutOfRange { field: "sequence" }
+    );
+}
+
+#[test]
+fn omitted_key_must_fit_the_start_and_the_key_limit() {
+    let summary = Summary { leaf_count: 2, ..Summary::default() };
+    let error = get_top_node_error(summary, |encoder| {
+        encoder.bits.push(true);
+        encoder.write_number(2 * 9 + 1, 0);
+    });
+    assert_eq!(error, OutOfRange { field: "split_bit" });
+    let key = "k".repeat(MAX_KEY_BYTES + 1);
+    let tree = Node::from_model(&create_model([&key]));
+    assert_eq!(verify_structure(&tree, &Query::point(key)), Err(OutOfRange { field: "key_length" }));
+}
+
+#[test]
 fn empty_or_truncated_proof_is_not_absence() {
-    let proof = create_point_proof().encode_proof();
+    let proof = create_point_proof().encode_proof(&Query::point("k0"));
     for length in 0..proof.as_bytes().len() {
         assert_eq!(get_point_error(&proof.as_bytes()[..length]), Truncated);
     }
-    assert_eq!(get_point_error(Node::from_model(&Model::new()).encode_proof().as_bytes()), RootMismatch);
+    assert_eq!(get_tree_error(&Node::from_model(&Model::new())), RootMismatch);
     for path in ["", "L", "LL", "LLL"] {
         assert_eq!(
             verify_structure(&create_point_proof().prune_paths(&[path]), &Query::point("k0")),
@@ -164,10 +243,7 @@ fn valid_path_of_another_key_is_rejected() {
     for key in &KEYS[1..] {
         assert_eq!(verify_structure(&create_point_proof(), &Query::point(key)), Err(SurplusNode));
     }
-    assert_eq!(
-        get_point_error(create_tree().prune_paths(&["LLL", "LR", "R"]).encode_proof().as_bytes()),
-        Incomplete
-    );
+    assert_eq!(get_tree_error(&create_tree().prune_paths(&["LLL", "LR", "R"])), Incomplete);
 }
 
 #[test]
@@ -220,7 +296,7 @@ fn filters_cannot_hide_a_matching_entry() {
         let summary = get_pruned_summary(&mut forgery, "L");
         *summary = Summary { live_count: 0, max_sequence: 3, ..*summary };
         assert_eq!(
-            verify_proof(&tree.compute_root_hash(), &query, &forgery.encode_proof()),
+            verify_proof(&tree.compute_root_hash(), &query, &forgery.encode_proof(&query)),
             Err(RootMismatch)
         );
     }
@@ -231,7 +307,7 @@ fn partial_page_does_not_pass_as_the_whole_range() {
     let tree = create_tree().prune_paths(&["R"]);
     let verify_page = |limit| {
         let query = Query { limit, ..create_query(KeyRange::full()) };
-        verify_proof(&tree.compute_root_hash(), &query, &tree.encode_proof())
+        verify_proof(&tree.compute_root_hash(), &query, &tree.encode_proof(&query))
     };
     assert_eq!(verify_page(4).unwrap().resume_key(), Some(&b"k4"[..]));
     assert_eq!(verify_page(5), Err(Incomplete));
@@ -244,7 +320,7 @@ fn keys_that_extend_another_key_cannot_be_skipped() {
     let tree = Node::from_model(&create_model(["a", "a/x", "a/y", "b"])).prune_paths(&["LR"]);
     let query = create_query(KeyRange::full());
     assert_eq!(verify_structure(&tree, &query), Err(Incomplete));
-    let proof = tree.prune_paths(&["R"]).encode_proof();
+    let proof = tree.prune_paths(&["R"]).encode_proof(&query);
     let page = verify_proof(&tree.compute_root_hash(), &Query { limit: 1, ..query }, &proof).unwrap();
     assert_eq!(page.resume_key(), Some(&b"a\0"[..]));
 }
@@ -276,7 +352,10 @@ fn empty_and_single_leaf_trees_have_proofs() {
     let empty_tree = Node::from_model(&Model::new());
     assert_eq!(empty_tree.compute_root_hash(), Root::get_empty_hash());
     assert_eq!(verify_structure(&empty_tree, &Query::point("b")).unwrap(), "");
-    assert_eq!(verify_proof(&[0; 32], &Query::point("b"), &empty_tree.encode_proof()), Err(RootMismatch));
+    assert_eq!(
+        verify_proof(&[0; 32], &Query::point("b"), &empty_tree.encode_proof(&Query::point("b"))),
+        Err(RootMismatch)
+    );
     let tree = Node::from_model(&create_model(["b"]));
     for (key, expected) in [("a", ""), ("b", "b"), ("c", "")] {
         assert_eq!(verify_structure(&tree, &Query::point(key)).unwrap(), expected);
@@ -296,9 +375,15 @@ fn proof_for_another_root_is_rejected() {
 
 #[test]
 fn huge_lengths_are_rejected_without_allocation() {
-    assert_eq!(get_point_error(&encode_varints(&[1 << 47])), OutOfRange { field: "split_bit" });
-    assert_eq!(get_point_error(&encode_varints(&[(1 << 47) + 1])), OutOfRange { field: "key_length" });
-    assert_eq!(get_point_error(&[0xff; 100]), OutOfRange { field: "header" });
+    for (leaf_count, order, field) in [(2, 0, "split_bit"), (1, 5, "key_length")] {
+        let error = get_top_node_error(Summary { leaf_count, ..Summary::default() }, |encoder| {
+            encoder.bits.push(false);
+            encoder.write_number(1 << 47, order);
+        });
+        assert_eq!(error, OutOfRange { field });
+    }
+    assert_eq!(get_point_error(&[0; 100]), OutOfRange { field: "leaf_count" });
+    assert_eq!(get_point_error(&[0xff; 100]), Truncated);
     let byte_count = MAX_PROOF_BYTES + 1;
     assert_eq!(get_point_error(&vec![0; byte_count]), TooLarge { byte_count });
 }
@@ -306,8 +391,15 @@ fn huge_lengths_are_rejected_without_allocation() {
 #[test]
 fn deep_nesting_is_rejected_on_a_small_stack() {
     // Each inner node is the left child of the previous one and splits one symbol later.
-    let proof = Proof::from_bytes([vec![4, 0], [4 * 8, 0, 0].repeat(1200)].concat());
-    let verify_nested = move || verify_proof(&[0; 32], &create_query(KeyRange::full()), &proof);
+    let create_summary = |leaf_count| Summary { leaf_count, ..Summary::default() };
+    let mut encoder = Encoder::default();
+    encoder.write_top_summary(create_summary(1201));
+    for leaf_count in (2..=1201).rev() {
+        encoder.bits.extend([true, true]);
+        encoder.write_number(8, 0);
+        encoder.write_division(create_summary(leaf_count), create_summary(leaf_count - 1), create_summary(1));
+    }
+    let verify_nested = move || verify_proof(&[0; 32], &Query::point([0; 1200]), &encoder.to_proof());
     let thread = std::thread::Builder::new().stack_size(512 << 10).spawn(verify_nested).unwrap();
     assert_eq!(thread.join().unwrap(), Err(TooDeep));
 }

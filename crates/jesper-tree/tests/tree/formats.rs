@@ -3,6 +3,7 @@
 use jesper_tree::log::MerkleLog;
 use jesper_tree::{Leaf, Query, Root};
 
+use crate::reference::Node;
 use crate::support::{Model, build_forest};
 
 #[test]
@@ -22,19 +23,20 @@ fn tree_format_is_stable() {
     );
     assert_eq!(
         hex::encode(forest.get_root_hash(root)),
-        "9bda979c0151fc82c430eb88d1f9f39b9ce059e638819cfb244ff8d9d296e7f2"
+        "f8b3bff7152397225721432d1e75cf410d3cc7f73409b045e527185f256b254a"
     );
-    let expected_nodes = [
-        "1c 60",
-        "04 61",
-        "06 05 01 4010a299d3912a9c92edb779d8113e08d78acbab35939b6259cf77d719cccef2",
-        "0d 62 ac02 02 0202020202020202020202020202020202020202020202020202020202020202",
-        "07 00 00 03 c053523c38eacfce656f3df669f3183af4c37e9f6aec3c1186be5303532a4a02",
+    let expected_parts = [
+        "600000",
+        "4010a299d3912a9c92edb779d8113e08d78acbab35939b6259cf77d719cccef2",
+        "0202020202020202020202020202020202020202020202020202020202020202",
+        "c053523c38eacfce656f3df669f3183af4c37e9f6aec3c1186be5303532a4a02",
+        "0700342600000e00c0083b1bb44aba01",
     ];
-    assert_eq!(
-        hex::encode(forest.prove(root, &Query::point("ab")).as_bytes()),
-        expected_nodes.concat().replace(' ', "")
-    );
+    let query = Query::point("ab");
+    let reference_proof = Node::from_model(&model).prune_paths(&["LL", "R"]).encode_proof(&query);
+    for proof in [forest.prove(root, &query), reference_proof] {
+        assert_eq!(hex::encode(proof.as_bytes()), expected_parts.concat());
+    }
 }
 
 #[test]

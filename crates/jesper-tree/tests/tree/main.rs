@@ -6,4 +6,5 @@ mod formats;
 mod log;
 mod properties;
 mod reference;
+mod reference_encoder;
 mod support;

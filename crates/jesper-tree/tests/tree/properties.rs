@@ -152,6 +152,16 @@ proptest! {
     }
 
     #[test]
+    fn proofs_match_the_reference_encoder(model in generate_model(40)) {
+        let (forest, root) = build_forest(&model);
+        for start in [Vec::new()].into_iter().chain(model.keys().next().cloned()) {
+            let query = create_query(KeyRange { start, end: None });
+            let (actual, expected) = (forest.prove(root, &query), Node::from_model(&model).encode_proof(&query));
+            prop_assert_eq!(actual.as_bytes(), expected.as_bytes());
+        }
+    }
+
+    #[test]
     fn local_reads_match_the_model(model in generate_model(80), queries in vec(generate_query(), 20)) {
         let (forest, root) = build_forest(&model);
         for Query { range, changed_since, .. } in queries {

@@ -1,7 +1,7 @@
-//! A second implementation of the formats in `docs/proofs.md`, which shares no code with the crate.
-//! It checks nothing, so it can also build invalid trees and forged proofs.
+//! A second implementation of the hashes in `docs/proofs.md`, which shares no code with the crate.
+//! It checks nothing, so it can also build invalid trees.
 
-use jesper_tree::{Hash, Leaf, Proof, Summary};
+use jesper_tree::{Hash, Leaf, Summary};
 
 use crate::support::Model;
 
@@ -49,14 +49,11 @@ impl Node {
     }
 
     pub fn compute_root_hash(&self) -> Hash {
-        hash_fields(&[&[2], &encode_commitment(self.compute_commitment())])
+        let (hash, summary) = self.compute_commitment();
+        hash_fields(&[&[2], &hash, &encode_summary(summary)])
     }
 
-    pub fn encode_proof(&self) -> Proof {
-        Proof::from_bytes(self.encode_node(None))
-    }
-
-    fn compute_commitment(&self) -> (Hash, Summary) {
+    pub fn compute_commitment(&self) -> (Hash, Summary) {
         match self {
             Self::Pruned { hash, summary } => (*hash, *summary),
             Self::Leaf { key, leaf } => {
@@ -72,49 +69,13 @@ impl Node {
             }
             Self::Inner { split_bit, prefix, children } => {
                 let (left, right) = (children[0].compute_commitment(), children[1].compute_commitment());
-                let commitments = [left, right].map(encode_commitment).concat();
-                (
-                    hash_fields(&[&[1], &split_bit.to_le_bytes()[..2], &commitments, prefix]),
-                    left.1.combine(right.1),
-                )
+                let summaries = [left.1, right.1].map(encode_summary).concat();
+                let mut leading_blocks = [&[1], &split_bit.to_le_bytes()[..2], &summaries, prefix].concat();
+                leading_blocks.resize(leading_blocks.len().next_multiple_of(64), 0);
+                (hash_fields(&[&leading_blocks, &left.0, &right.0]), left.1.combine(right.1))
             }
         }
     }
-
-    fn encode_node(&self, parent_split_bit: Option<usize>) -> Vec<u8> {
-        let shared_byte_count = parent_split_bit.unwrap_or(0) / 9;
-        match self {
-            Self::Inner { split_bit, prefix, children } => {
-                let skipped_bit_count = split_bit - parent_split_bit.map_or(0, |bit| bit + 1);
-                let mut bytes = encode_varints(&[4 * skipped_bit_count as u64]);
-                bytes.extend(&prefix[shared_byte_count..]);
-                bytes.extend(children[0].encode_node(Some(*split_bit)));
-                bytes.extend(children[1].encode_node(Some(*split_bit)));
-                bytes
-            }
-            Self::Leaf { key, leaf } => {
-                let suffix = &key[shared_byte_count..];
-                let header = encode_varints(&[4 * (2 * suffix.len() as u64 + u64::from(leaf.is_live)) + 1]);
-                [&header, suffix, &encode_varints(&[leaf.byte_count, leaf.sequence]), &leaf.digest].concat()
-            }
-            &Self::Pruned { hash, summary: Summary { leaf_count, live_count, byte_count, max_sequence } } => {
-                let counts = if live_count == leaf_count {
-                    vec![4 * leaf_count + 2]
-                } else {
-                    vec![4 * leaf_count + 3, live_count]
-                };
-                [encode_varints(&counts), encode_varints(&[byte_count, max_sequence]), hash.to_vec()].concat()
-            }
-        }
-    }
-}
-
-pub fn encode_varints(values: &[u64]) -> Vec<u8> {
-    let encode_varint = |&value: &u64| match value {
-        0..128 => vec![value as u8],
-        _ => [vec![128 + (value % 128) as u8], encode_varints(&[value / 128])].concat(),
-    };
-    values.iter().flat_map(encode_varint).collect()
 }
 
 pub fn compute_log_root(leaves: &[Hash]) -> Hash {
@@ -131,20 +92,19 @@ pub fn compute_log_node(leaves: &[Hash]) -> Hash {
         .into()
 }
 
-fn encode_key(key: &[u8]) -> Vec<u8> {
+pub fn encode_key(key: &[u8]) -> Vec<u8> {
     let encode_byte = |&byte: &u8| [1].into_iter().chain((0..8).rev().map(move |shift| byte >> shift & 1));
     key.iter().flat_map(encode_byte).chain([0]).collect()
 }
 
-fn encode_commitment((hash, summary): (Hash, Summary)) -> Vec<u8> {
+fn encode_summary(summary: Summary) -> Vec<u8> {
     let fields = [
         (summary.leaf_count, 4),
         (summary.live_count, 4),
         (summary.byte_count, 6),
         (summary.max_sequence, 6),
     ];
-    let summary = fields.into_iter().flat_map(|(value, width)| value.to_le_bytes().into_iter().take(width));
-    hash.into_iter().chain(summary).collect()
+    fields.into_iter().flat_map(|(value, width)| value.to_le_bytes().into_iter().take(width)).collect()
 }
 
 fn hash_fields(fields: &[&[u8]]) -> Hash {

@@ -2,8 +2,6 @@
 //!
 //! `cargo run --release --bin costs -- --leaves 30000000`; see `journal/tree.md`.
 
-use std::hint::black_box;
-
 use clap::Parser;
 use jesper_tree::log::MerkleLog;
 use jesper_tree::{KeyRange, Query, verify_proof};
@@ -59,13 +57,6 @@ fn measure_proofs(name: &str, tree: &JesperTree, options: Options, create_query:
     measure_calls(&format!("{name} verify"), queries.iter().zip(&proofs), |(query, proof)| {
         assert_eq!(verify_proof(&root_hash, query, proof).unwrap().entries()[0].key, query.range.start);
     });
-}
-
-fn measure_calls<I, O>(name: &str, inputs: impl IntoIterator<Item = I>, call: impl FnMut(I) -> O) -> Vec<O> {
-    let start = get_cpu_seconds();
-    let outputs: Vec<_> = black_box(inputs.into_iter().map(call).collect());
-    println!("{name}: {:.2} µs", (get_cpu_seconds() - start) * 1e6 / outputs.len() as f64);
-    outputs
 }
 
 fn get_resident_bytes() -> f64 {

@@ -1,21 +1,20 @@
-//! The memory layout, allocation and reference counts of nodes.
+//! The memory layout and allocation of nodes.
 //!
 //! An inner node is one cache line and stores no key prefix: any key below it supplies that. A leaf
 //! is 56 bytes plus its key, and its hash is recomputed when needed.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+mod references;
+
 use std::ops::Range;
 
 use super::arena::Arena;
 use crate::hashing::Commitment;
 use crate::key_bits::{BitIndex, SYMBOL_BITS, get_bit};
-use crate::leaf::{decode_integer, encode_u48};
+use crate::leaf::{PackedSummary, decode_integer, encode_u48};
 use crate::{Hash, Leaf, MAX_KEY_BYTES, Summary};
 
 const LEAF_FLAG: u32 = 1 << 31;
-/// Leaves room for the unused ends of chunks below the 31-bit limit of a leaf index.
-const MAX_LEAF_WORDS: usize = (1 << 31) - (1 << 20);
+const MAX_LEAF_WORDS: usize = LEAF_FLAG as usize;
 const WORD_BYTES: usize = 8;
 /// A prefetch that misses the TLB does not retire before its page walk ends. Misses therefore overlap only
 /// if their prefetches are issued back to back; a fixed distance ahead of the work gains nothing.
@@ -33,7 +32,6 @@ const KEY_OFFSET: usize = 56;
 
 // `Inner::shape` holds the split bit below the height.
 const HEIGHT_SHIFT: u32 = 14;
-const MAX_STORED_HEIGHT: usize = (1 << 10) - 1;
 const _: () = assert!(MAX_KEY_BYTES as u32 * SYMBOL_BITS < 1 << HEIGHT_SHIFT && size_of::<Inner>() == 64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,10 +53,7 @@ pub(crate) struct Nodes {
     free_inners: Vec<NodeId>,
     /// Indexed by the leaf's size in words.
     free_leaves: Vec<Vec<NodeId>>,
-    /// References beyond the 255 that a node counts itself.
-    overflow_references: HashMap<NodeId, u64>,
-    /// References that were given up and are not subtracted yet.
-    pending_releases: VecDeque<NodeId>,
+    references: references::References,
     used_bytes: usize,
 }
 
@@ -79,6 +74,11 @@ impl Inner {
     #[inline(always)]
     pub fn split_bit(&self) -> BitIndex {
         decode_integer(&self.shape[..2]) as BitIndex & ((1 << HEIGHT_SHIFT) - 1)
+    }
+
+    #[inline(always)]
+    pub fn height(&self) -> usize {
+        decode_integer(&self.shape) as usize >> HEIGHT_SHIFT
     }
 
     #[inline(always)]
@@ -122,7 +122,7 @@ impl Nodes {
     /// Returns the number of inner nodes on the longest path from `id` to a leaf.
     #[inline(always)]
     pub fn get_height(&self, id: NodeId) -> usize {
-        self.get_inner(id).map_or(0, |inner| decode_integer(&inner.shape) as usize >> HEIGHT_SHIFT)
+        self.get_inner(id).map_or(0, Inner::height)
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -133,8 +133,7 @@ impl Nodes {
     pub fn has_capacity(&self, key_lengths: impl Iterator<Item = usize>) -> bool {
         let word_count: usize = key_lengths.map(count_leaf_words).sum();
         // One version has fewer than 2^29 leaves, so it adds fewer than 2^29 inner nodes.
-        self.leaf_words.get_end_index() + word_count <= MAX_LEAF_WORDS
-            && self.inners.get_end_index() <= 1 << 30
+        self.leaf_words.len() + word_count <= MAX_LEAF_WORDS && self.inners.len() <= 1 << 30
     }
 
     /// Creates a leaf with one reference.
@@ -155,43 +154,52 @@ impl Nodes {
         id
     }
 
-    /// Creates an unhashed inner node with one reference. It takes over one reference to each child.
-    pub fn create_inner(&mut self, split_bit: BitIndex, children: [NodeId; 2]) -> NodeId {
-        let [left, right] = children;
-        let summary = self.get_summary(left).combine(self.get_summary(right));
-        let height = (1 + self.get_height(left).max(self.get_height(right))).min(MAX_STORED_HEIGHT);
-        let [shape @ .., _] = (split_bit | (height as u32) << HEIGHT_SHIFT).to_le_bytes();
+    /// Returns a slot that the caller must pass to [`Self::write_inner`].
+    #[inline(always)]
+    pub fn allocate_inner(&mut self) -> NodeId {
         self.prefetch_free_slots(&self.free_inners);
-        let id = self.allocate_inner();
         self.used_bytes += size_of::<Inner>();
-        let commitment = Commitment::new(Hash::default(), summary);
-        self.inners[id.index()] = Inner { commitment, children, shape, reference_count: 1 };
-        id
+        self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32))
     }
 
-    /// Moves `child` to a free slot if only `parent` refers to it. The next node of its size takes its slot.
-    ///
-    /// A replacement then lies where its predecessor did, so updates keep the tree's memory locality, and the
-    /// nodes that the next release frees occupy the same few slots every time.
+    /// Fills `slot` with an unhashed inner node that has one reference. It takes over one reference to each child.
     #[inline(always)]
-    pub fn vacate_slot(&mut self, parent: Option<NodeId>, child: NodeId) {
-        let Some(parent) = parent.filter(|_| *self.get_reference_count_mut(child) == 1) else { return };
-        let moved = if child.is_leaf() {
-            let word_count = count_leaf_words(self.get_key(child).len());
-            let moved = self.allocate_leaf(word_count);
-            (0..word_count).for_each(|word| {
-                self.leaf_words[moved.index() + word] = self.leaf_words[child.index() + word]
-            });
-            self.get_free_leaves(word_count).push(child);
-            moved
-        } else {
-            let moved = self.allocate_inner();
-            self.inners[moved.index()] = self.inners[child.index()];
-            self.free_inners.push(child);
-            moved
-        };
-        let children = &mut self.inners[parent.index()].children;
-        children[usize::from(children[1] == child)] = moved;
+    pub fn write_inner(
+        &mut self,
+        slot: NodeId,
+        split_bit: BitIndex,
+        children: [NodeId; 2],
+        summary: PackedSummary,
+        height: usize,
+    ) {
+        let inner = &mut self.inners[slot.index()];
+        let [shape @ .., _] = (split_bit | (height as u32) << HEIGHT_SHIFT).to_le_bytes();
+        (inner.commitment.summary, inner.children) = (summary, children);
+        (inner.shape, inner.reference_count) = (shape, 1);
+    }
+
+    /// Prepares the replacement of the inner node `id`. Returns that node's id and the slot of its replacement.
+    ///
+    /// If only `parent` refers to the node, it moves to a free slot and leaves its own to the replacement. Updates
+    /// thus keep the tree's memory locality, and the nodes that a release frees occupy the same few slots every time.
+    #[inline(always)]
+    pub fn vacate_inner(&mut self, parent: Option<NodeId>, id: NodeId) -> (NodeId, NodeId) {
+        let free_slot = self.allocate_inner();
+        let inner = self.inners[id.index()];
+        let Some(parent) = parent.filter(|_| inner.reference_count == 1) else { return (id, free_slot) };
+        self.inners[free_slot.index()] = inner;
+        self.replace_child(parent, id, free_slot);
+        (free_slot, id)
+    }
+
+    /// Like [`Self::vacate_inner`]. The next leaf of the same size takes the vacated slot.
+    pub fn vacate_leaf(&mut self, parent: Option<NodeId>, id: NodeId) {
+        let Some(parent) = parent.filter(|_| *self.get_reference_count_mut(id) == 1) else { return };
+        let word_count = count_leaf_words(self.get_key(id).len());
+        let free_slot = self.allocate_leaf(word_count);
+        self.leaf_words.copy_within(id.index()..id.index() + word_count, free_slot.index());
+        self.get_free_leaves(word_count).push(id);
+        self.replace_child(parent, id, free_slot);
     }
 
     pub fn set_hash(&mut self, id: NodeId, hash: &Hash) {
@@ -202,38 +210,10 @@ impl Nodes {
         self.get_leaf_bytes_mut(id)[LOCATION].copy_from_slice(&location.to_le_bytes());
     }
 
-    #[inline]
-    pub fn retain(&mut self, id: NodeId) -> NodeId {
-        match self.get_reference_count_mut(id) {
-            0 => panic!("{id:?} is retained after its last release"),
-            &mut u8::MAX => *self.overflow_references.entry(id).or_default() += 1,
-            count => *count += 1,
-        }
-        id
-    }
-
-    /// Gives up one reference. It takes effect in [`Self::process_releases`].
-    pub fn queue_release(&mut self, id: NodeId) {
-        self.pending_releases.push_back(id);
-    }
-
-    /// Subtracts at most `budget` queued references. The breadth-first order lets cache misses overlap.
-    pub fn process_releases(&mut self, mut budget: usize) {
-        while let burst @ 1.. = self.pending_releases.len().min(PREFETCH_BURST).min(budget) {
-            budget -= burst;
-            self.pending_releases.range(..burst).for_each(|&id| self.prefetch_node(id));
-            for _ in 0..burst {
-                let id = self.pending_releases.pop_front().expect("burst is at most the queue length");
-                if self.subtract_reference(id) {
-                    self.free_node(id);
-                }
-            }
-        }
-    }
-
     #[inline(always)]
-    fn allocate_inner(&mut self) -> NodeId {
-        self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32))
+    fn replace_child(&mut self, parent: NodeId, old_child: NodeId, new_child: NodeId) {
+        let children = &mut self.inners[parent.index()].children;
+        children[usize::from(children[1] == old_child)] = new_child;
     }
 
     #[inline(always)]
@@ -255,37 +235,6 @@ impl Nodes {
         if free_list.len().is_multiple_of(PREFETCH_BURST) {
             free_list.iter().rev().take(PREFETCH_BURST).for_each(|&id| self.prefetch_node(id));
         }
-    }
-
-    /// Returns whether that was the last reference.
-    #[inline(always)]
-    fn subtract_reference(&mut self, id: NodeId) -> bool {
-        let count = self.get_reference_count_mut(id);
-        assert!(*count > 0, "{id:?} is released more often than it was retained");
-        if *count < u8::MAX {
-            *count -= 1;
-            return *count == 0;
-        }
-        match self.overflow_references.entry(id) {
-            Entry::Vacant(_) => *self.get_reference_count_mut(id) -= 1,
-            Entry::Occupied(entry) if *entry.get() == 1 => drop(entry.remove()),
-            Entry::Occupied(entry) => *entry.into_mut() -= 1,
-        }
-        false
-    }
-
-    #[inline(always)]
-    fn free_node(&mut self, id: NodeId) {
-        if let Some(&Inner { children: [left, right], .. }) = self.get_inner(id) {
-            self.pending_releases.push_back(left);
-            self.pending_releases.push_back(right);
-            self.free_inners.push(id);
-            self.used_bytes -= size_of::<Inner>();
-            return;
-        }
-        let word_count = count_leaf_words(self.get_key(id).len());
-        self.get_free_leaves(word_count).push(id);
-        self.used_bytes -= word_count * WORD_BYTES;
     }
 
     #[inline(always)]
@@ -310,12 +259,12 @@ impl Nodes {
 
     #[inline(always)]
     fn get_leaf_bytes(&self, id: NodeId) -> &[u8] {
-        self.leaf_words.get_tail(id.index()).as_flattened()
+        self.leaf_words[id.index()..].as_flattened()
     }
 
     #[inline(always)]
     fn get_leaf_bytes_mut(&mut self, id: NodeId) -> &mut [u8] {
-        self.leaf_words.get_tail_mut(id.index()).as_flattened_mut()
+        self.leaf_words[id.index()..].as_flattened_mut()
     }
 }
 
