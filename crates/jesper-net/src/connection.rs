@@ -166,8 +166,12 @@ impl Dispatcher {
     fn handle_hello(&mut self, payload: &[u8]) -> Result<(), NetError> {
         let shared = &self.guard.shared;
         let hello = Hello::decode(payload, &shared.identity.pool_id)?;
+        if self.is_dialer && hello.lab != self.guard.peer.lab {
+            return Err(Rejection::NotMember("the node belongs to another lab".into()).into());
+        }
+        self.guard.peer.lab = hello.lab;
         if let Some(handler) = &shared.handler {
-            self.session = Some(handler.authorize(&self.guard.key, &hello.credential)?);
+            self.session = Some(handler.authorize(&self.guard.peer)?);
         }
         if !self.is_dialer {
             self.next_runtime = self.session.as_mut().and_then(|session| session.bind_lane(hello.lane));

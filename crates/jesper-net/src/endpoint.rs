@@ -18,7 +18,7 @@ use crate::frame::{Hello, Kind};
 use crate::link::Link;
 use crate::statistics::Counters;
 use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket};
-use crate::{Handler, Identity, KeyBytes, Lane, NetError, PROTOCOL_VERSION, PendingResponse, Statistics};
+use crate::{Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics};
 
 /// The time allowed for name resolution and the TCP and TLS handshakes together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,10 +29,10 @@ const LISTEN_BACKLOG: u32 = 4096;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
-/// A remote node: the key that it must prove, and the `host:port` that is dialed if there is no link to it.
+/// A remote node: the id that it must present, and the `host:port` that is dialed if there is no link to it.
 #[derive(Clone, Copy, Debug)]
 pub struct Target<'a> {
-    pub key: KeyBytes,
+    pub peer: PeerId,
     pub address: &'a str,
 }
 
@@ -112,7 +112,7 @@ impl Endpoint {
     }
 
     fn get_or_dial_link(&self, target: Target<'_>, lane: Lane) -> Result<Arc<Link>, NetError> {
-        let slot_key = (target.key, lane);
+        let slot_key = (target.peer, lane);
         if let Some(result) = self.shared.slots.read().get(&slot_key).and_then(Slot::get_link) {
             return result;
         }
@@ -129,8 +129,12 @@ impl Endpoint {
         link.send_frame(Kind::Hello, 0, &self.shared.build_hello(lane))?;
         slots.insert(slot_key, Slot::Dialing { link: link.clone(), backoff });
         drop(slots);
-        let guard =
-            LinkGuard { shared: self.shared.clone(), link: link.clone(), key: target.key, lane: Some(lane) };
+        let guard = LinkGuard {
+            shared: self.shared.clone(),
+            link: link.clone(),
+            peer: target.peer,
+            lane: Some(lane),
+        };
         tokio::spawn(run_dialer(guard, target.address.to_owned()));
         Ok(link)
     }
@@ -158,7 +162,7 @@ pub(crate) struct Shared {
     pub handler: Option<Arc<dyn Handler>>,
     pub counters: Arc<Counters>,
     instance_id: u64,
-    slots: RwLock<foldhash::HashMap<(KeyBytes, Lane), Slot>>,
+    slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
 }
 
 impl Shared {
@@ -168,12 +172,12 @@ impl Shared {
             pool_id: self.identity.pool_id,
             lane,
             instance_id: self.handler.is_some().then_some(self.instance_id),
-            credential: self.identity.credential.clone(),
+            lab: self.identity.lab,
         }
     }
 }
 
-/// The link used for sending to one key on one lane. When two nodes dial each other simultaneously, each sends
+/// The link used for sending to one peer on one lane. When two nodes dial each other simultaneously, each sends
 /// on its own connection and receives on both.
 enum Slot {
     Dialing { link: Arc<Link>, backoff: Duration },
@@ -195,7 +199,8 @@ impl Slot {
 pub(crate) struct LinkGuard {
     pub shared: Arc<Shared>,
     pub link: Arc<Link>,
-    pub key: KeyBytes,
+    /// An accepted connection learns the lab from the hello.
+    pub peer: PeerId,
     /// Set while the link may be in the table: from the start if dialed, from a node's hello if accepted.
     pub lane: Option<Lane>,
 }
@@ -205,7 +210,7 @@ impl LinkGuard {
     /// A busy node thus gets answers on its own connections, however long its listen backlog is.
     pub fn replace_dial(&mut self, lane: Lane, instance_id: u64) -> bool {
         let mut slots = self.shared.slots.write();
-        let Some(slot) = slots.get_mut(&(self.key, lane)) else { return false };
+        let Some(slot) = slots.get_mut(&(self.peer, lane)) else { return false };
         let is_replaced = matches!(slot, Slot::Dialing { link, .. } if self.link.take_over_queue(link));
         if is_replaced {
             (*slot, self.lane) = (Slot::Established { link: self.link.clone(), instance_id }, Some(lane));
@@ -215,7 +220,7 @@ impl LinkGuard {
 
     /// Makes this the link for sending, unless another link to the same process already is.
     pub fn register_established(&mut self, lane: Lane, instance_id: u64) {
-        let slot_key = (self.key, *self.lane.get_or_insert(lane));
+        let slot_key = (self.peer, *self.lane.get_or_insert(lane));
         let mut slots = self.shared.slots.write();
         match slots.get(&slot_key) {
             Some(Slot::Dialing { link, .. }) if !Arc::ptr_eq(link, &self.link) => return,
@@ -225,8 +230,8 @@ impl LinkGuard {
         let previous = slots.insert(slot_key, Slot::Established { link: self.link.clone(), instance_id });
         // The node is reachable again, so the other lane's backoff ends too.
         for lane in [Lane::Control, Lane::Bulk, Lane::Service] {
-            if matches!(slots.get(&(self.key, lane)), Some(Slot::Failed { .. })) {
-                slots.remove(&(self.key, lane));
+            if matches!(slots.get(&(self.peer, lane)), Some(Slot::Failed { .. })) {
+                slots.remove(&(self.peer, lane));
             }
         }
         drop(slots);
@@ -247,7 +252,7 @@ impl LinkGuard {
     }
 
     fn unregister_link(&self, lane: Lane, reason: &NetError) -> bool {
-        let slot_key = (self.key, lane);
+        let slot_key = (self.peer, lane);
         let mut slots = self.shared.slots.write();
         match slots.get(&slot_key) {
             Some(&Slot::Dialing { ref link, backoff }) if Arc::ptr_eq(link, &self.link) => {
@@ -264,7 +269,7 @@ impl LinkGuard {
 
     fn report_link_down(&self, reason: &NetError) {
         if let Some(handler) = &self.shared.handler {
-            handler.handle_link_down(&self.key, reason);
+            handler.handle_link_down(&self.peer, reason);
         }
     }
 }
@@ -284,7 +289,7 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
     let result = limit_handshake(handshake).await;
     let reason = match result {
         Ok(_) if !guard.link.mark_connected() => return,
-        Ok((key, stream)) if key == guard.key => return run_connection(stream, guard).await,
+        Ok((key, stream)) if key == guard.peer.key => return run_connection(stream, guard).await,
         Ok(_) => NetError::WrongKey { address },
         Err(error) => NetError::Unreachable { address, cause: error.to_string() },
     };
@@ -306,7 +311,11 @@ async fn run_acceptor(shared: Arc<Shared>, mut socket: TcpStream, permit: OwnedS
     match result {
         Ok((key, stream)) => {
             let link = Link::new(shared.counters.clone());
-            run_connection(stream, LinkGuard { shared, link, key, lane: None }).await;
+            run_connection(
+                stream,
+                LinkGuard { shared, link, peer: PeerId { lab: [0; 16], key }, lane: None },
+            )
+            .await;
         }
         Err(error) => tracing::debug!(%error, "an incoming TLS handshake failed"),
     }

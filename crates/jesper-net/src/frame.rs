@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{NetError, Rejection};
+use crate::{LabBytes, NetError, Rejection};
 
 /// Both endpoints of a connection must have the same version.
 pub const PROTOCOL_VERSION: u16 = 1;
@@ -46,7 +46,7 @@ pub(crate) struct Hello {
     pub lane: Lane,
     /// A random id of the sender's process if it receives messages. A change reveals a restart.
     pub instance_id: Option<u64>,
-    pub credential: Vec<u8>,
+    pub lab: LabBytes,
 }
 
 impl Hello {

@@ -2,15 +2,15 @@
 
 use tokio::runtime::Handle;
 
-use crate::{KeyBytes, Lane, NetError, Rejection, Responder};
+use crate::{Lane, NetError, PeerId, Rejection, Responder};
 
 /// Decides who may connect, and observes link failures.
 pub trait Handler: Send + Sync + 'static {
-    /// Called once per connection, after TLS proved that the remote endpoint holds `key`.
-    fn authorize(&self, key: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection>;
+    /// Called once per connection, after TLS proved that the remote endpoint holds `peer.key`.
+    fn authorize(&self, peer: &PeerId) -> Result<Box<dyn Session>, Rejection>;
 
-    /// A dial to `key` failed or a link to it broke. Messages sent earlier may be lost.
-    fn handle_link_down(&self, key: &KeyBytes, error: &NetError);
+    /// A dial to `peer` failed or a link to it broke. Messages sent earlier may be lost.
+    fn handle_link_down(&self, peer: &PeerId, error: &NetError);
 }
 
 /// Receives the frames of one authorized connection, in order. An error closes the connection.

@@ -28,3 +28,12 @@ pub use tls::Identity;
 
 /// An Ed25519 public key.
 pub type KeyBytes = [u8; 32];
+/// The id of a lab.
+pub type LabBytes = [u8; 16];
+
+/// Identifies a remote endpoint. A key alone does not, because a lab can list another lab's key as its own node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PeerId {
+    pub lab: LabBytes,
+    pub key: KeyBytes,
+}

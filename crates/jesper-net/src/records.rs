@@ -91,7 +91,7 @@ mod tests {
 
     async fn create_layers() -> (RecordLayer, RecordLayer) {
         let (identity, (mut dialed, mut accepted)) =
-            (Identity::new(&[1; 32], [0; 32], Vec::new()), tokio::io::duplex(4096));
+            (Identity::new(&[1; 32], [0; 32], [0; 16]), tokio::io::duplex(4096));
         let (dialer, acceptor) =
             tokio::try_join!(identity.connect_tls(&mut dialed), identity.accept_tls(&mut accepted)).unwrap();
         (dialer.records, acceptor.records)

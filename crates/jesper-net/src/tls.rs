@@ -23,8 +23,8 @@ use rustls::{
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::KeyBytes;
 use crate::records::{CIPHER_SUITE, RecordLayer, split_off_record};
+use crate::{KeyBytes, LabBytes};
 
 /// The DER that precedes the 32-byte seed in an Ed25519 PKCS #8 document (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -33,11 +33,11 @@ const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// Holds a whole flight of the handshake.
 const HANDSHAKE_BUFFER_BYTES: usize = 1024;
 
-/// What an endpoint presents to others: its key, its pool and its credential.
+/// What an endpoint presents to others: its key, its pool and its lab.
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) pool_id: [u8; 32],
-    pub(crate) credential: Vec<u8>,
+    pub(crate) lab: LabBytes,
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
 }
@@ -52,10 +52,10 @@ pub(crate) struct TlsSession {
 }
 
 impl Identity {
-    /// `secret_seed` is an Ed25519 private key. `credential` is passed to the remote endpoint's authorizer.
-    pub fn new(secret_seed: &[u8; 32], pool_id: [u8; 32], credential: Vec<u8>) -> Self {
+    /// `secret_seed` is an Ed25519 private key. `lab` is passed to the remote endpoint's authorizer.
+    pub fn new(secret_seed: &[u8; 32], pool_id: [u8; 32], lab: LabBytes) -> Self {
         let (client, server) = build_configs(secret_seed).expect("every 32-byte seed is a valid Ed25519 key");
-        Self { pool_id, credential, client_config: Arc::new(client), server_config: Arc::new(server) }
+        Self { pool_id, lab, client_config: Arc::new(client), server_config: Arc::new(server) }
     }
 
     /// Returns the dialer's TLS settings, with which any rustls client can connect to a node.

@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 const POOL_ID: [u8; 32] = [1; 32];
-const CREDENTIAL: &[u8] = b"member";
+const LAB: [u8; 16] = [5; 16];
 
 enum Event {
     Message(Vec<u8>),
@@ -23,15 +23,15 @@ enum Event {
 struct Recorder(UnboundedSender<Event>);
 
 impl Handler for Recorder {
-    fn authorize(&self, _: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
-        if credential != CREDENTIAL {
-            return Err(Rejection::NotMember("unknown credential".into()));
+    fn authorize(&self, peer: &PeerId) -> Result<Box<dyn Session>, Rejection> {
+        if peer.lab != LAB {
+            return Err(Rejection::NotMember("unknown lab".into()));
         }
         Ok(Box::new(self.clone()))
     }
 
-    fn handle_link_down(&self, key: &KeyBytes, _: &NetError) {
-        let _ = self.0.send(Event::LinkDown(*key));
+    fn handle_link_down(&self, peer: &PeerId, _: &NetError) {
+        let _ = self.0.send(Event::LinkDown(peer.key));
     }
 }
 
@@ -72,7 +72,7 @@ impl TestNode {
     }
 
     fn get_target(&self) -> Target<'_> {
-        Target { key: self.key, address: &self.address }
+        Target { peer: PeerId { lab: LAB, key: self.key }, address: &self.address }
     }
 
     async fn receive_request(&mut self) -> (Vec<u8>, Responder) {
@@ -87,7 +87,7 @@ impl TestNode {
 }
 
 fn create_identity(seed: u8) -> Identity {
-    Identity::new(&[seed; 32], POOL_ID, CREDENTIAL.to_vec())
+    Identity::new(&[seed; 32], POOL_ID, LAB)
 }
 
 /// Connects with rustls's own record layer, which shows that the endpoint's is compatible with it.
@@ -100,7 +100,7 @@ async fn connect_with_rustls(address: &str) -> TlsStream<TcpStream> {
 /// Sends a hello of `version` and then `suffix`, and returns the node's rejection.
 async fn get_rejection(node: &TestNode, version: u16, suffix: &[u8]) -> Rejection {
     let mut stream = connect_with_rustls(&node.address).await;
-    let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, CREDENTIAL)).unwrap();
+    let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, LAB)).unwrap();
     let header = borsh::to_vec(&(hello.len() as u32, 0u8, 0u32)).unwrap();
     stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();
     loop {
@@ -140,7 +140,7 @@ async fn queued_messages_share_one_write_and_the_connection_serves_both_directio
         assert_eq!(right.receive_message().await, [index]);
     }
     assert_eq!(left.endpoint.read_statistics().write_calls, 1);
-    right.endpoint.send_message(Target { key: left.key, address: "" }, Lane::Control, &7u8).unwrap();
+    right.endpoint.send_message(Target { address: "", ..left.get_target() }, Lane::Control, &7u8).unwrap();
     assert_eq!(left.receive_message().await, [7]);
 }
 
@@ -157,12 +157,12 @@ async fn a_control_message_overtakes_a_bulk_message() {
 async fn each_invalid_connection_gets_its_own_error() {
     let node = TestNode::start(1).await;
     let send = async |identity, key| {
-        let target = Target { key, address: &node.address };
+        let target = Target { peer: PeerId { lab: LAB, key }, address: &node.address };
         Endpoint::new_client(identity).send_request(target, Lane::Control, &0u8).await.unwrap_err()
     };
-    let outsider = Identity::new(&[2; 32], POOL_ID, b"outsider".to_vec());
+    let outsider = Identity::new(&[2; 32], POOL_ID, [6; 16]);
     assert!(matches!(send(outsider, node.key).await, NetError::Rejected(Rejection::NotMember(_))));
-    let other_pool = Identity::new(&[2; 32], [2; 32], CREDENTIAL.to_vec());
+    let other_pool = Identity::new(&[2; 32], [2; 32], LAB);
     assert_eq!(send(other_pool, node.key).await, NetError::Rejected(Rejection::WrongPool));
     assert!(matches!(send(create_identity(2), [3; 32]).await, NetError::WrongKey { .. }));
     assert_eq!(
@@ -238,7 +238,8 @@ async fn an_idle_link_closes_without_a_link_down_event() {
 async fn an_accepted_connection_replaces_a_stalled_dial() {
     let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
     let stalled_listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
-    let target = Target { key: right.key, address: &stalled_listener.local_addr().unwrap().to_string() };
+    let target =
+        Target { address: &stalled_listener.local_addr().unwrap().to_string(), ..right.get_target() };
     left.endpoint.send_message(target, Lane::Control, &1u8).unwrap();
     let response = left.endpoint.send_request(target, Lane::Control, &2u8);
     right.endpoint.send_message(left.get_target(), Lane::Control, &3u8).unwrap();
@@ -265,4 +266,21 @@ async fn a_busy_thread_accepts_its_whole_backlog_in_one_round() {
         tokio::task::yield_now().await;
     }
     assert!(metrics.num_alive_tasks() > sockets.len());
+}
+
+#[tokio::test]
+async fn a_key_listed_by_another_lab_neither_delays_nor_reaches_its_holder() {
+    let mut node = TestNode::start(1).await;
+    let (client, alias) = (Endpoint::new_client(create_identity(2)), PeerId { lab: [6; 16], key: node.key });
+    let stalled_listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = &stalled_listener.local_addr().unwrap().to_string();
+    let _stalled = client.send_request(Target { peer: alias, address }, Lane::Control, &1u8);
+    let response = client.send_request(node.get_target(), Lane::Control, &2u8);
+    tokio::select! {
+        (payload, _) = node.receive_request() => assert_eq!(payload, [2]),
+        result = response => panic!("the request shared the stalled dial: {result:?}"),
+    }
+
+    let result = client.send_request(Target { peer: alias, ..node.get_target() }, Lane::Bulk, &3u8).await;
+    assert!(matches!(result, Err(NetError::Violation(Rejection::NotMember(_)))), "{result:?}");
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use jesper_net::{Endpoint, Lane, NetError, Responder, Target};
+use jesper_net::{Endpoint, Lane, NetError, PeerId, Responder, Target};
 use jesper_protocol::{Core, Output, PeerMessage};
 use jesper_types::wire::{Request, Response};
-use jesper_types::{LabId, NodeId, Principal, PublicKey, Timestamp, get_system_time};
+use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
 use crate::batching::{BatchPacer, MAX_ROUND_INTERVAL, ROUNDS_PER_COMMIT, Totals, read_cpu_wait};
@@ -42,8 +42,6 @@ pub struct Driver<I> {
     /// The unanswered requests by token, with their labs and arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (Responder, LabId, Timestamp)>,
     next_token: u64,
-    /// The lab and address of each peer that was sent a message. The transport names a peer by its key alone.
-    peers: foldhash::HashMap<PublicKey, (LabId, String)>,
     /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
@@ -75,7 +73,6 @@ impl<I: Interceptor> Driver<I> {
             cpu_monitor: CpuMonitor::new(Instant::now()),
             responders: foldhash::HashMap::default(),
             next_token: 0,
-            peers: foldhash::HashMap::default(),
             failed_sends: Vec::new(),
             stopping_since: None,
         })
@@ -146,9 +143,6 @@ impl<I: Interceptor> Driver<I> {
             self.membership_generation = membership.generation();
             self.authenticator.set_membership(membership.clone());
             self.services.set_membership(membership.clone());
-            for (&key, (lab, address)) in &mut self.peers {
-                *address = membership.get_node_address(&NodeId { lab: *lab, key }).unwrap_or_default().into();
-            }
         }
         let flushed_at = get_system_time();
         while let Some(output) = self.core.poll_output() {
@@ -172,11 +166,7 @@ impl<I: Interceptor> Driver<I> {
             Event::Request { principal, request, responder, .. } => {
                 self.handle_request(now, principal, request, responder)
             }
-            Event::LinkDown(key) => {
-                if let Some(&(lab, _)) = self.peers.get(&key) {
-                    self.core.handle_link_down(now, NodeId { lab, key });
-                }
-            }
+            Event::LinkDown(node) => self.core.handle_link_down(now, node),
             Event::WriteFinished(result) => self.core.ledger_mut().finish_write_batch(result)?,
             Event::Tiers(tiers) => self.core.set_tiers(tiers),
             Event::EncodeMetrics(reply) => {
@@ -213,16 +203,13 @@ impl<I: Interceptor> Driver<I> {
 
     fn send_message(&mut self, node: NodeId, message: PeerMessage) {
         let Some(message) = self.interceptor.intercept_outgoing_message(node, message) else { return };
-        let find_peer =
-            || (node.lab, self.core.membership().get_node_address(&node).unwrap_or_default().into());
-        let peer = self.peers.entry(node.key).or_insert_with(find_peer);
-        // A lab can list another lab's key as a node of its own.
-        if peer.0 != node.lab {
-            *peer = find_peer();
-        }
-        let address = &peer.1;
+        let address = self.core.membership().get_node_address(&node).unwrap_or_default();
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        match self.endpoint.send_message(Target { key: node.key.0, address }, lane, &message) {
+        match self.endpoint.send_message(
+            Target { peer: PeerId { lab: node.lab.0, key: node.key.0 }, address },
+            lane,
+            &message,
+        ) {
             Ok(()) => return,
             Err(error @ NetError::PayloadTooLarge { .. }) => {
                 tracing::error!(?node, %error, "cannot send a message")

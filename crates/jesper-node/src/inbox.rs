@@ -9,14 +9,14 @@ use jesper_net::Responder;
 use jesper_protocol::PeerMessage;
 use jesper_store::WriteResult;
 use jesper_types::wire::Request;
-use jesper_types::{LabId, NodeId, Principal, PublicKey};
+use jesper_types::{LabId, NodeId, Principal};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 pub enum Event {
     Message { from: NodeId, message: PeerMessage, byte_count: usize },
     Request { principal: Principal, request: Request, responder: Responder, byte_count: usize },
-    LinkDown(PublicKey),
+    LinkDown(NodeId),
     WriteFinished(WriteResult),
     Tiers(BTreeMap<LabId, usize>),
     EncodeMetrics(oneshot::Sender<String>),

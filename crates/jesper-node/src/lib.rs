@@ -82,11 +82,7 @@ impl Node {
         let inbox = Arc::new(Inbox::default());
         let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
         let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
-        let identity = Identity::new(
-            config.secret_key.seed(),
-            core.membership().pool_id().0,
-            config.lab.to_credential(),
-        );
+        let identity = Identity::new(config.secret_key.seed(), core.membership().pool_id().0, config.lab.0);
         let endpoint = Endpoint::new_node(identity, Arc::new(authenticator.clone()));
 
         let runtime = tokio::runtime::Builder::new_current_thread()

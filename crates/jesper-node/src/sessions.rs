@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use jesper_net::{Handler, KeyBytes, Lane, NetError, Rejection, Responder, Session};
-use jesper_types::{Membership, Principal, PublicKey, decode};
+use jesper_net::{Handler, Lane, NetError, PeerId, Rejection, Responder, Session};
+use jesper_types::{LabId, Membership, NodeId, Principal, PublicKey, decode};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -31,16 +31,17 @@ impl Authenticator {
 }
 
 impl Handler for Authenticator {
-    fn authorize(&self, key: &KeyBytes, credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
+    fn authorize(&self, peer: &PeerId) -> Result<Box<dyn Session>, Rejection> {
         let membership = self.membership.subscribe();
-        let principal = authenticate_key(&membership.borrow(), PublicKey(*key), credential)?;
+        let principal = authenticate_key(&membership.borrow(), LabId(peer.lab), PublicKey(peer.key))?;
         let (inbox, services) = (self.inbox.clone(), self.services.clone());
         Ok(Box::new(MemberSession { principal, membership, inbox, services, is_service_lane: false }))
     }
 
-    fn handle_link_down(&self, key: &KeyBytes, error: &NetError) {
-        tracing::debug!(key = ?PublicKey(*key), %error, "link down");
-        self.inbox.push_event(Event::LinkDown(PublicKey(*key)));
+    fn handle_link_down(&self, peer: &PeerId, error: &NetError) {
+        let node = NodeId { lab: LabId(peer.lab), key: PublicKey(peer.key) };
+        tracing::debug!(?node, %error, "link down");
+        self.inbox.push_event(Event::LinkDown(node));
     }
 }
 
@@ -56,9 +57,11 @@ struct MemberSession {
 impl MemberSession {
     fn decode_authenticated<T: BorshDeserialize>(&mut self, payload: &[u8]) -> Result<T, Rejection> {
         if self.membership.has_changed().unwrap_or(false) {
-            let credential = self.principal.lab().to_credential();
-            self.principal =
-                authenticate_key(&self.membership.borrow_and_update(), self.principal.key(), &credential)?;
+            self.principal = authenticate_key(
+                &self.membership.borrow_and_update(),
+                self.principal.lab(),
+                self.principal.key(),
+            )?;
         }
         decode(payload).map_err(|error| Rejection::Malformed(error.to_string()))
     }
@@ -95,10 +98,6 @@ impl Session for MemberSession {
     }
 }
 
-fn authenticate_key(
-    membership: &Membership,
-    key: PublicKey,
-    credential: &[u8],
-) -> Result<Principal, Rejection> {
-    membership.authenticate(&key, credential).map_err(|error| Rejection::NotMember(error.to_string()))
+fn authenticate_key(membership: &Membership, lab: LabId, key: PublicKey) -> Result<Principal, Rejection> {
+    membership.authenticate(lab, key).map_err(|error| Rejection::NotMember(error.to_string()))
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use jesper_net::{Endpoint, Identity, Lane, NetError, PendingResponse, Rejection, Target};
+use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, PendingResponse, Rejection, Target};
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, SecretKey, Timestamp, Verifier,
     decode, get_system_time,
@@ -58,7 +58,7 @@ impl RecordClient {
 
 impl NetEnvironment {
     pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
-        let identity = Identity::new(key.seed(), membership.pool_id().0, lab.to_credential());
+        let identity = Identity::new(key.seed(), membership.pool_id().0, lab.0);
         Self { endpoint: Endpoint::new_client(identity) }
     }
 
@@ -84,7 +84,8 @@ impl Environment for NetEnvironment {
     }
 
     fn send_request(&self, membership: &Membership, node: NodeId, request: Request) -> NetReply {
-        let target = membership.get_node_address(&node).map(|address| Target { key: node.key.0, address });
+        let peer = PeerId { lab: node.lab.0, key: node.key.0 };
+        let target = membership.get_node_address(&node).map(|address| Target { peer, address });
         NetReply(target.map(|target| self.endpoint.send_request(target, select_lane(&request), &request)))
     }
 

@@ -1,7 +1,7 @@
 //! A node rejects each kind of invalid connection with its own error, and keeps serving.
 
 use jesper_client::RecordClient;
-use jesper_net::{Endpoint, Identity, Lane, NetError, Rejection, Target};
+use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, Rejection, Target};
 use jesper_protocol::PeerMessage;
 use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{SecretKey, decode};
@@ -15,12 +15,15 @@ async fn rejects_non_members_other_pools_peer_messages_of_users_and_oversized_fr
     let pool = TestPool::start(1).await;
     let (client, node, member) = (pool.connect_client(0), pool.get_node(0), pool.load_node_config(1));
     let membership = client.get_membership();
-    let target = Target { key: node.id.key.0, address: membership.get_node_address(&node.id).unwrap() };
+    let target = Target {
+        peer: PeerId { lab: node.id.lab.0, key: node.id.key.0 },
+        address: membership.get_node_address(&node.id).unwrap(),
+    };
 
     let outsider = RecordClient::new((*membership).clone(), client.lab(), &SecretKey::generate());
     assert_error_contains(outsider.get_node_status(node.id).await, "is not in the node list");
 
-    let other_pool = Identity::new(member.secret_key.seed(), [9; 32], member.lab.to_credential());
+    let other_pool = Identity::new(member.secret_key.seed(), [9; 32], member.lab.0);
     let response =
         Endpoint::new_client(other_pool.clone()).send_request(target, Lane::Control, &Request::Status).await;
     assert_eq!(response, Err(NetError::Rejected(Rejection::WrongPool)));
@@ -49,7 +52,10 @@ async fn service_lane_carries_only_service_calls() {
     let (node, member) = (pool.get_node(0), pool.load_node_config(1));
     let client = RecordClient::new(member.load_membership().unwrap(), member.lab, &member.secret_key);
     let (membership, endpoint) = (client.get_membership(), client.environment().endpoint());
-    let target = Target { key: node.id.key.0, address: membership.get_node_address(&node.id).unwrap() };
+    let target = Target {
+        peer: PeerId { lab: node.id.lab.0, key: node.id.key.0 },
+        address: membership.get_node_address(&node.id).unwrap(),
+    };
 
     assert_error_contains(
         client.call_service(node.id, "jobs", vec![0xff; 1 << 20]).await,

@@ -71,8 +71,6 @@ pub struct Scope {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AccessError {
-    #[error("the connection's credential is not a lab id")]
-    InvalidCredential,
     #[error("lab {0} is not a member of the pool")]
     NotMember(String),
     #[error("key {key:?} is not in the node list of lab {lab}: it is revoked, retired or not yet published")]
@@ -102,13 +100,6 @@ impl Principal {
     }
 }
 
-impl LabId {
-    /// Returns the credential that this lab's nodes and users present when they connect.
-    pub fn to_credential(self) -> Vec<u8> {
-        self.0.to_vec()
-    }
-}
-
 impl Scope {
     pub fn new_unrestricted() -> Self {
         Self { permissions: Permission::VARIANTS.iter().copied().collect(), namespaces: None }
@@ -116,15 +107,11 @@ impl Scope {
 }
 
 impl Membership {
-    /// Identifies the holder of `key`, which presented `credential` from [`LabId::to_credential`].
-    pub fn authenticate(&self, key: &PublicKey, credential: &[u8]) -> Result<Principal, AccessError> {
-        let lab = LabId(credential.try_into().map_err(|_| AccessError::InvalidCredential)?);
-        let node = NodeId { lab, key: *key };
-        let principal = if self.is_known_node(&node) {
-            Principal::Node(node)
-        } else {
-            Principal::User { lab, key: *key }
-        };
+    /// Identifies the holder of `key`, which claims to belong to `lab`.
+    pub fn authenticate(&self, lab: LabId, key: PublicKey) -> Result<Principal, AccessError> {
+        let node = NodeId { lab, key };
+        let principal =
+            if self.is_known_node(&node) { Principal::Node(node) } else { Principal::User { lab, key } };
         self.find_restrictions(&principal).map(|_| principal)
     }
 

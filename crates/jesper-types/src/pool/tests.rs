@@ -146,7 +146,7 @@ fn replaced_root_key_can_neither_sign_lists_nor_rotate_again() {
     assert_eq!(pool.membership.apply_update(&competing_rotation, &verifier), Err(expected));
     let stale = pool.labs[0].update_list(&pool.config.id, |list| list.version = 1000);
     assert_eq!(pool.membership.apply_update(&stale, &verifier), Ok(false));
-    assert!(pool.membership.authenticate(&old_key.public_key(), &pool.labs[0].id.to_credential()).is_err());
+    assert!(pool.membership.authenticate(pool.labs[0].id, old_key.public_key()).is_err());
 }
 
 #[test]
@@ -184,8 +184,8 @@ fn scope_limits_namespaces_and_operations_until_revocation_ends_both() {
     let restriction = pool.labs[0].update_list(&pool.config.id, |list| list.users[0].scope = scope);
     pool.membership.apply_update(&restriction, &verifier).unwrap();
     let (user, lab_id) = (pool.labs[0].get_user(), pool.labs[0].id);
-    assert_eq!(pool.membership.authenticate(&user.key(), &lab_id.to_credential()), Ok(user));
-    assert!(pool.membership.authenticate(&user.key(), &pool.labs[1].id.to_credential()).is_err());
+    assert_eq!(pool.membership.authenticate(lab_id, user.key()), Ok(user));
+    assert!(pool.membership.authenticate(pool.labs[1].id, user.key()).is_err());
 
     let put = Operation::Put { value: "value".into(), metadata: Vec::new() };
     let writes = [

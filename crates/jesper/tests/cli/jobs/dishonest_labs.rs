@@ -12,7 +12,9 @@ use jesper_jobs::{
     protocol::{Lease, LeaseReply, LeaseState, ServiceRequest, call_node},
     run_attempt,
 };
-use jesper_net::{Endpoint, Handler, Identity, NetError, Rejection, Responder, Session, bind_listener};
+use jesper_net::{
+    Endpoint, Handler, Identity, NetError, PeerId, Rejection, Responder, Session, bind_listener,
+};
 use jesper_types::{
     LabId, NodeId, PoolId, SecretKey, WorkReceipt, WorkResult, decode, encode,
     wire::{Refusal, Request, Response},
@@ -171,7 +173,7 @@ fn replace_with_garbage_worker(
     };
     let _runtime = pool.runtime.enter();
     let endpoint = Endpoint::new_node(
-        Identity::new(config.secret_key.seed(), worker.pool.0, config.lab.to_credential()),
+        Identity::new(config.secret_key.seed(), worker.pool.0, config.lab.0),
         Arc::new(worker),
     );
     tokio::spawn(endpoint.accept_connections(bind_listener(config.listen_address).unwrap()));
@@ -203,11 +205,11 @@ impl GarbageWorker {
 }
 
 impl Handler for GarbageWorker {
-    fn authorize(&self, _key: &[u8; 32], _credential: &[u8]) -> Result<Box<dyn Session>, Rejection> {
+    fn authorize(&self, _peer: &PeerId) -> Result<Box<dyn Session>, Rejection> {
         Ok(Box::new(self.clone()))
     }
 
-    fn handle_link_down(&self, _key: &[u8; 32], _error: &NetError) {}
+    fn handle_link_down(&self, _peer: &PeerId, _error: &NetError) {}
 }
 
 impl Session for GarbageWorker {
