@@ -92,7 +92,7 @@ class Machine:
 
     def start_bench(self) -> subprocess.Popen[bytes]:
         arguments = self.arguments
-        phases = [phase for phase in self.phases if phase.step in BENCH_STEPS]
+        phases = [phase for phase in self.phases if phase.step in BENCH_STEPS] + self.list_outages()
         plan_path = arguments.directory / "plan"
         plan_path.write_text("\n".join(" ".join([*map(str, phase[:3]), *phase.options]) for phase in phases))
         options = {
@@ -106,6 +106,17 @@ class Machine:
         return subprocess.Popen(
             ["jesper-bench", "phases", plan_path, *(f"--{name}={value}" for name, value in options.items())]
         )
+
+    def list_outages(self) -> list[Phase]:
+        """Returns phases that tell `jesper-bench` which nodes are down, from each kill to the next restart."""
+        nodes = self.run_dev_command("status")
+        faults = [phase for phase in self.phases if phase.step in {"kill", "kill-labs", "restart"}]
+        outages = []
+        for kill, restart in zip(faults[::2], faults[1::2], strict=True):
+            names = ",".join(node["node"] for node in nodes if is_killed(node, kill))
+            options = ["peak", f"--down={names}", f"--duration={restart.start_seconds - kill.start_seconds}s"]
+            outages.append(Phase(f"{kill.name}-outage", kill.start_seconds, "outage", options))
+        return outages
 
     def run_step(self, phase: Phase) -> None:
         if phase.step == "restart" and any(node["pid"] is None for node in self.nodes):

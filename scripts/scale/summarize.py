@@ -54,7 +54,7 @@ def print_report(parts: list[Json]) -> None:
         f"{len(parts)} parts, {seconds:.0f} s, {report['shard_count']} shards, {saved_megabytes:.0f} MB saved at"
         f" {saved_megabytes / seconds:.0f} MB/s, {report['tasks']['accepted']} tasks accepted"
     )
-    for name, distribution in (report["operations"] | report["evidence"]).items():
+    for name, distribution in (report["operations"] | report["outage"] | report["evidence"]).items():
         latencies = "/".join(str(distribution[f"{key}_us"] // 1000) for key in ["p50", "p99", "p999", "max"])
         print(f"  {name}: p50/p99/p99.9/max {latencies} ms, {distribution['counts']}")
     if owners := {int(owner): distribution["p99_us"] for owner, distribution in report["owners"].items()}:

@@ -139,13 +139,16 @@ fn overlapping_runs_report_no_violation_and_their_joint_history_is_complete() {
 fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     let directory = TempDir::new().unwrap();
     let _pool = start_pool(&directory);
-    let plan = "load 0 preload uniform --preload 60\n\na 2 run peak --rate 50 --duration 1s\n";
+    let plan = "load 0 preload uniform --preload 60\n\na 2 run peak --rate 50 --duration 1s\n\
+        down 1 outage peak --down lab-00.n00 --duration 3s\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let command = format!("phases plan --dir pool --output reports --start-at {start_at}");
     assert!(run_bench(&directory, &command).status.success());
     assert_eq!(run_for_json(&directory, "merge reports/load.json")["operations"]["put"]["counts"]["ok"], 60);
-    assert!(run_for_json(&directory, "merge reports/a.json")["saved_value_bytes"].as_u64() > Some(0));
+    let report = run_for_json(&directory, "merge reports/a.json");
+    assert!(report["saved_value_bytes"].as_u64() > Some(0));
+    assert!(report["outage"]["put with quorum"]["counts"]["ok"].as_u64() > Some(0));
     fs::write(directory.path().join("plan"), format!("{plan}b 1 walk peak")).unwrap();
-    assert_fails_with(&directory, &command, "line 4 of the plan is invalid");
+    assert_fails_with(&directory, &command, "line 5 of the plan is invalid");
 }

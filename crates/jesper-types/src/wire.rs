@@ -174,13 +174,15 @@ pub struct Record {
 }
 
 /// A member's vote in a read quorum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Freshness {
     /// The vote counts only if this matches the descriptor's replica or the head's signer.
     pub incarnation: u64,
     /// The counter of the last accepted commit that changed the range. A seal changes every key.
     pub counter: Counter,
     pub promised_term: Term,
+    /// A hint that the member's machine has little spare CPU time.
+    pub is_busy: bool,
 }
 
 /// Why a node did not serve a request. Of the refusals of a write, only `OutcomeUnknown` allows

@@ -3,7 +3,7 @@
 //! These values only order and time requests. Concurrent updates may overwrite each other.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use jesper_types::{REPLICA_COUNT, Timestamp};
 
@@ -31,6 +31,8 @@ pub(super) struct NodeHealth {
     measured_at: AtomicU64,
     /// Reads avoid the node while this is above 0. Only its replies lower it, never the passage of time.
     failure_count: AtomicU64,
+    /// As in the node's last vote.
+    is_busy: AtomicBool,
     /// The time of the last request or failure.
     used_at: AtomicU64,
     /// The time of the last reply to a write or a probe, for any shard.
@@ -68,10 +70,11 @@ pub(super) fn order_replicas(
             // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
             latency = CHUNK_TRANSFER_US + if latency == 0 { max_latency } else { latency };
         }
-        (failure_count, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
+        let is_busy = costs[index].1 > 0 && replicas[index].is_busy.load(Relaxed);
+        (failure_count, is_busy, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
     });
     ranks.sort_unstable();
-    ranks.map(|(_, _, index)| index)
+    ranks.map(|(.., index)| index)
 }
 
 impl NodeHealth {
@@ -110,6 +113,10 @@ impl NodeHealth {
         };
         self.base_round_trip.store(base.max(1), Relaxed);
         latency - base
+    }
+
+    pub fn set_busy(&self, is_busy: bool) {
+        self.is_busy.store(is_busy, Relaxed);
     }
 
     pub fn record_request(&self, now: Timestamp) {

@@ -42,7 +42,7 @@ mod tests {
 
     fn create_vote(sequence: u64, promised_term: u64) -> Option<Freshness> {
         let promised_term = create_counter(promised_term, 0).term;
-        Some(Freshness { incarnation: 0, counter: create_counter(1, sequence), promised_term })
+        Some(Freshness { counter: create_counter(1, sequence), promised_term, ..Freshness::default() })
     }
 
     #[test]

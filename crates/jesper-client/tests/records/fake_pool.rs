@@ -280,6 +280,7 @@ impl FakeShard {
     fn create_vote(&self, range: &KeyRange, promised_term: Term) -> Freshness {
         let links = self.chains.values().flatten().filter(|link| range.contains(link.header.key.as_bytes()));
         Freshness {
+            is_busy: false,
             incarnation: 0,
             counter: links.map(|link| link.header.counter.commit).max().unwrap_or_default(),
             promised_term,

@@ -294,6 +294,27 @@ fn change_scan_returns_each_change_once_across_a_split() {
 }
 
 #[test]
+fn busy_replica_is_left_out_of_the_quorum() {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    let mut request_counts = [0; REPLICA_COUNT];
+    for _ in 0..20 {
+        let value = read_value(&client, "a", ReadOptions::default(), |node, request| {
+            let (index, mut response) = (pool.get_member_index(node), pool.respond(request));
+            request_counts[index] += 1;
+            match &mut response {
+                Response::Freshness(vote) => vote.is_busy = index == 0,
+                Response::Page(page) => page.freshness.as_mut().unwrap().is_busy = index == 0,
+                _ => {}
+            }
+            response
+        });
+        assert_eq!(value.unwrap().as_deref(), Some("a"));
+    }
+    assert_eq!(request_counts[0], 1);
+}
+
+#[test]
 fn prefetched_page_is_cut_at_the_limit() {
     let mut pool = FakePool::new();
     pool.split("b");

@@ -14,6 +14,8 @@ const MAX_WAITING_READS: usize = 8192;
 /// After this long without the writer's certificate, replicas try to certify the head among themselves.
 const CERTIFICATE_TIMEOUT: u64 = 300 * MILLISECOND;
 const READ_TIMEOUT: u64 = SECOND;
+/// From this CPU utilization on, a replica asks clients to prefer the other four.
+const SATURATED_CPU_PERCENT: u8 = 80;
 const MAX_HISTORY_CURSORS: usize = 64;
 
 pub(super) struct WaitingRead {
@@ -82,7 +84,12 @@ impl LocalShard {
                 },
             ),
         };
-        Ok(Freshness { incarnation: context.me.incarnation, counter, promised_term: self.vote.term() })
+        Ok(Freshness {
+            incarnation: context.me.incarnation,
+            counter,
+            promised_term: self.vote.term(),
+            is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
+        })
     }
 
     pub fn handle_read(

@@ -5,7 +5,7 @@
 //! follow from that rule. A vote stays valid for the whole read, so a hot key cannot starve it.
 
 use jesper_types::{
-    Counter, Member, Query, REPLICA_COUNT, Term,
+    Counter, Member, Query, REPLICA_COUNT,
     wire::{Freshness, ReadRequest, Request},
 };
 
@@ -32,11 +32,9 @@ impl<E: Environment> Fetch<'_, E> {
 
     /// Returns the required counter if every expected reply reports no change.
     fn predict_required_counter(&self) -> Option<Counter> {
-        let no_change =
-            Freshness { incarnation: 0, counter: Counter::default(), promised_term: Term::default() };
         self.compute_required_counter(|index| {
             let is_expected = || self.list_expected_calls().any(|purpose| purpose.voter_index == index);
-            self.voters[index].vote.or_else(|| is_expected().then_some(no_change))
+            self.voters[index].vote.or_else(|| is_expected().then(Freshness::default))
         })
     }
 

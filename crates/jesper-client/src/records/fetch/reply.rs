@@ -38,6 +38,7 @@ impl<E: Environment> Fetch<'_, E> {
             _ => return Err(Violation::UnexpectedResponse.into()),
         };
         self.record_latency(call);
+        vote.inspect(|vote| self.get_health(voter_index).set_busy(vote.is_busy));
         vote.map_or(Ok(()), |vote| self.voters[voter_index].record_vote(vote))
     }
 
