@@ -105,18 +105,26 @@ class DevPool:
             process.wait()
 
     def start_liar(self, node: str, *lies: str) -> Path:
-        self.kill_nodes(node)
-        log_path = self.start_extra_process("jesper-bench", "lie", "--dir", self.get_node_directory(node), *lies)
-        self.wait_for_five_copies()
-        return log_path
+        return self.start_liars([node], *lies)[0]
 
-    def kill_fork_holders(self, log_paths: Sequence[Path]) -> list[str]:
+    def start_liars(self, nodes: Sequence[str], *lies: str) -> list[Path]:
+        self.kill_nodes(*nodes)
+        directories = map(self.get_node_directory, nodes)
+        log_paths = [self.start_extra_process("jesper-bench", "lie", "--dir", path, *lies) for path in directories]
+        self.wait_for_five_copies()
+        return log_paths
+
+    def start_forking_labs(self, labs: Sequence[int]) -> list[Path]:
+        """Replaces all nodes of `labs`, because a busy writer can delegate its shard to any of them."""
+        return self.start_liars([node for node in self.get_process_ids() if parse_lab(node) in labs], "forked-heads")
+
+    def kill_fork_holders(self, log_paths: Sequence[Path], fork_count: int) -> list[str]:
         """Kills the replica that each `forked-heads` liar names, as soon as it has rejected the forked head."""
         process_ids, pending, killed = self.get_process_ids(), set(log_paths), []
         deadline = time.monotonic() + FORK_TIMEOUT_SECONDS
-        while pending:
+        while len(log_paths) - len(pending) < fork_count:
             if time.monotonic() > deadline:
-                raise TimeoutError(f"no fork within {FORK_TIMEOUT_SECONDS} s in {pending}")
+                raise TimeoutError(f"fewer than {fork_count} forks within {FORK_TIMEOUT_SECONDS} s")
             for path in list(pending):
                 if match := re.search(r'"holder":"([^"]+)"', path.read_text()):
                     pending.remove(path)

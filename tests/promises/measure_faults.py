@@ -124,12 +124,12 @@ def measure_writer_forks(arguments: argparse.Namespace) -> None:
     """Running writers give one replica a second head that it cannot replay. That replica is then killed at once."""
     with run_pool(LARGE_POOL_LAB_COUNT, split_record_count=2000) as pool:
         labs = range(LARGE_POOL_LAB_COUNT - FORKS_PER_CASE, LARGE_POOL_LAB_COUNT)
-        log_paths = [pool.start_liar(pool.locate_shard(lab)["writer"], "forked-heads") for lab in labs]
+        log_paths = pool.start_forking_labs(labs)
         trace = generate_load(pool, arguments.rate, WINDOW_SECONDS)
         for index, lab in enumerate(labs):
             trace += create_writer_fork(lab, compute_fork_time_us(index + 1))
         with run_in_background(pool, trace):
-            killed = pool.kill_fork_holders(log_paths)
+            killed = pool.kill_fork_holders(log_paths, len(labs))
         pool.start_nodes(*killed)
         print_fork_result(pool, f"from the writer, {len(killed)} holders killed", labs)
         resume_forked_shards(pool.directory)
@@ -207,7 +207,9 @@ def print_fork_result(pool: DevPool, case: str, labs: Sequence[int]) -> None:
     forks = [fork for fork in pool.history if fork["op"] == "equivocate" and fork["lab"] in labs]
     caught = [fork for fork in forks if fork.get("evidence", {}).get("all_labs_us")]
     delays = {
-        f"max_{name}_ms": max(((fork["evidence"][f"{name}_us"] - fork["started_us"]) // 1000 for fork in caught), default=None)
+        f"max_{name}_ms": max(
+            ((fork["evidence"][f"{name}_us"] - fork["started_us"]) // 1000 for fork in caught), default=None
+        )
         for name in ("first_node", "all_labs")
     }
     print_result(case=case, missed=[fork for fork in forks if fork not in caught], **delays)

@@ -173,10 +173,10 @@ def test_forks_are_caught_during_splits_and_an_outage(start_pool):
 
 def test_fork_by_the_writer_is_caught_although_its_only_holder_is_killed(start_pool):
     pool = start_pool()
-    log_path = pool.start_liar(pool.locate_shard()["writer"], "forked-heads")
+    log_paths = pool.start_forking_labs([0])
     pool.run_load()
     with ThreadPoolExecutor() as executor:
-        killing = executor.submit(pool.kill_fork_holders, [log_path])
+        killing = executor.submit(pool.kill_fork_holders, log_paths, 1)
         pool.run_trace(create_writer_fork(0, 1_000_000))
         (holder,) = killing.result()
     pool.start_nodes(holder)

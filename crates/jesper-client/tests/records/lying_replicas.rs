@@ -154,6 +154,24 @@ fn forged_redirect_is_rejected() {
 }
 
 #[test]
+fn one_replica_cannot_stop_reads_with_a_fork_of_an_unreached_term() {
+    let mut pool = FakePool::for_lab(0);
+    pool.put("a", "saved");
+    let mut copies = [pool.clone(), pool.clone()];
+    for (copy, value) in copies.iter_mut().zip(["left", "right"]) {
+        copy.start_term();
+        copy.put("a", value);
+    }
+    let refusal = Response::Refused(Refusal::Forked(create_fork_evidence(copies.each_ref())));
+    for liar_index in 0..REPLICA_COUNT {
+        let value = read_value(&create_client(&pool), "a", ReadOptions::default(), |node, request| {
+            if pool.get_member_index(node) == liar_index { refusal.clone() } else { pool.respond(request) }
+        });
+        assert_eq!(value.unwrap().unwrap(), "saved");
+    }
+}
+
+#[test]
 fn fork_evidence_counts_only_for_its_own_shard_and_term() {
     let create_fork = |lab_index| {
         let mut copies = [FakePool::for_lab(lab_index), FakePool::for_lab(lab_index)];

@@ -132,12 +132,15 @@ impl<E: Environment> Fetch<'_, E> {
     }
 
     /// Returns the evidence that overrides a quorum's acceptance of the page. If an honest voter has left the
-    /// forked term, the page and the evidence can both be from a replica that lags a resumption.
+    /// forked term, the page and the evidence can both be from a replica that lags a resumption. If none has reached
+    /// that term, the fork does not stop this shard.
     pub(super) fn find_overriding_fork(&self) -> Option<&Evidence> {
         self.find_active_fork().filter(|evidence| {
             let votes = self.voters.iter().filter_map(|voter| voter.vote);
             let fork_term = evidence.as_fork().map(|fork| fork.term());
-            votes.filter(|vote| Some(vote.promised_term) > fork_term).count() < CREDIBLE_REFUSAL_COUNT
+            votes.clone().filter(|vote| Some(vote.promised_term) >= fork_term).count()
+                >= CREDIBLE_REFUSAL_COUNT
+                && votes.filter(|vote| Some(vote.promised_term) > fork_term).count() < CREDIBLE_REFUSAL_COUNT
         })
     }
 
