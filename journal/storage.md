@@ -153,3 +153,53 @@ help only key sets as small as the benchmark's. Neither was built.
 
 etcd's range rate depends on its build and its garbage collector: 4,600–6,900 a second with conda-forge's 3.4.16, 10,900
 with Debian's 3.4.23, and 13,800 with that and `GOGC=800` (quiet, one run each). `compare etcd` now sets `GOGC`.
+
+## Disk use with one update per commit
+
+Such a load took 1.73 bytes per value byte, against a target of 1.5. Of about 750 extra bytes per 1 KiB value, the commit's
+event had 345, the record 220, the checkpoint 95 and the head log 64. Compacting under load reaches 1.44, but writes every
+byte twice. Shorter entries save space and writes together:
+
+| Change | Bytes saved per update (calculated) |
+|---|---|
+| A commit of puts omits its term, signer, sequence and log root, which the log determines | about 150 |
+| A commit of one put omits its batch root, which replay computes from the record | 32 |
+| Records use LEB128 and relative positions, despite a new field | about 50 |
+| Head blocks omit their three lowest inner levels | 28 |
+
+Together, measured: 1.73 to 1.47 for the store alone, and 1.68 to 1.43 on the replicas of a real pool (48 shards, 2,000
+updates a second for 15 s). The price is replay time: the worst restart took 4.5 and 6.1 s on a machine with a load average
+near 60, against 3.8 s earlier. Shards so slow that each commit logs its own certificate add about 370 bytes per commit
+(calculated); a node with many of them still exceeds 1.5 until its log is quiet.
+
+## CPU per small commit
+
+A sync is three system calls: the write, `fdatasync` and the marker. In a profile of `uniform` at 6,000 updates a second
+(120 nodes, shared machine), the log's thread had 15% of the samples of nodes and clients, and the store's code on the main
+thread 3.6%. Both are flat: the largest symbol is the virtual disk's doorbell, a tenth of the log's thread.
+
+`experiments/sync-cost`, five variants at the same time with 24 processes each, which cancels the machine's noise. CPU per
+sync, ranges of three runs:
+
+| Way to write | 2.5 KB every 8 ms | 25 KB every 25 ms |
+|---|---|---|
+| **Zeros ahead** (small batches) | 134–145 µs | 178–187 µs |
+| **`fallocate` ahead** (large batches) | 149–150 µs | 190–196 µs |
+| The same without the marker | 142–148 µs | 184–188 µs |
+| `O_DIRECT` and `O_DSYNC`: one system call | 118–133 µs | 137–147 µs |
+| The same in a recycled file | 114–118 µs | 119–131 µs |
+
+Nearly all of it is the kernel's write and flush requests. Deferring the marker would save 0.5% of an update's CPU, and direct
+I/O 1.5% to 4% before the cost of a read cache of our own. Neither was adopted. Syncing on the main thread would save two
+wake-ups, but a slow disk would then stop reads and pings; it was not built. Only fewer syncs help, which the rounds of a busy node provide.
+
+## Damage or a torn write
+
+A synced batch whose marker a power loss dropped, and which then has two bad bits, passed for a torn write. A second sync
+for the marker would double the latency. A new incarnation after every torn write would force seals after each power loss
+of the pool. A torn write leaves whole sectors unwritten, though, and those read as zeros. An invalid entry without one now
+causes a new incarnation. The data stays, so a wrong verdict loses nothing.
+
+The first version also accepted an entry that merely ends in zeros, as after a partial write. A test showed that a flip can
+clear the last byte, and promises end in zeros anyway. Without that rule, the simulated disk had to end a write that finds it
+full at a sector boundary, as a real file system does. A review approved that narrower fault.

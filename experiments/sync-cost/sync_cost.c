@@ -14,7 +14,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MARKER_BYTES = 21, PAGE_BYTES = 4096, PREWRITE_BYTES = 512 << 10, MAX_BATCH_BYTES = 8 << 20 };
+enum { MARKER_BYTES = 25, PAGE_BYTES = 4096, PREWRITE_BYTES = 512 << 10, MAX_BATCH_BYTES = 8 << 20 };
 enum { PREALLOCATION_BYTES = 8 << 20, RING_BYTES = 1 << 20 };
 
 struct variant {
@@ -40,6 +40,7 @@ static const struct variant VARIANTS[] = {
     {"append", .writes_marker = 1},
     {"append-no-marker", .writes_marker = 0},
     {"fallocate", .is_preallocated = 1, .writes_marker = 1},
+    {"fallocate-no-marker", .is_preallocated = 1},
     {"recycled", .is_recycled = 1, .writes_marker = 1},
     {"direct-fallocate", .open_flags = O_DIRECT | O_DSYNC, .is_preallocated = 1},
     {"direct-recycled", .open_flags = O_DIRECT | O_DSYNC, .is_recycled = 1},
@@ -115,7 +116,7 @@ static void measure_variant(struct variant variant) {
     while (wait(0) > 0) {}
     double seconds = (get_microseconds(CLOCK_MONOTONIC) - start_us) / 1e6, count = totals->sync_count;
     struct disk_counters after = read_disk_counters();
-    printf("%-17s %6.0f syncs/s %5.0f MB/s; per sync: %5.0f us CPU %6.0f us wall %4.2f writes %4.2f flushes %5.2f x bytes\n",
+    printf("%-19s %6.0f syncs/s %5.0f MB/s; per sync: %5.0f us CPU %6.0f us wall %4.2f writes %4.2f flushes %5.2f x bytes\n",
            variant.name, count / seconds, count * batch_bytes / seconds / 1e6, totals->cpu_us / count,
            totals->wall_us / count, (after.write_count - before.write_count) / count,
            (after.flush_count - before.flush_count) / count,

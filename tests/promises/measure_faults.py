@@ -173,13 +173,13 @@ def measure_full_disk(arguments: argparse.Namespace) -> None:
         raise SystemExit(f"TMPDIR must be on a file system of at most {MAX_FILLED_BYTES} bytes")
     with run_pool(8) as pool:
         filler = pool.directory / "filler"
-        with run_in_background(pool, generate_load(pool, arguments.rate, 15)):
+        with run_in_background(pool, generate_load(pool, arguments.rate, arguments.full_seconds + 2)):
             with filler.open("wb", buffering=0) as file, suppress(OSError):
                 while True:
                     file.write(bytes(1 << 20))
-            time.sleep(13)
+            time.sleep(arguments.full_seconds)
             filler.unlink()
-        for name in ("put", "get"):
+        for name in sorted({row["op"] for row in pool.history}):
             errors = [row["error"] for row in pool.history if row["op"] == name and row["status"] == "refused"]
             print_result(op=name, refused_count=len(errors), naming_full_disk=sum("full" in error for error in errors))
 
@@ -288,6 +288,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000, help="updates per second; reads add half as many")
     parser.add_argument("--records", type=int, default=200_000, help="records preloaded for failover and repair")
     parser.add_argument("--shard-records", type=int, default=10**9, help="split_record_count for failover")
+    parser.add_argument("--full-seconds", type=int, default=13, help="how long full-disk keeps the file system full")
     arguments = parser.parse_args()
     cases[arguments.case](arguments)
 

@@ -50,6 +50,12 @@ impl Exports {
         self.0.values().map(|transfer| transfer.pinned_bytes).max().unwrap_or(0)
     }
 
+    pub fn cancel_pinning_transfers(&mut self, context: &mut Context, max_pinned_bytes: u64) {
+        for (_, transfer) in self.0.extract_if(.., |_, transfer| transfer.pinned_bytes > max_pinned_bytes) {
+            context.ledger.end_export(transfer.export);
+        }
+    }
+
     pub fn cancel_all(&mut self, context: &mut Context) {
         std::mem::take(&mut self.0)
             .into_values()

@@ -1,7 +1,7 @@
 //! Slows down repeated moves of a slot to one lab. Every node that routes to a shard keeps its whole lineage, and
 //! both a replica's lab and the owner can find new reasons for a move: an incarnation, or the lab's other node.
 //!
-//! The delay follows from the lineage, so all members agree on it and a restart does not reset it.
+//! The delay follows from the lineage, so all members agree on it. Each counts it from when it opened the shard.
 
 use jesper_types::LabId;
 

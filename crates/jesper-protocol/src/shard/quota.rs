@@ -32,14 +32,15 @@ impl LocalShard {
     /// Measures what each other lab occupies on this node.
     pub fn measure_owner_loads(context: &mut Context, gossip: &Gossip, mut shards: Vec<&mut Self>) {
         shards.retain(|local| !local.is_owner(context));
-        let mut loads = BTreeMap::<_, u64>::new();
-        for local in &shards {
-            let load = loads.entry(local.descriptor().owner).or_default();
-            *load = load.saturating_add(local.measure_load(context));
-        }
-        context.set_owner_loads(loads);
+        context.set_owner_loads(sum_loads(context, &shards));
         shards.retain(|local| context.owner_loads.is_past_limit(&local.descriptor().owner));
-        shards.into_iter().for_each(|local| local.catch_up.clear_buffer());
+        // An honest owner does not control these parts of its load, so they must not block its writes.
+        for local in &mut shards {
+            local.settle_tail(context);
+            local.catch_up.clear_buffer();
+            local.exports.cancel_pinning_transfers(context, get_in_flight_bytes(context));
+        }
+        context.set_owner_loads(sum_loads(context, &shards));
         let mut excess_growth = std::mem::take(&mut context.excess_growth);
         excess_growth.retain(|owner, _| gossip.get_usage(owner) >= context.get_quota(owner));
         context.excess_growth = excess_growth;
@@ -94,11 +95,12 @@ impl LocalShard {
         if has_space && !is_over_quota {
             return Ok(0);
         }
-        let max_growth = context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR;
         match self.measure_growth(context, mutations).map_err(CommitError::from)? {
             0 => Ok(0),
             _ if !has_space => Err(Rejection::DiskFull),
-            _ if context.excess_growth.get(&owner) > Some(&max_growth) => Err(Rejection::OverQuota),
+            _ if context.excess_growth.get(&owner) > Some(&get_in_flight_bytes(context)) => {
+                Err(Rejection::OverQuota)
+            }
             growth => Ok(growth),
         }
     }
@@ -171,4 +173,17 @@ impl LocalShard {
             + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes) as u64;
         disk_bytes + self.exports.get_pinned_bytes() + memory_bytes * MEMORY_WEIGHT
     }
+}
+
+fn sum_loads(context: &Context, shards: &[&mut LocalShard]) -> BTreeMap<LabId, u64> {
+    let mut loads = BTreeMap::<_, u64>::new();
+    for local in shards {
+        let load = loads.entry(local.descriptor().owner).or_default();
+        *load = load.saturating_add(local.measure_load(context));
+    }
+    loads
+}
+
+fn get_in_flight_bytes(context: &Context) -> u64 {
+    context.membership.limits().split_byte_count / IN_FLIGHT_DIVISOR
 }

@@ -81,6 +81,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     quotas::exceed_quota_with_tombstones after set_small_quota,
     quotas::exceed_quota_with_upload_markers after set_small_quota,
     quotas::hide_size_with_invalid_certificates after set_small_quota,
+    quotas::fill_memory_without_splitting after set_small_quota,
     quotas::send_empty_commit,
     quotas::send_too_many_mutations,
     quotas::certify_only_oldest_commits,

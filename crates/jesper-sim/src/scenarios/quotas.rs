@@ -61,6 +61,22 @@ pub fn hide_size_with_invalid_certificates(simulation: &mut Simulation, roles: R
     })
 }
 
+/// The quota admits about 4,000 short tombstones, but one node has memory for 1,200 keys of this owner.
+pub fn fill_memory_without_splitting(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let mut key_count = 0;
+    require_refusal(simulation, roles, |simulation, writer| {
+        simulation.run_for(SECOND / 2)?;
+        let mut mutations = create_write(simulation, "data", &Operation::Delete, 64).mutations().to_vec();
+        for mutation in &mut mutations {
+            key_count += 1;
+            mutation.key = create_key(key_count);
+        }
+        writer.append_certified(simulation, CommitBody::Write(mutations))
+    })?;
+    ensure!((1000..2000).contains(&key_count), Robustness, "a replica refused key {key_count}");
+    Ok(())
+}
+
 /// No key's charge would cover it.
 pub fn send_empty_commit(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     require_invalid_key_count(simulation, roles, 0)
@@ -137,32 +153,35 @@ pub fn start_terms_without_end(simulation: &mut Simulation, roles: Roles) -> Che
 /// A transfer keeps purged values on the source's disk, where no quota counts them.
 pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let put = Operation::Put { value: vec![0; 400_000].into(), metadata: Vec::new() };
-    let mut page_index = 0;
-    require_refusal(simulation, roles, |simulation, writer| {
-        let message = if page_index == 0 {
-            let body = create_write(simulation, "data", &Operation::Delete, 450);
-            writer.append_certified(simulation, body)?;
-            simulation.run_for(11 * SECOND)?;
-            ShardMessage::Fetch(FetchRequest {
-                id: 0,
-                settled_length: 0,
-                last_entry: None,
-                with_values: false,
-            })
-        } else {
-            ShardMessage::FetchMore { id: 0, page_index: page_index / 4 }
-        };
+    let mut writer = LyingWriter::new(simulation, roles);
+    let body = create_write(simulation, "data", &Operation::Delete, 100);
+    let template = body.mutations()[0].clone();
+    writer.append_certified(simulation, body)?;
+    simulation.run_for(11 * SECOND)?;
+    let request = FetchRequest { id: 0, settled_length: 0, last_entry: None, with_values: false };
+    writer.owner.send_message(simulation, roles.replicas[0], ShardMessage::Fetch(request));
+    let mut max_disk_bytes = 0;
+    for round in 0..80 {
+        let message = ShardMessage::FetchMore { id: 0, page_index: round / 8 };
         writer.owner.send_message(simulation, roles.replicas[0], message);
-        page_index += 1;
-        let template = create_write(simulation, "data", &put, 1).mutations()[0].clone();
         let mutations = [put.clone(), Operation::Purge].map(|operation| Mutation {
             key: create_key(1),
             operation,
             ..template.clone()
         });
         let is_accepted = writer.append_certified(simulation, CommitBody::Write(mutations.into()))?;
-        simulation.run_for(3 * SECOND).map(|()| is_accepted)
-    })
+        ensure!(is_accepted, Convergence, "a slow transfer blocks the owner's writes");
+        simulation.run_for(SECOND)?;
+        let ledger = simulation.get_core(roles.replicas[0]).expect("the replica runs").ledger();
+        max_disk_bytes = max_disk_bytes.max(ledger.disk_bytes());
+    }
+    // The owner's limit is 20 MB, and it has written 32 MB.
+    ensure!(
+        (5_000_000..25_000_000).contains(&max_disk_bytes),
+        Robustness,
+        "a replica used {max_disk_bytes} bytes"
+    );
+    Ok(())
 }
 
 /// An honest lab far above its quota, as after the loss of a tier, can free everything and then write again.
