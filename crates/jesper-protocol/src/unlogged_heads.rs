@@ -148,3 +148,49 @@ pub(crate) fn compute_head_key(head: &Head) -> HeadKey {
 fn get_metadata_key((_, hash): &HeadKey) -> Vec<u8> {
     [METADATA_PREFIX, hash].concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use jesper_store::{MemoryDisk, StoreConfig};
+
+    use super::*;
+
+    #[test]
+    fn full_share_refuses_only_heads_without_a_receipt_and_evicts_only_old_ones() {
+        let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
+        let (node, key) = (pool.labs[0].get_node(0), &pool.labs[0].node_keys[0]);
+        let ledger = Ledger::format(Arc::new(MemoryDisk::new(1)), StoreConfig::default(), 0).unwrap();
+        let mut context =
+            Context::new(node, key.clone(), Arc::new(pool.membership.clone()), ledger, [0; 32], 0);
+        let head = Head {
+            shard: ShardId([0; 32]),
+            counter: Counter::default(),
+            kind: HeadKind::Write,
+            signer: context.me,
+            timestamp: 0,
+            tree_root: [0; 32],
+            batch_root: [0; 32],
+            log_root: [0; 32],
+        };
+        let mut head = key.sign(&pool.config.id, head);
+        let mut count_kept = |context: &mut Context, source, head_count| {
+            let keep_next = |_: &usize| {
+                head.payload.counter.sequence += 1;
+                context.keep_head(&head, source)
+            };
+            (0..head_count).filter(keep_next).count()
+        };
+        let (writer, excess_count) = (HeadSource::Direct(node.lab), MAX_HEADS_PER_SHARE + 5);
+        assert_eq!(count_kept(&mut context, writer, excess_count), MAX_HEADS_PER_SHARE);
+        assert!(!context.unlogged_heads.is_log_share_full(node.lab, 0));
+        assert_eq!(count_kept(&mut context, HeadSource::Log, excess_count), excess_count);
+        assert!(context.unlogged_heads.is_log_share_full(node.lab, 0));
+
+        context.now = MIN_RETENTION;
+        assert!(!context.unlogged_heads.is_log_share_full(node.lab, context.now));
+        assert_eq!([writer, HeadSource::Log].map(|source| count_kept(&mut context, source, 1)), [1, 1]);
+        assert_eq!(UnloggedHeads::load(&context.ledger, 0).iter().count(), 2 * MAX_HEADS_PER_SHARE);
+    }
+}

@@ -1,10 +1,13 @@
 //! Scenarios in which three or more replicas are destroyed, so that a shard needs a forced seal.
 
+use jesper_protocol::{PeerMessage, ShardMessage};
+
 use super::{Roles, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     faults::Fault,
     liar::carries_commits,
+    network::{Endpoint, Payload},
     scheduler::SECOND,
     simulation::Simulation,
 };
@@ -14,6 +17,17 @@ pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, repli
     simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);
     simulation.require_put()?;
     simulation.retire_nodes(&replicas[2..])?;
+    simulation.require_forced_seal()
+}
+
+/// One lab answers pings, but no request for a witness.
+pub fn withhold_witness(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        packet.source == Endpoint::Node(replicas[0])
+            && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Witness(_))))
+    }));
+    simulation.retire_nodes(&replicas[2..])?;
+    simulation.require_put()?;
     simulation.require_forced_seal()
 }
 

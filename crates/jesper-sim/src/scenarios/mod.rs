@@ -108,6 +108,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     overload::delay_probes_on_busy_machine,
     overload::recover_with_delayed_input,
     losses::retire_three_replicas,
+    losses::withhold_witness,
     losses::retire_four_replicas,
     losses::replace_all_replicas_with_owner_offline,
     losses::destroy_every_copy,
