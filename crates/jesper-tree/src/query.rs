@@ -76,6 +76,11 @@ impl KeyRange {
 }
 
 impl Query {
+    /// Returns a number of live leaves past which no page extends, unless the query is for changes or for one leaf.
+    pub fn get_live_limit(&self) -> Option<u32> {
+        (self.changed_since.is_none() && self.limit > 1).then_some(self.limit)
+    }
+
     /// Selects the leaf of `key`, also if it is a tombstone.
     pub fn point(key: impl AsRef<[u8]>) -> Self {
         Self { range: KeyRange::point(key), changed_since: None, include_deleted: true, limit: 1 }

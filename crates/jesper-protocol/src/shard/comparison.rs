@@ -88,13 +88,13 @@ impl LocalShard {
 
     /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
     pub fn is_surplus(&self, context: &Context) -> bool {
-        let base_counter = self.shard.base().map(|base| base.counter);
         !self.is_member_node(&context.me.node)
             && context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE)
-            && self.descriptor().replicas.iter().all(|replica| {
-                self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter)
-                    && !context.is_down(&replica.node)
-            })
+            && self
+                .descriptor()
+                .replicas
+                .iter()
+                .all(|replica| self.has_reported_base(replica) && !context.is_down(&replica.node))
     }
 
     pub(super) fn send_report(&self, context: &mut Context, to: NodeId) {
@@ -219,6 +219,14 @@ impl LocalShard {
             })
         };
         let mut peers = self.list_peers(context);
+        // A replaced replica never agrees with the later commits. It only waits until its copy is surplus.
+        if !self.is_member_node(&context.me.node) && !self.is_following(context) {
+            let replicas = self.descriptor().replicas.iter();
+            peers = replicas
+                .filter(|replica| !self.has_reported_base(replica))
+                .map(|replica| replica.node)
+                .collect();
+        }
         peers.retain(|node| {
             let has_converged = agrees(node) && certified_counter == last_counter && self.has_base(context);
             !context.is_down(node) && !has_converged
@@ -267,6 +275,11 @@ impl LocalShard {
     /// Returns whether this node of the owner must find out if another one has resumed after a fork.
     fn awaits_resumption(&self, context: &Context) -> bool {
         self.is_owner(context) && self.find_stopping_fork(context).is_some()
+    }
+
+    fn has_reported_base(&self, replica: &Member) -> bool {
+        let base_counter = self.shard.base().map(|base| base.counter);
+        self.get_report(replica).is_some_and(|report| report.get_certified_counter() >= base_counter)
     }
 
     /// Returns whether this node keeps its copy up to date.

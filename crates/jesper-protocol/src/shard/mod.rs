@@ -10,6 +10,7 @@ mod failover;
 mod forced_seal;
 mod forks;
 mod full_disk;
+mod handover;
 mod leadership;
 mod move_backoff;
 mod pacing;
@@ -136,7 +137,7 @@ impl LocalShard {
             }
             ShardMessage::Report(report) => self.handle_report(context, gossip, from, report),
             ShardMessage::Prepare { term, incarnation } if is_from_owner => {
-                self.handle_prepare(context, Member { node: from, incarnation }, term);
+                self.handle_or_defer_prepare(context, Member { node: from, incarnation }, term);
             }
             ShardMessage::Promise(promise) => self.handle_promise(context, gossip, *promise),
             ShardMessage::Fetch(request) => self.handle_fetch(context, from, request),
@@ -161,6 +162,7 @@ impl LocalShard {
     pub fn advance(&mut self, context: &mut Context) {
         self.finish_recovery(context);
         self.start_fetch(context);
+        self.advance_handover(context);
         self.route_writes(context);
         self.serve_waiting_reads(context);
         self.advance_exports(context);

@@ -5,7 +5,7 @@
 
 use jesper_types::Timestamp;
 
-use crate::{MILLISECOND, context::Context};
+use crate::{MILLISECOND, SECOND, context::Context};
 
 /// On an idle machine, the interval is the one nearest to this that allows [`COMMITS_IN_FLIGHT`].
 const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
@@ -17,19 +17,36 @@ const REFERENCE_CPU_PERCENT: f64 = 65.0;
 const DOUBLING_CPU_PERCENT: f64 = 7.0;
 /// This many writes outweigh a commit's fixed costs, so they do not wait for the node's other shards.
 const EFFICIENT_QUEUE_LENGTH: usize = 32;
+/// A shard whose every commit takes this long has distant replicas, and does not wait for the node's other shards.
+const DISTANT_LATENCY: u64 = 60 * MILLISECOND;
+
+/// The time from a commit to its certificate.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CertificationLatency {
+    pub mean: u64,
+    minimum: Option<u64>,
+}
+
+impl CertificationLatency {
+    pub fn record_sample(&mut self, latency: u64) {
+        self.mean = (3 * self.mean + latency.min(SECOND)) / 4;
+        self.minimum = Some(self.minimum.map_or(latency, |minimum| minimum.min(latency)));
+    }
+}
 
 /// Returns when to commit `queue_length` writes. `pending_since` is the start of the shard's last commit if that is
-/// still in flight, and `latency` is the time from a commit to its certificate.
+/// still in flight.
 pub(super) fn compute_commit_deadline(
     context: &Context,
     pending_since: Option<Timestamp>,
-    latency: u64,
+    latency: CertificationLatency,
     queue_length: usize,
 ) -> Timestamp {
-    let node_interval = if queue_length < EFFICIENT_QUEUE_LENGTH { context.commit_interval } else { 0 };
+    let is_aligned = queue_length < EFFICIENT_QUEUE_LENGTH && latency.minimum < Some(DISTANT_LATENCY);
+    let node_interval = if is_aligned { context.commit_interval } else { 0 };
     // The shard joins the nearest of the node's commits, not the next one.
-    let shard_interval =
-        compute_commit_interval(latency, context.cpu_percent, queue_length).saturating_sub(node_interval / 2);
+    let shard_interval = compute_commit_interval(latency.mean, context.cpu_percent, queue_length)
+        .saturating_sub(node_interval / 2);
     let pauses =
         [pending_since.map(|start| (start, shard_interval)), Some((context.committed_at, node_interval))];
     let pauses =

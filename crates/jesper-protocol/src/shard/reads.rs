@@ -110,11 +110,9 @@ impl LocalShard {
             return Err(Refusal::CatchingUp);
         }
         // A forked shard has no vote, so current reads fail, but saved data remains provable.
-        let freshness = match request.query {
-            Query { ref range, changed_since: None, limit: limit @ 2.., .. } => {
-                self.get_page_freshness(context, range, limit).ok()
-            }
-            Query { ref range, .. } => self.get_freshness(context, range).ok(),
+        let freshness = match request.query.get_live_limit() {
+            Some(limit) => self.get_page_freshness(context, &request.query.range, limit).ok(),
+            None => self.get_freshness(context, &request.query.range).ok(),
         };
         let read = WaitingRead { token, request, freshness, received_at: context.now };
         let certified_counter = self.get_certified_counter(context);

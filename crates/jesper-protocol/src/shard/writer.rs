@@ -7,7 +7,11 @@ use jesper_store::{AppliedBatch, CommitError, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
-    LocalShard, pacing::compute_commit_deadline, reconfiguration::Reconfiguration, retries::RecentRequests,
+    LocalShard,
+    handover::DeferredPrepare,
+    pacing::{CertificationLatency, compute_commit_deadline},
+    reconfiguration::Reconfiguration,
+    retries::RecentRequests,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -27,12 +31,13 @@ pub(super) struct Writer {
     pub reconfiguration: Reconfiguration,
     /// Updates since this writer started.
     pub update_count: u64,
+    pub latency: CertificationLatency,
+    pub deferred_prepare: Option<DeferredPrepare>,
     pipeline: VecDeque<PendingCommit>,
     /// A certificate that no message has carried yet, with the time at which it formed.
     unsent_certificate: Option<(CertificateNotice, Timestamp)>,
     /// Per replica, the sequence up to which its waiting reads need certificates at once.
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
-    latency: u64,
     retransmitted_at: Timestamp,
 }
 
@@ -69,6 +74,10 @@ impl Writer {
     /// Returns the number of receipts that the next certificate needs. A forced seal needs fewer than four.
     pub fn get_required_count(&self) -> usize {
         self.pipeline.front().map_or(QUORUM_SIZE, |pending| pending.required_count)
+    }
+
+    pub fn has_commits_in_flight(&self) -> bool {
+        !self.pipeline.is_empty()
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
@@ -111,7 +120,8 @@ impl LocalShard {
             pipeline: VecDeque::new(),
             unsent_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
-            latency: 0,
+            latency: CertificationLatency::default(),
+            deferred_prepare: None,
             retransmitted_at: context.now,
         }));
     }
@@ -128,8 +138,11 @@ impl LocalShard {
                 .is_some_and(|writer| writer.pipeline.iter().any(|pending| !pending.tokens.is_empty()))
     }
 
-    /// Returns when the queued writes may be committed, unless they wait for a certificate.
+    /// Returns when the queued writes may be committed, unless they wait for a certificate, or when a handover ends.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
+        if let Some(prepare) = &self.writer.as_ref()?.deferred_prepare {
+            return Some(prepare.get_deadline());
+        }
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
         if self.queue.has_full_commit() {
             return Some(context.now);
@@ -301,6 +314,7 @@ impl LocalShard {
             writer.pipeline.len() < MAX_PIPELINE_LENGTH
                 && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>()
                     < MAX_PIPELINE_BYTES
+                && writer.deferred_prepare.is_none()
                 && !self.is_sealed(context)
         })
     }
@@ -360,8 +374,7 @@ impl LocalShard {
         writer.update_count += update_count;
         context.counters.saved_updates += update_count;
         if let Some(last) = completed.last() {
-            writer.latency =
-                (3 * writer.latency + context.now.saturating_sub(last.signed_at).min(SECOND)) / 4;
+            writer.latency.record_sample(context.now.saturating_sub(last.signed_at));
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
             context.pending_write_bytes -= byte_count;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{KeyRange, Shard, status::ShardRole, wire::Request};
+use jesper_types::{KeyRange, Shard, Term, status::ShardRole, wire::Request};
 
 use super::Roles;
 use crate::{
@@ -124,6 +124,38 @@ pub fn hand_over_under_load(simulation: &mut Simulation, Roles { writers, .. }: 
         }
         simulation.run_for(SECOND)?;
     }
+    simulation.finish_run()
+}
+
+/// A write that is in flight when the `Prepare` arrives is still saved by the old writer.
+pub fn finish_commit_before_promise(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.config.network_latency = 40 * MILLISECOND;
+    (0..10).try_for_each(|_| simulation.require_put().map(drop))?;
+    simulation.config.network_latency = 5 * MILLISECOND;
+    simulation.run_for(2 * SECOND)?;
+    let get_status = |simulation: &Simulation| simulation.get_core(writers[0]).expect("it runs").get_status();
+    let initial = get_status(simulation).counters;
+    let (owner, action) = (simulation.pool.labs[0].id, simulation.create_put_action(create_key(0)));
+    let call_index = simulation.start_call(0, owner, action)?;
+    simulation.wait_until(MILLISECOND, SECOND, |simulation| {
+        Ok((get_status(simulation).counters.signed_commits == initial.signed_commits).then_some("no commit"))
+    })?;
+    let shard = simulation.merge_directories()?.find_shard(&owner, &[]).expect("lab 0 has a shard").id;
+    let prepare = ShardMessage::Prepare { term: Term { number: 9, nonce: 0 }, incarnation: 0 };
+    let (now, candidate) = (simulation.scheduler.now, simulation.nodes[writers[1]].id);
+    let core = &mut simulation.nodes[writers[0]].process.as_mut().expect("it runs").core;
+    core.handle_message(now, candidate, PeerMessage::Shard(shard, prepare));
+    simulation.wait_for_call(call_index)?;
+    let counters = get_status(simulation).counters;
+    ensure!(
+        counters.refused_requests == initial.refused_requests
+            && count_shards(simulation, writers[0], ShardRole::Writer) == 0,
+        Robustness,
+        "the writer refused the write in flight, or did not promise after it"
+    );
     simulation.finish_run()
 }
 

@@ -102,6 +102,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     balancing::request_moves_repeatedly,
     balancing::drain_backlog_of_hot_key,
     balancing::hand_over_under_load,
+    balancing::finish_commit_before_promise,
     balancing::move_replicas_to_new_node,
     transfers::drain_replica_under_load,
     transfers::delay_large_commits,

@@ -5,7 +5,7 @@
 //! follow from that rule. A vote stays valid for the whole read, so a hot key cannot starve it.
 
 use jesper_types::{
-    Counter, Member, Query, REPLICA_COUNT,
+    Counter, Member, REPLICA_COUNT,
     wire::{Freshness, ReadRequest, Request},
 };
 
@@ -82,11 +82,9 @@ impl<E: Environment> Fetch<'_, E> {
 
     pub(super) fn request_vote(&mut self, voter_index: usize, state: CallState) {
         let (shard, range) = (self.exchange.route.shard.id, self.request.query.range.clone());
-        let request = match *self.request.query {
+        let request = match self.request.query.get_live_limit() {
             _ if self.request.ignores_fork => Request::SavedFreshness { shard, range },
-            Query { changed_since: None, limit: limit @ 2.., .. } => {
-                Request::PageFreshness { shard, range, limit }
-            }
+            Some(limit) => Request::PageFreshness { shard, range, limit },
             _ => Request::Freshness { shard, range },
         };
         self.send_request(request, Purpose { voter_index, min_counter: None, state });
