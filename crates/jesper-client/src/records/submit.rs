@@ -14,7 +14,7 @@ use super::{
     circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     view::Route,
-    window::WaitError,
+    window::{Permit, WaitError},
 };
 use crate::{Answer, Answers, Error, Result, Violation};
 
@@ -60,6 +60,8 @@ pub(super) struct Submission<'a, E: Environment> {
     resend_at: Timestamp,
     redirect_count: u32,
     outage: Option<OutageGuard>,
+    /// Released before a response is verified, because that can need a read with a permit of its own.
+    pool_permit: Option<Permit<'a>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,13 +110,16 @@ impl<'a, E: Environment> Submission<'a, E> {
             resend_at: 0,
             redirect_count: 0,
             outage: None,
+            pool_permit: None,
         }
     }
 
     /// Returns the saved write, or `None` if it must be routed again.
     pub async fn run(mut self) -> Result<Option<SavedWrite>> {
         let Exchange { client, route, deadline, .. } = self.exchange;
-        let find_outage = || route.write_breaker.find_outage(client.timeout());
+        // A full disk still accepts deletes and purges.
+        let has_value = self.get_value_size() > 0;
+        let find_outage = || route.write_breaker.find_outage(client.timeout()).filter(|_| has_value);
         let is_cancelled = |_| client.view().is_sealed(&route.shard.id) || find_outage().is_some();
         let shard_permit = match find_outage() {
             None => route.write_window.acquire_permit(client.environment(), deadline, is_cancelled).await,
@@ -126,8 +131,8 @@ impl<'a, E: Environment> Submission<'a, E> {
             Err(WaitError::Shed) => return Err(self.create_error_with(Answer::Backlogged)),
             Err(WaitError::Deadline) => return Err(self.create_error()),
         };
-        let _pool_permit =
-            client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?;
+        self.pool_permit =
+            Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
         let (started_at, in_flight_count) =
             (client.environment().get_time(), route.write_window.count_in_flight());
         self.exchange.now = started_at;
@@ -263,6 +268,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         response: Response,
     ) -> Result<Result<SavedWrite, Answer>> {
         let Exchange { client, route, deadline, now, .. } = self.exchange;
+        self.pool_permit = None;
         let saved = match response {
             Response::Saved(saved) => saved,
             Response::AlreadyApplied { .. } | Response::Conflict { .. } => {

@@ -142,6 +142,8 @@ fn a_lasting_outage_refuses_new_writes_at_once_until_a_retry_succeeds() {
     assert_eq!(load.run_steps(8, usize::MAX, refuse).refused_at_once, 0);
     load.run_steps(4, usize::MAX, refuse);
     assert_eq!(load.run_steps(10, usize::MAX, refuse).refused_at_once, 10 * WRITES_PER_STEP);
+    let delete = load.client.write(create_key("b"), jesper_types::Operation::Delete, WriteOptions::default());
+    assert!(futures::FutureExt::now_or_never(delete).is_none(), "a delete is still sent");
     assert!(load.run_steps(6, usize::MAX, |request| pool.respond(request)).saved >= 8 * WRITES_PER_STEP);
     assert_eq!(load.run_steps(2, usize::MAX, |request| pool.respond(request)).refused_at_once, 0);
 }

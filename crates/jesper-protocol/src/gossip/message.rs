@@ -40,6 +40,8 @@ pub enum GossipMessage {
     UsageRequest(u64),
     /// Retained bytes per owner. It is accepted only within a lab, the unit of trust.
     Usage(Vec<(LabId, u64)>),
+    /// To a directory node of the sender's lab: the sizes of shards that the sender's process has not reported before.
+    FirstSizes(Vec<Arc<ShardSize>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -29,7 +29,7 @@ pub use self::message::{Checksums, GossipMessage, ShardSize};
 use self::message::{send_batches, send_message};
 use self::overlay::{Group, Overlay};
 use self::sizes::SizeTable;
-use self::usage::SizeReports;
+use self::usage::{SizeReports, TableRefill};
 use crate::context::Context;
 
 const ROUND_INTERVAL_US: u64 = 1_000_000;
@@ -61,6 +61,7 @@ pub(crate) struct Gossip {
     /// Sizes of shards that this node does not know yet, with the round in which they arrived.
     early_sizes: Vec<(usize, Arc<ShardSize>)>,
     reports: SizeReports,
+    refill: TableRefill,
     usage: BTreeMap<LabId, u64>,
 }
 
@@ -118,6 +119,7 @@ impl Gossip {
             DirectoryRequest(shards) => self.answer_directory_request(context, from, &shards),
             Successions(successions) => self.handle_successions(context, from, successions),
             Sizes(sizes) => self.handle_sizes(context, sizes),
+            FirstSizes(sizes) => self.handle_first_sizes(context, from, sizes),
             UsageRequest(checksum) => self.answer_usage_request(context, from, checksum),
             Usage(totals) => self.handle_usage(context, from, totals),
         }
@@ -193,6 +195,7 @@ impl Gossip {
             send_message(context, from, GossipMessage::EvidenceRequest(self.evidence.list_ids()));
         }
         if local.directory != remote.directory {
+            self.refill.record_mismatch(self.round);
             self.repair_directory(context, from);
         }
     }

@@ -55,6 +55,10 @@ impl SizeTable {
         self.entries.get(shard).map(|entry| entry.size.head.head.counter)
     }
 
+    pub fn get_byte_count(&self, shard: &ShardId) -> Option<u64> {
+        self.entries.get(shard).map(|entry| entry.byte_count)
+    }
+
     pub fn find_newer_size(&self, shard: &ShardId, counter: Option<Counter>) -> Option<Arc<ShardSize>> {
         self.entries.get(shard).filter(|_| self.get_counter(shard) > counter).map(|entry| entry.size.clone())
     }

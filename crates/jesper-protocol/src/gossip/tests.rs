@@ -263,6 +263,33 @@ fn usage_counts_only_the_newest_certified_sizes_of_current_shards() {
 }
 
 #[test]
+fn a_first_report_spreads_only_if_the_size_is_unknown_or_has_changed_much() {
+    let mut network = Network::new(&[2; 6]);
+    let descriptor = network.get_first_descriptor();
+    for (sequence, byte_count, expected) in [(1, 1000, 1000), (2, 2000, 1000), (3, 1 << 40, 1 << 40)] {
+        let size = network.create_size(&descriptor, sequence, byte_count);
+        network.inject_message(GossipMessage::FirstSizes(vec![size.into()]));
+        network.run_for(4 * SECOND);
+        assert_eq!(network.count_nodes(|gossip, _| gossip.get_usage(&descriptor.owner) == expected), 12);
+    }
+}
+
+#[test]
+fn a_restarted_directory_node_does_not_forward_the_sizes_that_it_copies() {
+    let mut network = Network::new(&[2; 6]);
+    let (descriptor, node) = (network.get_first_descriptor(), network.pool.labs[0].get_node(0));
+    let size = Arc::new(network.create_size(&descriptor, 1, 1000));
+    network.run_for(3 * SECOND);
+    for expected_count in [1, 0] {
+        network.inject_message(GossipMessage::Sizes(vec![size.clone()]));
+        let (gossip, context) = network.nodes.remove(&node).unwrap();
+        assert_eq!(gossip.changed_sizes.len(), expected_count);
+        assert_eq!(gossip.get_usage(&descriptor.owner), 1000);
+        network.start_node(node, context.ledger);
+    }
+}
+
+#[test]
 fn idle_node_sends_at_most_three_messages_a_second_at_any_pool_size() {
     for node_counts in [[2; 6].as_slice(), &[10; 12]] {
         let mut network = Network::new(node_counts);

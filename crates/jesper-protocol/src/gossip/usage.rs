@@ -3,9 +3,10 @@
 //! A shard's members send its certified size to a directory node of their own lab. Directory nodes flood sizes
 //! among themselves, and the other nodes poll their own lab's directory nodes for the totals.
 //!
-//! A change is sent at once if it exceeds the shard's share of 1/64 of the base quota, so an owner's total lags
-//! by at most that much plus a few seconds of writes. Smaller changes are sent at a rate that is fixed for the
+//! A change is sent at once if it exceeds the shard's share of 1/128 of the base quota, so an owner's total lags
+//! by at most twice that plus a few seconds of writes. Smaller changes are sent at a rate that is fixed for the
 //! whole pool, so a directory node's load depends on neither the update rate nor the pool's size.
+//! A restarted node or a new member does not know the last reported size, so its directory node makes that comparison.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,9 +19,11 @@ use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
 
-const QUOTA_PRECISION_DIVISOR: u64 = 64;
+const QUOTA_PRECISION_DIVISOR: u64 = 128;
 /// The number of small size changes that all nodes of a pool together report per round.
 const POOL_SMALL_REPORTS_PER_ROUND: usize = 4;
+const REFILL_ROUNDS_PER_MISMATCH: usize = 3;
+const MAX_REFILL_ROUNDS: usize = 10;
 const USAGE_POLL_ROUNDS: usize = 2;
 /// The most sizes that wait for their shard's succession.
 const MAX_EARLY_SIZES: usize = 1024;
@@ -35,6 +38,15 @@ pub(super) struct SizeReports {
     credit: usize,
     /// Sent at the next tick.
     outgoing: Vec<Arc<ShardSize>>,
+    /// Sent at the next tick too. The directory node may drop them, so they are also in `queue`.
+    first_sizes: Vec<Arc<ShardSize>>,
+}
+
+/// After its start, a directory node copies its neighbours' sizes, until their checksums stop differing.
+#[derive(Default)]
+pub(super) struct TableRefill {
+    last_round: usize,
+    is_finished: bool,
 }
 
 impl Gossip {
@@ -51,21 +63,21 @@ impl Gossip {
         let (proof, _) = context.ledger.prove(&shard.id, counter.sequence, &build_size_query());
         let size = Arc::new(ShardSize { shard: shard.id, head: head.clone(), proof });
         let Ok(byte_count) = size.verify_byte_count(&shard.get_tree_root(&head.head)) else { return };
-        let (owner, base_quota) = (shard.descriptor.owner, context.membership.get_storage_quota(0));
-        let precision =
-            base_quota / QUOTA_PRECISION_DIVISOR / context.directory.count_shards(&owner).max(1) as u64;
-        let may_be_over_quota = self.get_usage(&owner) >= base_quota;
+        let tolerance = self.compute_size_tolerance(context, &shard.descriptor.owner);
         let state = self.reports.shards.entry(shard.id).or_default();
-        let is_urgent = match state.reported_bytes {
-            Some(reported) => {
-                byte_count.abs_diff(reported) > precision || (may_be_over_quota && byte_count < reported)
-            }
-            None => byte_count > 0 || shard.descriptor.origin.is_some(),
-        };
-        if is_urgent || has_new_term {
+        let is_first =
+            state.reported_bytes.is_none() && (byte_count > 0 || shard.descriptor.origin.is_some());
+        if has_new_term
+            || state.reported_bytes.is_some_and(|reported| !tolerance.permits_change(reported, byte_count))
+        {
             (state.reported_bytes, state.unreported) = (Some(byte_count), None);
-            self.reports.outgoing.push(size);
-        } else if state.reported_bytes.unwrap_or(0) == byte_count {
+            return self.reports.outgoing.push(size);
+        }
+        if is_first {
+            state.reported_bytes = Some(byte_count);
+            self.reports.first_sizes.push(size.clone());
+        }
+        if state.reported_bytes.unwrap_or(0) == byte_count && !is_first {
             state.unreported = None;
         } else if state.unreported.replace((byte_count, size)).is_none()
             && !self.reports.queue.contains(&shard.id)
@@ -79,15 +91,30 @@ impl Gossip {
             return;
         }
         self.sizes.verify_signatures(context, &sizes);
+        let mut has_new_totals = false;
         for size in sizes {
+            // The neighbours already hold what refills the table.
+            let may_be_new = self.refill.is_finished || self.sizes.get_byte_count(&size.shard).is_some();
             match self.sizes.insert(context, &size) {
-                Ok(has_changed) => self.changed_sizes.extend(has_changed.then_some(size)),
+                Ok(has_changed) => {
+                    has_new_totals |= has_changed;
+                    self.changed_sizes.extend((has_changed && may_be_new).then_some(size));
+                }
                 Err(VerifyError::UnknownShard(_)) if self.early_sizes.len() < MAX_EARLY_SIZES => {
                     self.early_sizes.push((self.round, size))
                 }
                 Err(VerifyError::UnknownShard(_) | VerifyError::UnknownSigner(_)) => {}
                 Err(_) => break,
             }
+        }
+        if has_new_totals {
+            self.usage = self.sizes.list_totals().collect();
+        }
+    }
+
+    pub(super) fn handle_first_sizes(&mut self, context: &Context, from: NodeId, sizes: Vec<Arc<ShardSize>>) {
+        if self.is_directory_node && from.lab == context.me.node.lab {
+            self.reports.first_sizes.extend(sizes);
         }
     }
 
@@ -111,14 +138,18 @@ impl Gossip {
     /// Sends this node's reports, and floods the sizes that changed since the last tick.
     pub(super) fn flush_sizes(&mut self, context: &mut Context) {
         let reports = std::mem::take(&mut self.reports.outgoing);
+        let can_compare = self.refill.is_finished || !self.is_directory_node;
+        let first_sizes =
+            if can_compare { std::mem::take(&mut self.reports.first_sizes) } else { Vec::new() };
         if self.is_directory_node {
             self.handle_sizes(context, reports);
-        } else if !reports.is_empty() {
+            self.add_first_sizes(context, first_sizes);
+        } else if !reports.is_empty() || !first_sizes.is_empty() {
             let recipient = self.select_directory_node(context);
             send_batches(context, recipient, &reports, GossipMessage::Sizes);
+            send_batches(context, recipient, &first_sizes, GossipMessage::FirstSizes);
         }
         if !self.changed_sizes.is_empty() {
-            self.usage = self.sizes.list_totals().collect();
             let sizes = std::mem::take(&mut self.changed_sizes);
             self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
         }
@@ -126,6 +157,7 @@ impl Gossip {
 
     pub(super) fn run_usage_round(&mut self, context: &mut Context) {
         self.reports.shards.retain(|shard, _| context.directory.get_succession(shard).is_none());
+        self.refill.is_finished |= self.round > self.refill.last_round;
         self.reports.release_small_reports(self.overlay.node_count());
         self.retry_early_sizes(context);
         if !self.is_directory_node
@@ -134,6 +166,29 @@ impl Gossip {
         {
             send_message(context, node, GossipMessage::UsageRequest(compute_checksum(&self.usage)));
         }
+    }
+
+    /// Ignores the sizes that are close to the known ones. Every directory node would otherwise verify a new size
+    /// for each shard of each restarted node (journal/outages.md).
+    fn add_first_sizes(&mut self, context: &mut Context, mut sizes: Vec<Arc<ShardSize>>) {
+        let is_close = |size: &ShardSize| {
+            let shard = context.directory.get_shard(&size.shard)?;
+            let known_bytes = self.sizes.get_byte_count(&shard.id)?;
+            let byte_count = size.verify_byte_count(&shard.get_tree_root(&size.head.head)).ok()?;
+            Some(
+                self.compute_size_tolerance(context, &shard.descriptor.owner)
+                    .permits_change(known_bytes, byte_count),
+            )
+        };
+        sizes.retain(|size| is_close(size) != Some(true));
+        self.handle_sizes(context, sizes);
+    }
+
+    fn compute_size_tolerance(&self, context: &Context, owner: &LabId) -> SizeTolerance {
+        let base_quota = context.membership.get_storage_quota(0);
+        let increase =
+            base_quota / QUOTA_PRECISION_DIVISOR / context.directory.count_shards(owner).max(1) as u64;
+        SizeTolerance { increase, decrease: if self.get_usage(owner) >= base_quota { 0 } else { increase } }
     }
 
     /// A size can overtake the succession that creates its shard, because the two take different paths.
@@ -161,6 +216,25 @@ struct ReportState {
     counter: Option<Counter>,
     reported_bytes: Option<u64>,
     unreported: Option<(u64, Arc<ShardSize>)>,
+}
+
+/// The changes of a shard's size, in bytes, that need no immediate report.
+struct SizeTolerance {
+    increase: u64,
+    /// 0 if the owner may be over its quota.
+    decrease: u64,
+}
+
+impl SizeTolerance {
+    fn permits_change(&self, old_bytes: u64, new_bytes: u64) -> bool {
+        new_bytes.abs_diff(old_bytes) <= if new_bytes < old_bytes { self.decrease } else { self.increase }
+    }
+}
+
+impl TableRefill {
+    pub fn record_mismatch(&mut self, round: usize) {
+        self.last_round = MAX_REFILL_ROUNDS.min(round + REFILL_ROUNDS_PER_MISMATCH);
+    }
 }
 
 impl SizeReports {
