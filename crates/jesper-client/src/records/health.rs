@@ -19,6 +19,8 @@ const BASE_DRIFT_US: u64 = 500;
 const SECOND_US: u64 = 1_000_000;
 /// Replicas whose round trips differ by much less than this serve equal shares of a download.
 const CHUNK_TRANSFER_US: u64 = 20_000;
+/// A busy node ranks as if it were slower by this many quorum latencies: after ordinary nodes, but before a slow one.
+const BUSY_PENALTY_FACTOR: u64 = 2;
 /// One extra request is allowed per this many operations.
 const OPERATIONS_PER_EXTRA_REQUEST: u64 = 10;
 const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
@@ -63,15 +65,19 @@ pub(super) fn order_replicas(
     random: u64,
 ) -> [usize; REPLICA_COUNT] {
     let costs = replicas.each_ref().map(|health| health.estimate_cost(now));
-    let max_latency = costs.iter().fold(0, |highest, &(_, latency)| latency.max(highest));
+    let mut latencies = costs.map(|(_, latency)| latency);
+    latencies.sort_unstable();
+    let [.., quorum_latency, max_latency] = latencies;
     let mut ranks: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
         let (failure_count, mut latency) = costs[index];
         if is_chunk {
             // Only votes measure a round trip, so an unmeasured replica would otherwise get every chunk.
             latency = CHUNK_TRANSFER_US + if latency == 0 { max_latency } else { latency };
         }
-        let is_busy = costs[index].1 > 0 && replicas[index].is_busy.load(Relaxed);
-        (failure_count, is_busy, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
+        if costs[index].1 > 0 && replicas[index].is_busy.load(Relaxed) {
+            latency += BUSY_PENALTY_FACTOR * quorum_latency;
+        }
+        (failure_count, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
     });
     ranks.sort_unstable();
     ranks.map(|(.., index)| index)
