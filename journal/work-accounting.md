@@ -32,7 +32,8 @@ requester's watermarks with its counts.
 
 A page of 1,000 receipts is one signature batch. A recount cost 23 to 24 µs of CPU per receipt on one core, with proofs and TLS.
 Trusting the replicas' signature check would save most of that, and was rejected because then the count would rest on other labs.
-At 2,000 results a second each lab spends about 5% of a core. That is 3 cores when 60 labs share one machine (`task-cost.md`).
+At 2,000 results a second each lab spent about 5% of a core, or 3 cores when 60 labs share one machine. Signature chains
+later halved that (`task-cost.md`).
 
 ## Retry storms
 

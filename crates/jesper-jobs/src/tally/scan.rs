@@ -117,7 +117,7 @@ struct RequesterTally {
     /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
     needs_reset: bool,
     unread_shards: Vec<UnreadShard>,
-    /// Whether the latest pass found a receipt.
+    /// Whether the latest pass found a receipt or could not read a shard.
     is_active: bool,
 }
 
@@ -181,6 +181,7 @@ impl Scanner {
             let mut state = self.state.lock();
             let tally = state.0.entry(owner).or_default();
             if !tally.needs_reset {
+                tally.is_active |= !unread_shards.is_empty();
                 tally.unread_shards = unread_shards;
                 return;
             }
