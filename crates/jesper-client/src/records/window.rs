@@ -5,7 +5,7 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use futures::future::{Either, select};
@@ -19,6 +19,8 @@ use super::Environment;
 pub(super) const MIN_LIMIT: usize = 32;
 /// Stands for no limit.
 pub(super) const MAX_LIMIT: usize = 1 << 24;
+/// Shedding starts when an operation has waited too long, and ends this long after the last refusal.
+const SHEDDING_DURATION_US: u64 = 2_000_000;
 const MAX_POLL_INTERVAL_US: u64 = 500_000;
 const MIN_POLLS_PER_WAIT: u64 = 5;
 
@@ -28,8 +30,8 @@ pub(super) struct Window {
     /// The held permits beyond the limit. They are not reissued.
     excess_count: AtomicUsize,
     waiting_count: AtomicUsize,
-    /// An operation has waited too long, and the queue has not been empty since.
-    is_shedding: AtomicBool,
+    /// Until this time, the queue is limited to one window.
+    shedding_until: AtomicU64,
     succeeded_at: AtomicU64,
 }
 
@@ -49,15 +51,13 @@ struct Waiter<'a>(&'a AtomicUsize);
 
 impl Window {
     pub fn new(limit: usize) -> Self {
-        let (excess_count, waiting_count, is_shedding, succeeded_at) = Default::default();
+        let (excess_count, waiting_count, shedding_until, succeeded_at) = Default::default();
         let (permits, limit) = (Semaphore::new(limit), Mutex::new(limit));
-        Self { permits, limit, excess_count, waiting_count, is_shedding, succeeded_at }
+        Self { permits, limit, excess_count, waiting_count, shedding_until, succeeded_at }
     }
 
     pub fn try_acquire_permit(&self) -> Option<Permit<'_>> {
-        let permit = self.permits.try_acquire().ok()?;
-        self.is_shedding.store(false, Relaxed);
-        Some(self.adopt_permit(permit))
+        Some(self.adopt_permit(self.permits.try_acquire().ok()?))
     }
 
     /// While the operation waits, `is_cancelled` is called at least every [`MAX_POLL_INTERVAL_US`].
@@ -70,9 +70,9 @@ impl Window {
         if let Some(permit) = self.try_acquire_permit() {
             return Ok(permit);
         }
-        // Only a lasting overload limits the queue, to one window.
-        if self.is_shedding.load(Relaxed) && self.waiting_count.load(Relaxed) >= self.get_limit() {
-            return Err(WaitError::Shed);
+        let now = environment.get_time();
+        if now < self.shedding_until.load(Relaxed) && self.waiting_count.load(Relaxed) >= self.get_limit() {
+            return Err(self.shed_operation(now));
         }
         Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await
     }
@@ -133,12 +133,16 @@ impl Window {
                     return Ok(self.adopt_permit(permit.expect("the semaphore is never closed")));
                 }
                 _ if self.succeeded_at.load(Relaxed) > shed_at => {
-                    self.is_shedding.store(true, Relaxed);
-                    return Err(WaitError::Shed);
+                    return Err(self.shed_operation(now));
                 }
                 _ => {}
             }
         }
+    }
+
+    fn shed_operation(&self, now: Timestamp) -> WaitError {
+        self.shedding_until.store(now + SHEDDING_DURATION_US, Relaxed);
+        WaitError::Shed
     }
 
     fn adopt_permit(&self, permit: SemaphorePermit) -> Permit<'_> {
