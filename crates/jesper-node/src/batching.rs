@@ -18,12 +18,16 @@ const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
 const INTERVAL_OFFSET: Duration = Duration::from_millis(1);
-/// A write waits for up to [`ROUNDS_PER_COMMIT`] rounds at the writer, and for up to three more until it is saved.
-pub const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(25);
-/// A commit costs ten messages whatever its size, and only writes wait for it. The half absorbs jitter.
-pub const ROUNDS_PER_COMMIT: f64 = 3.5;
+/// The interval that a slight CPU contention causes. Longer ones need more, because they add to every latency.
+pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(45);
+/// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
+const WAIT_SHARE_EXPONENT: i32 = 3;
+/// A commit costs ten messages whatever its size, and only writes wait for it.
+const ROUNDS_PER_COMMIT: u32 = 4;
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// The allowed interval rises from zero to its maximum between these event rates per second.
-const EVENT_RATES: [f64; 2] = [300.0, 1200.0];
+const EVENT_RATES: [f64; 2] = [300.0, 1920.0];
 /// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
 const MIN_SENDER_COUNT: u32 = 8;
 /// Above this mean size, the cost per byte outweighs the cost per round.
@@ -83,6 +87,8 @@ impl BatchPacer {
             let wait_share = last.cpu_wait.saturating_sub(first.cpu_wait).div_duration_f64(elapsed);
             let tolerated_share =
                 interpolate_linearly(cpu_percent.into(), CPU_PERCENTS, TOLERATED_WAIT_SHARES);
+            let excess = self.round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).max(1.0);
+            let tolerated_share = tolerated_share * excess.powi(WAIT_SHARE_EXPONENT);
             let factor =
                 (wait_share / tolerated_share).sqrt().clamp(MAX_DECAY_PER_WINDOW, MAX_GROWTH_PER_WINDOW);
             let scaled =
@@ -92,6 +98,11 @@ impl BatchPacer {
         *self = Self { totals, round_interval, ..Self::new(now) };
         round_interval
     }
+}
+
+/// Returns the least time between two rounds that commit. Half a round less than the target selects the nearest round.
+pub fn compute_commit_interval(round_interval: Duration) -> Duration {
+    (round_interval * ROUNDS_PER_COMMIT).min(MAX_COMMIT_INTERVAL) - round_interval / 2
 }
 
 /// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
@@ -132,8 +143,9 @@ mod tests {
             (1000, 50, 100, 1, 90),
             (1000, 50, 100, 9, 50),
         ] {
-            assert_eq!(run_windows(1000, 50, 100, 9, 90), MAX_ROUND_INTERVAL);
+            assert_eq!(run_windows(1000, 50, 100, 20, 90), MAX_ROUND_INTERVAL);
             assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
+        assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 33);
     }
 }

@@ -195,7 +195,7 @@ impl Core {
         self.context.cpu_percent = cpu_percent;
     }
 
-    /// Sets the least time between two flushes that commit writes. A full commit does not wait.
+    /// Sets the least time between two flushes that commit writes. A long queue does not wait.
     pub fn set_commit_interval(&mut self, interval: std::time::Duration) {
         self.context.commit_interval = interval.as_micros() as u64;
     }
