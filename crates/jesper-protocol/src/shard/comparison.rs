@@ -183,6 +183,9 @@ impl LocalShard {
             .len();
         let remaining_count =
             self.list_remaining_replicas(context).filter(|replica| replica.node != context.me.node).count();
+        // A former learner never catches up. It needs reports only to find its copy surplus.
+        let is_needed = self.is_owner(context) || self.is_following(context);
+        let probe_interval = if is_needed { RECOVERY_PROBE_INTERVAL } else { LEARNER_LEASE / 2 };
         if is_caught_up
             && lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT)
             && !self.comparison.has_lost_receipted_head
@@ -190,7 +193,7 @@ impl LocalShard {
             self.comparison.recovery = None;
             self.receipt_last_head(context);
         } else if !self.catch_up.is_fetching()
-            && context.has_elapsed(self.comparison.sent_at, RECOVERY_PROBE_INTERVAL)
+            && context.has_elapsed(self.comparison.sent_at, probe_interval)
         {
             self.probe_members(context);
         }
