@@ -10,19 +10,21 @@ use parking_lot::Mutex;
 
 use super::{
     Environment, RecordClient,
-    window::{MAX_LIMIT, MIN_LIMIT, Permit, Window},
+    window::{MAX_LIMIT, Permit, Window},
 };
 use crate::{Answer, Answers, Error, Result};
 
 /// The limit falls while the mean delay is above this, and rises while it is below.
-const TARGET_DELAY_US: u64 = 100_000;
+const TARGET_DELAY_US: u64 = 150_000;
+/// A light client is not the cause of an overload, so it keeps this many operations in flight.
+const MIN_LIMIT: usize = 256;
 const ADJUSTMENT_INTERVAL_US: u64 = 250_000;
 /// The factor per adjustment without any delay. Twice the target delay divides the limit by it.
 const MAX_GROWTH_FACTOR: f64 = 1.2;
 /// An interval with fewer samples counts as one without delay.
 const MIN_SAMPLE_COUNT: u64 = 8;
 /// A shorter congestion is a pause of this process or of its network, and sets no limit.
-const MIN_CONGESTED_INTERVALS: u32 = 3;
+const MIN_CONGESTED_INTERVALS: u32 = 4;
 
 pub(super) struct PoolWindow {
     window: Window,
@@ -91,7 +93,9 @@ impl PoolWindow {
             // A delay that persists at the lowest limit comes from a longer network path or from other traffic.
             self.reset_at.store(now, Relaxed);
         } else if congested_count >= MIN_CONGESTED_INTERVALS || self.window.has_waiters() {
-            self.window.update_limit(|limit, in_flight_count| scale_count(limit.min(in_flight_count)));
+            self.window.update_limit(|limit, in_flight_count| {
+                scale_count(limit.min(in_flight_count)).max(MIN_LIMIT)
+            });
         }
     }
 }

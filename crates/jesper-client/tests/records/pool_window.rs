@@ -9,8 +9,8 @@ use crate::{driver::*, fake_pool::*};
 
 const STEP_US: u64 = 20_000;
 const STEPS_PER_SECOND: usize = 50;
-/// With one write, they make 33 requests.
-const READS_PER_STEP: usize = 8;
+/// With one write, they make 201 requests.
+const READS_PER_STEP: usize = 50;
 
 struct OpenLoop {
     pool: FakePool,
@@ -68,18 +68,18 @@ impl OpenLoop {
 #[test]
 fn twice_the_capacity_answers_half_of_the_reads_and_half_of_the_writes() {
     let mut load = OpenLoop::new();
-    load.run_seconds(6, 16, 100_000);
-    let [reads, writes] = load.run_seconds(4, 16, 100_000);
+    load.run_seconds(6, 100, 100_000);
+    let [reads, writes] = load.run_seconds(4, 100, 100_000);
     assert!(reads >= 45 && (35..65).contains(&writes), "{reads}% of reads, {writes}% of writes");
-    load.run_seconds(2, 100, 100_000);
-    assert!(load.run_seconds(1, 100, 100_000).iter().all(|&percentage| percentage >= 100));
+    load.run_seconds(2, 1000, 100_000);
+    assert!(load.run_seconds(1, 1000, 100_000).iter().all(|&percentage| percentage >= 100));
 }
 
 #[test]
 fn a_longer_network_path_does_not_limit_the_rate_for_long() {
     let mut load = OpenLoop::new();
     load.run_seconds(1, usize::MAX, 0);
-    load.run_seconds(12, usize::MAX, 240_000);
-    let percentages = load.run_seconds(1, usize::MAX, 240_000);
+    load.run_seconds(12, usize::MAX, 300_000);
+    let percentages = load.run_seconds(1, usize::MAX, 300_000);
     assert!(percentages.iter().all(|&percentage| percentage >= 100), "{percentages:?}");
 }

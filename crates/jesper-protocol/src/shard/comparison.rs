@@ -192,8 +192,7 @@ impl LocalShard {
         {
             self.comparison.recovery = None;
             self.receipt_last_head(context);
-        } else if !self.catch_up.is_fetching()
-            && context.has_elapsed(self.comparison.sent_at, probe_interval)
+        } else if !self.catch_up.is_fetching() && context.has_elapsed(self.comparison.sent_at, probe_interval)
         {
             self.probe_members(context);
         }
