@@ -119,3 +119,7 @@ directory node receives every succession; I did not confirm it.
 The lying owner used to start terms only without promises, so 100,000 seeds missed an attack with real ones. It now collects
 promises and signs a random term start or forced seal. With the rule against that attack disabled (`validate-branch`), 18 of 500
 seeds fail. With it, 14 of 173 such openings were valid and accepted, and none removed a saved write.
+
+A later run of 40,000 seeds found one stall (330579). A resuming candidate needed another writer's promise, fetched that
+writer's unsaved head, truncated it again to the selected branch, and repeated. Tracing it showed a worse case that my own change had
+opened: after a fork of an unreached term, an ordinary failover selected a branch too, so one lying replica could make it drop a saved write.

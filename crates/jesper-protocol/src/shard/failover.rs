@@ -220,9 +220,13 @@ impl LocalShard {
         candidate: &'a Candidate,
     ) -> Vec<&'a Signed<Promise>> {
         let adopted = self.get_last_counter(context);
+        // No saved head lies above the one that a resumption has selected.
+        if matches!(self.select_resumed_head(context, candidate), Ok(Some(_))) {
+            return candidate.promises.values().collect();
+        }
         let is_covered = |promise: &&Signed<Promise>| {
             let counter = promise.last_head.as_ref().map(|head| head.counter);
-            // Branches of a fork are not ordered; `is_valid_base` selects among them.
+            // Branches of a fork are not ordered; `select_resumed_head` selects among them.
             let is_forked = counter.is_some_and(|counter| {
                 Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some()
             });

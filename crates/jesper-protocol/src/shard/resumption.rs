@@ -82,6 +82,11 @@ impl LocalShard {
                 branches.len()
             )));
         }
+        // The selection trusts every promise, which an ordinary failover must not do.
+        let certified_term = self.get_certified_counter(context).map(|counter| counter.term);
+        if self.find_stopping_fork_since(context, certified_term).is_none() {
+            return Ok(None);
+        }
         let certified = candidate.promises.values().filter_map(|promise| promise.branch.first().copied());
         let saved_hashes = Vec::from_iter(certified.chain(forced.flatten()));
         let get_priority = |branch: &LogSuffix| {

@@ -1,11 +1,16 @@
 //! Scenarios in which evidence is used to hide a fork or to stop a shard for good.
 
-use jesper_types::{wire::Request, *};
+use jesper_types::{
+    wire::{Request, ResumePolicy},
+    *,
+};
 
 use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Threat,
+    faults::Fault,
+    liar::{Liar, carries_commits, is_fetch_reply},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -86,6 +91,58 @@ pub fn fork_unreachable_term(simulation: &mut Simulation, Roles { writers, repli
     let evidence = create_fork(simulation, writers[0], descriptor, term);
     simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
     simulation.check_fork_evidence(term)?;
+    simulation.finish_run()
+}
+
+/// A resumption reaches no replica and is itself forked. The next one, on another node and with two replicas gone,
+/// needs the first node's promise but must not adopt its head.
+pub fn resume_below_another_writers_head(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let target = select_target(simulation, replicas[0]);
+    let descriptor =
+        simulation.merge_directories()?.get_shard(&target.shard).expect("it is known").descriptor.clone();
+    simulation.fork_future_commit(&target)?;
+    simulation.drop_messages_to(&replicas, carries_commits);
+    // The simulated operator uses node 0.
+    simulation.submit_request(1, Request::Resume { shard: target.shard, policy: ResumePolicy::Lossless });
+    simulation.run_for(SECOND)?;
+    let state = simulation.get_core(1).and_then(|core| core.ledger().get_shard(&target.shard));
+    let term = state.and_then(|state| state.last_head()).expect("the node has resumed").counter.term;
+    simulation.crash_node(1, false);
+    let evidence = create_fork(simulation, 1, descriptor, term);
+    simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
+    simulation.check_fork_evidence(term)?;
+    simulation.retire_nodes(&replicas[3..])?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.finish_run()
+}
+
+/// A fork of an unreached term must not make an ordinary failover trust a lying replica's promise, as a resumption does.
+pub fn hide_write_after_fork_of_unreached_term(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let shard = select_target(simulation, replicas[0]).shard;
+    let descriptor =
+        simulation.merge_directories()?.get_shard(&shard).expect("it is known").descriptor.clone();
+    let evidence = create_fork(simulation, writers[2], descriptor, Term { number: u64::MAX, nonce: 0 });
+    simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
+    simulation.run_for(SECOND)?;
+    simulation.nodes[replicas[4]].liar = Some(Liar::new_stale());
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
+    simulation.drop_messages_to(&replicas, |message| !carries_commits(message));
+    simulation.require_put()?;
+    simulation.nodes[replicas[4]].liar = None;
+    simulation.inject_fault(Fault::EmptyDisk, writers[0], MILLISECOND)?;
+    simulation.heal_network();
+    simulation.drop_messages_to(&replicas, is_fetch_reply);
+    // The candidate then has all five promises before its own.
+    writers.iter().for_each(|&index| {
+        simulation.nodes[index].disk_stalled_until = simulation.scheduler.now + 3 * SECOND
+    });
+    simulation.run_for(5 * SECOND)?;
     simulation.finish_run()
 }
 

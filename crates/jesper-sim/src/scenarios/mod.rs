@@ -151,6 +151,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     evidence::fork_after_filling_evidence,
     evidence::fork_with_retired_key,
     evidence::fork_unreachable_term,
+    evidence::resume_below_another_writers_head,
+    evidence::hide_write_after_fork_of_unreached_term,
     evidence::fork_with_signer_hidden_by_rotation,
 ];
 
