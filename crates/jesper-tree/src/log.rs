@@ -7,6 +7,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use crate::hashing::compression::hash_blocks;
 use crate::{Hash, ProofError};
 
 const NODE_KEY: &[u8; 32] = b"jesper merkle log node, format 1";
@@ -77,7 +78,7 @@ pub fn prove_inclusion_with(
 
 /// Returns the hash of an inner node of a log.
 pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
-    blake3::keyed_hash(NODE_KEY, [*left, *right].as_flattened()).into()
+    hash_blocks(NODE_KEY, [*left, *right].as_flattened().as_chunks().0)
 }
 
 impl MerkleLog {

@@ -1,9 +1,10 @@
-//! A growable array in its own memory mapping. Growth moves page tables instead of copying elements.
+//! A growable array in its own memory mapping. On Linux, growth moves page tables instead of copying elements.
 
+use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
-use memmap2::{Advice, MmapMut, RemapOptions};
+use memmap2::MmapMut;
 
 /// Linux aligns a mapping of whole huge pages. Its pages become resident only when written.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -21,12 +22,8 @@ impl<T: Copy + Default> Arena<T> {
     pub fn allocate(&mut self, count: usize) -> usize {
         let byte_count = (self.length + count) * size_of::<T>();
         if byte_count > self.mapping.len() {
-            // SAFETY: the mapping is anonymous, so no part of it lies beyond the end of a file.
-            unsafe { self.mapping.remap(byte_count.next_power_of_two(), RemapOptions::new().may_move(true)) }
+            grow_mapping(&mut self.mapping, byte_count.next_power_of_two())
                 .unwrap_or_else(|error| panic!("cannot map {byte_count} bytes for tree nodes: {error}"));
-            // Without huge pages, nearly every node access in a large tree also misses the TLB. A failure only
-            // costs speed.
-            let _ = self.mapping.advise(Advice::HugePage);
         }
         let indices = self.length..self.length + count;
         for index in indices.clone() {
@@ -50,7 +47,8 @@ impl<T> Default for Arena<T> {
         let mapping = MmapMut::map_anon(HUGE_PAGE_BYTES)
             .unwrap_or_else(|error| panic!("cannot map {HUGE_PAGE_BYTES} bytes for tree nodes: {error}"));
         // Keeps a small forest small.
-        let _ = mapping.advise(Advice::NoHugePage);
+        #[cfg(target_os = "linux")]
+        let _ = mapping.advise(memmap2::Advice::NoHugePage);
         Self { mapping, length: 0, element_type: PhantomData }
     }
 }
@@ -71,6 +69,22 @@ impl<T> DerefMut for Arena<T> {
         // SAFETY: as in `deref`, and `self` is borrowed exclusively.
         unsafe { std::slice::from_raw_parts_mut(self.mapping.as_mut_ptr().cast(), self.length) }
     }
+}
+
+#[cfg(target_os = "linux")]
+fn grow_mapping(mapping: &mut MmapMut, byte_count: usize) -> io::Result<()> {
+    // SAFETY: the mapping is anonymous, so no part of it lies beyond the end of a file.
+    unsafe { mapping.remap(byte_count, memmap2::RemapOptions::new().may_move(true)) }?;
+    // Without huge pages, nearly every node access in a large tree also misses the TLB. A failure only costs speed.
+    let _ = mapping.advise(memmap2::Advice::HugePage);
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn grow_mapping(mapping: &mut MmapMut, byte_count: usize) -> io::Result<()> {
+    let old_mapping = std::mem::replace(mapping, MmapMut::map_anon(byte_count)?);
+    mapping[..old_mapping.len()].copy_from_slice(&old_mapping);
+    Ok(())
 }
 
 #[cfg(target_arch = "x86_64")]
