@@ -46,6 +46,8 @@ pub struct ThreadCounts {
     /// A thread that needs most of a core starves beside many busy nodes, and at a higher priority it stalls those
     /// on its core. A paced load therefore gets enough threads that each is no busier than a node.
     pub paced: usize,
+    /// The paced threads that do not make the labs' slices smaller. With them, two light labs need not share a thread.
+    spare: usize,
 }
 
 /// Dropping it stops the threads.
@@ -85,7 +87,8 @@ pub fn record_latency(latency_us: u64) {
 impl ThreadCounts {
     pub fn new(requested_count: Option<usize>, core_count: usize) -> Self {
         let unpaced = requested_count.unwrap_or(core_count * 2 / 5);
-        Self { unpaced, paced: requested_count.unwrap_or(5 * unpaced) }
+        let spare = if requested_count.is_none() { 3 * unpaced } else { 0 };
+        Self { unpaced, paced: requested_count.unwrap_or(5 * unpaced) + spare, spare }
     }
 }
 
@@ -122,7 +125,8 @@ impl ThreadAssignment {
             *cost += if line.is_update() { 1.0 } else { READ_COST };
             *is_reader |= !line.is_update();
         }
-        let thread_share = labs.values().map(|(cost, _)| cost).sum::<f64>() / thread_count as f64;
+        let share_count = thread_count - if is_paced { counts.spare } else { 0 };
+        let thread_share = labs.values().map(|(cost, _)| cost).sum::<f64>() / share_count as f64;
         let mut slices = Vec::from_iter(labs.iter().flat_map(|(&lab, (cost, _))| {
             let slice_count = (cost / thread_share - TOLERATED_IMBALANCE).ceil().max(1.0);
             std::iter::repeat_n((lab, cost / slice_count), slice_count as usize)

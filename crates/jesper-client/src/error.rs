@@ -23,12 +23,14 @@ pub enum Error {
     /// A proved read shows that the write's condition failed and that the write never applies.
     #[error("version conflict: the current version is {version}")]
     Conflict { version: u64 },
-    /// No answer could be proved, and at least one member sent data that failed verification.
+    /// No answer could be proved, and at least one member sent data that failed verification. A write may
+    /// still take effect.
     #[error("verification failed: {0}")]
     Verification(Answers),
     /// A proof file or an exported proof failed verification.
     #[error("verification failed: {0}")]
     InvalidProof(Violation),
+    /// A write that was in flight may still take effect when the owner resumes the shard.
     #[error("the owner forked the shard; the evidence id is {}", hex::encode(.0.compute_id()))]
     Forked(Evidence),
     #[error("quota exceeded: {0}")]

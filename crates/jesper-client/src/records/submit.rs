@@ -406,6 +406,11 @@ impl<'a, E: Environment> Submission<'a, E> {
 fn mark_outcome_unknown(error: Error) -> Error {
     match error {
         Error::Unavailable(answers) => Error::OutcomeUnknown(answers),
+        Error::Verification(mut answers) => {
+            let refusal = Refusal::OutcomeUnknown("an attempt was sent".into());
+            answers.0.push(("this client".into(), Answer::Refused(refusal)));
+            Error::Verification(answers)
+        }
         error => error,
     }
 }

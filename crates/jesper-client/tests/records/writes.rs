@@ -143,6 +143,12 @@ fn certificate_must_have_a_quorum_and_cover_this_write() {
 }
 
 #[test]
+fn a_verification_failure_says_that_the_write_may_take_effect() {
+    let error = write_with_responses(|_, _| Response::Done).unwrap_err();
+    assert!(error.get_exit_code() == 6 && error.to_string().contains("may still take effect"), "{error}");
+}
+
+#[test]
 fn value_is_not_sent_again_while_its_writer_answers_probes() {
     let mut pool = FakePool::new();
     let (client, mut attempt_count) =
