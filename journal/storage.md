@@ -167,9 +167,14 @@ byte twice. Shorter entries save space and writes together:
 | Records use LEB128 and relative positions, despite a new field | about 50 |
 | Head blocks omit their three lowest inner levels | 28 |
 
-Together, measured: 1.73 to 1.47 for the store alone, and 1.68 to 1.43 on the replicas of a real pool (48 shards, 2,000
-updates a second for 15 s). The price is replay time: the worst restart took 4.5 and 6.1 s on a machine with a load average
-near 60, against 3.8 s earlier. Shards so slow that each commit logs its own certificate add about 370 bytes per commit
+Together, measured: 1.72–1.73 to 1.45–1.47 for the store alone, at the same CPU per commit (three runs of both versions side
+by side), and 1.68 to 1.43 on the replicas of a real pool (one run; 48 shards, 2,000 updates a second for 15 s).
+
+The price is replay time. In those three runs, at a load average near 70, the worst restart took 5.9–12.3 s (median 6.6)
+against 4.0–9.1 s (median 5.3). A quarter of it is serial BLAKE3, mostly for log roots. Storing them would raise the ratio to
+nearly 1.5. Keeping each commit's leaf from its first read until it settles gained nothing measurable, and was dropped.
+
+Shards so slow that each commit logs its own certificate add about 370 bytes per commit
 (calculated); a node with many of them still exceeds 1.5 until its log is quiet.
 
 ## CPU per small commit
