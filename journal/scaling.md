@@ -54,13 +54,67 @@ The likely one is that 42 random replicas per node make nearly every pair of mac
 builds a tunnel per pair on demand. Placement groups would bound the peers per node. The rehearsal on 300 machines
 had a tenth of the pairs and could not show this.
 
-### Open: restarted machines can stay saturated
+## Restarted machines that stayed saturated
 
-In the last 300-machine run, three machines had no idle time for three minutes after all their nodes restarted. Two of them carried
-about 4,500 packets/s, connections to them timed out, and the two node logs that were read had no warning. Skipping closed connections was
-therefore not enough. After 98 s, one sampled node on each had used only 6 to 8 s of CPU, less than its healthy neighbors,
-and two of them still had over 30 shards catching up. About 30% of the time was steal time, and most of the rest was spent outside the
-nodes. The untested guess is congestion collapse of the tunnel, sustained by peers that reconnect and by repeated catch-up.
+After a six-lab restart on 300 machines, three machines had no idle time for three minutes. The first guess was a collapse of
+the tunnel. The nodes' counters refute that: on one machine, two nodes had 1,000 connections and no unreachable peer, while a
+third had exactly 630 connections in two samples 90 s apart, 168 to 192 unreachable peers, 41 of 46 shards recovering, and
+two to four rounds a second with up to 280 writes each. The code explains those numbers:
+
+1. Tokio's cooperative budget let the accept loop take at most 64 connections per round. With so few rounds, the listen backlog
+   was longer than the 5 s handshake timeout, so no incoming dial succeeded.
+2. A peer with an unfinished dial queued its messages behind it, although the restarted node had connected to it. The node
+   therefore got no reports and never finished recovering.
+3. Each recovering shard probed five peers every 400 ms, which kept the rounds long.
+4. Every node that had ever talked to it, not only its 250 current peers, kept dialing it.
+
+All four are fixed, and each has a test. The whole livelock was not reproduced on one machine. In the next
+300-machine run, 23 machines were saturated for the first 10 s and one after that. That one had caught up, moved 2,500 packets/s
+as before the kill, and yet stayed at 100% instead of 62%. Its host may have slowed down; that is not known.
+
+## Third round
+
+A temporary counter per message kind showed what a machine receives per second at the peak: 186 appends, 186 receipts, 125 read
+requests, 52 writes, 63 certificates and requests for them, 49 reports and probes, and 34 size reports. About 40% of all packets
+are bare TCP acknowledgements. Each row below is one run on 60 fresh machines, at 3,000 updates/s.
+
+| Changes added | Put p50 / p99 | Busiest owner's p99 | Get / range p99 | CPU of its two machines |
+|---|---|---|---|---|
+| The fixes above; scans prefetch up to three shards | 101 / 389 | 450 | 227 / 299 | 99%, 72% |
+| Working delegation; reads avoid busy replicas; page votes; second page from a reporter | 99 / 237 | 282 | 188 / 212 | 81%, 75% |
+| Deferred promise; no commit alignment for distant shards | 100 / 294 | 372 | 198 / 245 | 95%, 86% |
+
+The first machine moved 3,630 and 3,650 packets/s in the last two runs, so their difference is mostly the processor. The last two
+changes have no measured gain, and no gain in the second row is isolated, except for these counts:
+
+| Change | Why | Own effect |
+|---|---|---|
+| A delegation opens the shard | A node without a copy had ignored it, so only former writers could be delegates. The scenario probably passed because every node had been one. | Updates/s on the two machines: from 606 and 252 to 414 and 428 |
+| Votes say that the machine is busy | The nearest replica got every read, however busy | Read requests at the busiest machine: from 137 to 71 a second |
+| Directory nodes forward successions once per tick | Their message rate grew with the seals of the whole pool | From 743 to 88 messages/s a machine during the splits |
+| Replaced replicas and former learners probe less | They never agree with later commits, so they probed until their lease ended | From 536 to 438 probes/s for the first half of the change |
+| All of these, on 300 machines during 7,500 splits | | From 4,750 to 2,130 packets/s and from 80% to 51% CPU, with fewer size reports too |
+
+The 1,000-machine network failed during its splits, so the last row may matter there. That is untested. A machine still has
+2,100 connections (3,100 before) to most other machines.
+
+Considered and not built:
+
+| Option | Reason |
+|---|---|
+| Placement groups | Few enough groups to bound the peers leave about ten per node, which gave a fullest node of 2.6 times the mean. Intervals of a ring balance well, but move a large part of a lab's data whenever it adds a node. |
+| Handing a seal's queue to its successors | At the peak, the busiest lab's machines sealed nothing in 180 s. A redirect within a lab costs about 2 ms, and the seal's own round trip would remain. |
+| One round trip for a page with a write in flight | Without clocks, the reader cannot know that the write was not saved before the read began. |
+| Sending commits late to two replicas, or through a relay | An estimated 15 to 25% of the busiest machines' packets, for a second replication path and more stale pages. |
+
+### Open
+
+- The busiest lab's eight machines were all 89 to 91% busy, and still started 117 terms in 180 s. Delegation compares CPU use over
+  about two seconds, so it follows noise. Those handovers may cause that lab's bursts; a longer window is the next thing to try.
+- Under a bulk load, a saturated writer misses pings, loses its shards and takes them back at once: 50 to 60 terms a minute on
+  one machine.
+- Balancing counts replicas, not bytes or written shards. On 60 machines the fullest disk fell from 1.56 to 1.47 times the mean
+  in the 20 s after a load of 8.7 GB.
 
 ## Mistakes in the runs
 
@@ -69,3 +123,6 @@ nodes. The untested guess is congestion collapse of the tunnel, sustained by pee
   45 s at twice the peak and an eighth of the bulk data, and none for a second outage run after a ramp.
 - Shards that were forked while their lab was killed were never resumed, which failed later clients' set-up.
 - The second 1,000-machine run quadrupled the shard count in one step. Raising it gradually would have left a usable network.
+- Two 60-machine runs missed their fixed start time by one and three minutes. Deriving it from the machines' clocks fixed that.
+- The last 300-machine plan sampled the disks while the bulk load was still retrying, and read no counts during the outages.
+- Its generator did not confirm resumptions with a read, as the command line does, and read back as too many labs.

@@ -26,6 +26,8 @@ use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_line
 use crate::workload::Workload;
 
 const PRELOAD_CONCURRENCY: usize = 8192;
+/// Each lab that reads opens a connection to every node.
+const READ_BACK_LAB_COUNT: usize = 4;
 const READ_BACK_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
@@ -240,7 +242,7 @@ pub async fn read_back_ranges(
     let pending = Vec::from_iter(ranges.into_iter().map(|range| TraceLine {
         at_us: 0,
         client: u32::MAX.into(),
-        lab: (range.owner + 1) % executor.pool.get_lab_count(),
+        lab: (range.owner + 1) % READ_BACK_LAB_COUNT,
         action: Action::Range(range),
     }));
     let (listings, failed) = run_until_answered(executor, pending.into_iter(), READ_BACK_CONCURRENCY).await;

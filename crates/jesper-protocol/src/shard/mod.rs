@@ -19,6 +19,7 @@ mod quota;
 mod reads;
 mod reconfiguration;
 mod replica;
+mod replica_certificate;
 mod resumption;
 mod retries;
 mod sources;
