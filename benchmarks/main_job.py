@@ -43,7 +43,9 @@ def format_report(report: Report) -> str:
     commit_count = report["nodes"]["background"]["signed_commits"]
     return (
         f"saved {saved_count / report['duration_seconds']:.0f}/s, {refused_count} refused; "
-        f"p50/p99 ms: {latencies}; CPU {cpu_times} µs per update; {saved_count / commit_count:.2f} updates per commit"
+        f"p50/p99 ms: {latencies}; CPU {cpu_times} µs per update; {saved_count / commit_count:.2f} updates per commit; "
+        f"{report['nodes']['peak_memory_bytes'] / 1e9:.1f} GB in all nodes; "
+        f"slowest owner's p99 {max(owner['p99_us'] for owner in report['owners'].values()) / 1000:.0f} ms"
     )
 
 

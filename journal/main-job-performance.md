@@ -110,6 +110,31 @@ between labs, which is why its clients cost more.
 The first run of the old code reported 11 violations, whose text was not kept. It took 36 s longer than the others, which
 matches the timeout of listings that stay unreadable after a run. No run of the new code reported one.
 
+## Third profile: waiting for a CPU while cores idle
+
+At 40,000 updates a second the put p99 was 0.3 to 2 s, although five cores were idle. We logged each round that started
+over 105 ms after the previous one, with the thread's run-queue wait. Those rounds had waited 200 to 390 ms for a CPU and
+run for 20. The generator's twelve threads ran at a raised priority, and the kernel left nodes queued behind them.
+
+The variants below were switched every 3 or 4 s within one run, on a quiet machine without AVX-512. Each is one or two
+phases of two to four runs, and the host's disk stalled for 60 to 300 ms in some, so differences under 5% are noise.
+
+| Change | Own gain | Kept |
+|---|---|---|
+| About one generator thread per lab, at normal priority | The mean wait of late rounds fell from up to 390 ms to at most 150 ms. This changes the benchmark, not the pool | yes |
+| Twelve generator threads at normal priority | They starved: get p50 above 1 s | no |
+| Rounds of 35 to 50 ms that wait for their fsync, with generator polls of 16 ms | About 1 core of 19 less, and a put p99 of 210 to 270 ms in most undisturbed phases, against 210 to 1,000 ms at 25 ms. The three parts were not separated | yes, up to 45 ms and by contention |
+| Waiting for the fsync at 25 ms rounds | Put p50 about 10 ms lower | yes |
+| Generator polls of 25 ms instead of 16 | 0.3 to 0.5 cores of 7.5 | yes, up to 24 ms |
+| A thread moves to a random core after a long wait | none | no |
+| Scheduler slices of 20 ms | none | no |
+| Huge pages for the whole heap, again | 0 to 10% of node CPU, within the differences between runs | no |
+| Votes over UDP | In a microbenchmark with the same processes and rates, an exchange cost 22 µs against 35 µs over TCP. That is about 1 core, for a second transport with its own keys, replay window and fallback | not built |
+| Reno instead of BBR, in that microbenchmark | 1 to 2 µs of 35 | no |
+
+Wrong guesses: we expected UDP to cost a quarter of TCP, and blamed the remaining idle time on the kernel's load balancer.
+Two to four cores still idle under overload while 30 to 50 threads are runnable, and we do not know why.
+
 ## Remaining gaps
 
 At 50,000 a second the budget is 640 µs per update, and about 780 µs are used. The profile is flat. The largest parts are
