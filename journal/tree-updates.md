@@ -49,8 +49,37 @@ For a node, in µs per commit of one update, on 2,000 shards of 1,000 leaves / 2
 The first two rows also shorten a point verification at 1 million leaves, from 7.9 and 6.2 µs to 5.6 µs. The second takes a log
 root from 1.35 to 1.07 µs. What remains of a commit on a small shard is 40% the first descent's dependent misses and 21% compression.
 
+## Result: the target is still missed
+
+| Machine | Batch 1 | 100 | 10,000 |
+|---|---|---|---|
+| Quiet, run 1 | 114k against QMDB's 29k (3.9x) | 217k against 145k (1.5x) | 339k against 187k (1.8x) |
+| Quiet, run 2 | 144k against 39k (3.7x) | 324k against 167k (1.9x) | 417k against 229k (1.8x) |
+| Quiet, run 3 | 117k against 27k (4.3x) | 251k against 144k (1.7x) | 332k against 185k (1.8x) |
+| Shared, once, before the last changes to the release | 147k against 42k (3.5x) | 622k against 166k (3.7x) | 680k against 190k (3.6x) |
+
+The quiet rows count. That VM runs nothing else, but its host has other tenants. We suspect, without having measured it there, that slower
+memory and page walks cost our random accesses more than QMDB's sequential writes. In the shared machine's slow periods, the descent, the
+copying and the release took 60% of a batch of 10,000, mostly on loads and prefetches, and hashing took 12%. The next step is a layout
+that touches fewer cache lines: each level now reads a sibling and changes its reference count twice.
+
+`shards --leaves 2000000`, in µs before → after, as medians of three separate processes:
+
+| Machine, leaves per shard | Commit of 1 | Of 10 | Prove | Verify |
+|---|---|---|---|---|
+| Quiet, 1,000 | 8.9 → 6.7 | 27.5 → 20.4 | 3.2 → 3.1 | 4.1 → 3.8 |
+| Quiet, 30,000 | 9.1 → 6.4 | 36.9 → 36.9 | 3.3 → 4.4 | 5.1 → 6.1 |
+| Quiet, 1 million | 9.3 → 8.4 | 43.7 → 45.8 | 4.1 → 5.7 | 7.4 → 8.5 |
+| Shared, 1,000 | 12.5 → 7.5 | 28.4 → 22.2 | 4.1 → 4.2 | 5.5 → 4.7 |
+| Shared, 30,000 | 12.0 → 7.9 | 39.0 → 29.8 | 4.3 → 4.7 | 7.5 → 6.4 |
+| Shared, 1 million | 13.1 → 8.9 | 44.2 → 31.6 | 4.6 → 5.8 | 9.6 → 7.4 |
+
+The quiet runs were minutes apart, and one binary's differed by up to 60%. The shared ones ran at the same time. Both suggest that making
+a proof on a large shard now costs up to 1.6 µs more, which the comparison in [proof-size.md](proof-size.md) did not show.
+
 ## Wrong guesses
 
+- From the 26 to 30% less time on the shared machine, we expected 2.1 and 1.9 to 2.0 times QMDB on the quiet one.
 - The earlier "lower bound" only removed work from the recursive merge, so it bounded that code and not the problem.
 - We counted about 600 instructions per node and expected the time to fall with that count. After the first changes it no longer did.
 - The largest gain for a node came from releases, which the benchmark cannot show: it releases each version while it is still cached.
