@@ -77,6 +77,11 @@ And a lab could give the replicas a signer under its old root key, and everyone 
 old lists would let a stolen old key fill the node limit, and any bound on unmerged lists can be filled by the liar. So a fork
 now carries a Merkle proof of its signers from the signed list. The price is that a stolen old root key can convict its lab.
 
+## A resumption that did nothing
+
+On 300 machines, a shard that forked while its lab was down stayed stopped although `resume` had succeeded. A restarted node
+without the evidence answered that nothing needed resuming. It now answers so only after three replicas report no fork.
+
 ## No false evidence
 
 A term's nonce is drawn by the process and never stored, so a restarted or copied node cannot continue a term. A retry

@@ -102,6 +102,8 @@ pub struct Report {
     pub incarnation: u64,
     pub promised_term: Term,
     pub is_disk_full: bool,
+    /// Whether a fork stops the shard on the sender.
+    pub is_forked: bool,
     pub last_head: Option<Signed<Head>>,
     /// The sender's receipt for `last_head`, with which replicas certify it without the writer.
     pub last_receipt: Option<Receipt>,

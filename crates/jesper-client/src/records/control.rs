@@ -161,7 +161,7 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Lets the forked `shard` of this client's lab accept writes again, in a term that cites the evidence.
-    /// It changes nothing if the evidence has not reached the lab's node yet, so confirm it with a fresh read.
+    /// It also succeeds, and changes nothing, if three replicas report that no fork stops the shard.
     pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
         self.call_owner(shard, Request::Resume { shard: shard.id, policy: ResumePolicy::Lossless }).await
     }

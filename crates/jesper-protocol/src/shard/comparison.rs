@@ -318,6 +318,7 @@ impl LocalShard {
         Arc::new(Report {
             incarnation: context.me.incarnation,
             promised_term: self.vote.term(),
+            is_forked: self.find_stopping_fork(context).is_some(),
             is_disk_full: self.disk_space.is_full(context),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),

@@ -68,6 +68,8 @@ pub(crate) struct LocalShard {
     pub delegation: Option<delegation::Delegation>,
     write_load: write_load::WriteLoad,
     resume_requests: ResumeRequests,
+    /// The requests for which this node knows neither a cause nor that the shard is running.
+    unconfirmed_resume_requests: ResumeRequests,
     queue: WriteQueue,
     candidate: Option<Candidate>,
     /// The witnesses that this node collected before its latest term.
@@ -98,6 +100,7 @@ impl LocalShard {
             delegation: None,
             write_load: Default::default(),
             resume_requests: ResumeRequests::default(),
+            unconfirmed_resume_requests: ResumeRequests::default(),
             queue: WriteQueue::default(),
             candidate: None,
             witnesses: Vec::new(),
@@ -188,6 +191,7 @@ impl LocalShard {
         self.stop_writer(context, "the shard was closed");
         self.refuse_waiting_requests(context, refusal);
         self.resume_requests.complete_all(context);
+        self.unconfirmed_resume_requests.refuse_all(context, refusal);
         self.cancel_fetch(context);
         self.exports.cancel_all(context);
     }

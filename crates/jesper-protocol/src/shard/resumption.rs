@@ -11,6 +11,7 @@ use super::{LocalShard, failover::Candidate, validation::REPLICA_MAJORITY};
 use crate::{SECOND, context::Context};
 
 const RESUME_TIMEOUT: u64 = 10 * SECOND;
+const CONFIRMATION_PROBE_INTERVAL: u64 = SECOND / 4;
 
 /// The requests to resume after a fork or the loss of every copy: their tokens, policies and arrival times.
 #[derive(Default)]
@@ -50,19 +51,38 @@ impl ResumeRequests {
 
 impl LocalShard {
     pub fn handle_resume(&mut self, context: &mut Context, token: u64, policy: ResumePolicy) {
-        // This node's last head may start a later term that no quorum ever accepted.
-        if self.has_fork_since(self.get_certified_counter(context)) || self.may_have_lost_values(context) {
-            self.resume_requests.0.push((token, policy, context.now));
-        } else {
-            context.reply(token, Response::Done);
-        }
+        self.unconfirmed_resume_requests.0.push((token, policy, context.now));
+        self.confirm_resume_requests(context);
     }
 
     pub(super) fn tick_resume_requests(&mut self, context: &mut Context) {
-        let expired =
-            self.resume_requests.0.extract_if(.., |(.., time)| context.has_elapsed(*time, RESUME_TIMEOUT));
+        self.confirm_resume_requests(context);
+        let lists = [&mut self.resume_requests, &mut self.unconfirmed_resume_requests];
+        let expired = lists
+            .into_iter()
+            .flat_map(|list| list.0.extract_if(.., |(.., time)| context.has_elapsed(*time, RESUME_TIMEOUT)));
         for (token, ..) in Vec::from_iter(expired) {
             context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+        }
+    }
+
+    /// Starts a resumption if one is needed. Evidence can reach this node after the request, so only the replicas'
+    /// later reports show that none is.
+    fn confirm_resume_requests(&mut self, context: &mut Context) {
+        let Some(&(.., received_at)) = self.unconfirmed_resume_requests.0.last() else { return };
+        let is_running = |replica: &&Member| {
+            self.comparison
+                .reports
+                .get(&replica.node)
+                .is_some_and(|(report, time)| *time > received_at && !report.is_forked)
+        };
+        // This node's last head may start a later term that no quorum ever accepted.
+        if self.has_fork_since(self.get_certified_counter(context)) || self.may_have_lost_values(context) {
+            self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
+        } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
+            self.unconfirmed_resume_requests.complete_all(context);
+        } else if !self.has_probed_within(context, CONFIRMATION_PROBE_INTERVAL) {
+            self.probe_members(context);
         }
     }
 

@@ -1,10 +1,15 @@
 //! Scenarios with a lying owner.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::wire::{Request, ResumePolicy};
 
 use super::Roles;
 use crate::{
-    checkers::CheckResult, config::Threat, faults::Fault, forgery::Target, scheduler::SECOND,
+    checkers::{CheckResult, ensure},
+    config::Threat,
+    faults::Fault,
+    forgery::Target,
+    scheduler::SECOND,
     simulation::Simulation,
 };
 
@@ -72,6 +77,23 @@ pub fn fork_old_counter_during_outage(
 pub fn fork_future_counter(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let target = select_target(simulation, replicas[0]);
     simulation.fork_future_commit(&target)?;
+    simulation.finish_run()
+}
+
+/// The owner's whole lab is down during the fork. Its only request reaches a restarted node before the evidence does.
+pub fn resume_on_restarted_node(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let target = select_target(simulation, replicas[0]);
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    simulation.fork_future_commit(&target)?;
+    simulation.run_for(20 * SECOND)?;
+    simulation.start_node(writers[2])?;
+    simulation
+        .submit_request(writers[2], Request::Resume { shard: target.shard, policy: ResumePolicy::Lossless });
+    simulation.run_for(10 * SECOND)?;
+    ensure!(simulation.try_get()?.get_error().is_none(), Convergence, "the shard is still stopped");
     simulation.finish_run()
 }
 

@@ -125,6 +125,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     forks::fork_future_counter,
     forks::fork_into_five_branches,
     forks::fork_old_counter_during_outage,
+    forks::resume_on_restarted_node,
     forks::start_term_without_promises,
     unlogged_heads::stop_holder_of_unlogged_head,
     unlogged_heads::restart_isolated_holder_of_unlogged_head,
