@@ -214,3 +214,12 @@ async fn lying_replicas_never_cause_a_wrong_answer() {
         }
     }
 }
+
+#[tokio::test]
+async fn resuming_a_running_shard_succeeds_and_starts_no_term() {
+    let (pool, client) = start_pool_with_record().await;
+    let shard = client.locate(client.lab(), create_key("a").as_bytes()).await.unwrap().shard;
+    let expected = get_last_counter(&client, pool.get_node(1).id).await;
+    client.resume_shard(&shard).await.unwrap();
+    assert_eq!(get_last_counter(&client, pool.get_node(1).id).await, expected);
+}
