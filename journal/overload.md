@@ -41,13 +41,53 @@ The limit was then raised to 25%, because the busiest node of the main job needs
 - That fair shares within each node suffice. On one machine no replica was saturated, so the burst got 70,000 writes a
   second and took the other nodes' cores and disk.
 
-## Not built
+## The first result
 
-A window for reads. One per shard would not bind, since a lab has few reads open per shard. One per client would let a
-single slow owner throttle its reads of all others. Reads therefore keep their offered rate under overload and displace writes.
+Both targets were missed. At 100,000 updates a second the pool saved 66% of its best rate, falling to 17,000 a second, with
+788 failovers. A burst raised the other labs' p99 1.9 to 15.6 times. Reads had no window and displaced writes, and the write
+windows throttled the hot shards most, whose updates are the cheapest.
 
-## Result
+## One window for all operations
 
-Both targets were missed (`docs/performance.md`). The 12 s runs above hid a further decline after the twelfth second, whose
-cause is unknown, and 788 terms still started in 20 s. The cause of the other labs' tail in a burst was not isolated
-either. In one run it came from a few owners, so the nodes that hold the burst's hot shards, and its splits, are suspects.
+A window per shard would not bind for reads, since a lab has few open per shard. We had rejected one per client because a slow
+owner would throttle all reads. The delay of each read's *first* vote avoids that, since it rises only if three members are late.
+
+A paced rate was considered and not built: a window limits the queue by itself, and a rate only integrates it. Additive
+increase was not built either. It converges to equal windows, which would take most from the busiest owner.
+
+The target delay, changed every 8 s within one run at 70,000 updates of 256 bytes a second, on a shared machine:
+
+| Target | Median operations in flight per lab | Saved a second |
+|---|---|---|
+| 60 ms | 300 | 55,000 |
+| 35 ms | 220 | 35,000 once settled |
+| 22 ms | 195 | 33,000 |
+
+Batches grow with the queues, so a low target costs goodput. With 100 ms and a floor of 32, some light labs timed out at
+the pool's capacity while others were fine. The values are now 150 ms and 256.
+
+| Failure | Cause and remedy |
+|---|---|
+| The first version hardly bound: it answered 98% of the reads and saved 24% of the busiest owner's updates | We suspected the base round trip, which could rise by 10 ms a second and so absorb a steady queue. With 0.5 ms the window binds. A delay that persists at the floor resets the base |
+| Halving the write window per round trip saved nothing in a test with four times the capacity | It shrank too slowly. It now falls at once to the measured rate times 500 ms |
+| Shedding stopped whenever a batch of replies emptied the queue | It now lasts 2 s. At 100,000 a second offered: 56,100 to 61,600 puts a second and 4.7 to 3.9 GB in the generator, one run each |
+| Some labs were served 20% and others 100% | Their generator threads held two labs each and started operations 1 to 2 s late. With a thread per lab, the put p99 at the capacity fell from 3.3 to 1.5 s, one run each |
+
+Failovers at 100,000 a second fell from 788 to 23, so we did not lengthen the failure detector's timeouts.
+
+## The burst
+
+Much of the other labs' tail was the generator's: its threads ran at a high priority and stalled the nodes on their cores. That
+was changed separately, so the figures before and after do not isolate the product's changes.
+
+A lower hard limit than a quarter of the time was tried and not kept. Shared machine, one run each:
+
+| Base rate | Limit | Others' update p99, before / in the burst | Burst updates saved a second |
+|---|---|---|---|
+| 40,000 | 25% | 242 / 303 ms | 22,000 |
+| 40,000 | 16% from half contention | 225 / 279 ms | 13,600 |
+| 10,000 | 25% | 95 / 139 ms (about 55 ms in the last seconds before) | 47,000 |
+| 10,000 | 16% from a quarter of the contention | 48 / 113 ms | 23,700 |
+
+On a lightly loaded machine, any use of the spare cores lengthens every node's rounds. Halving the burst did not bring
+the ratio below 2, and the latency stays below that of the main job.

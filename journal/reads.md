@@ -90,5 +90,21 @@ The healthy figures of run 2 suggest that the machine was briefly quiet, so its 
 With one replica stopped for 90 ms of every 100, get p99 rose from 3.0 to 6.7 ms and from 4.3 to 94 ms. By the code, a
 hedged request left no latency sample, so the replica regained its rank after each short avoidance, and its slow pages
 could raise the shared hedge delay. The time that such a request stayed unanswered now counts against the replica's rank.
-Adding it to the round trip itself also delayed later hedges, which a test caught. The gain is unmeasured: the only
-machine available had a fault-free p99 of 80 ms.
+Adding it to the round trip itself also delayed later hedges, which a test caught. That penalty gave ratios of 0.5, 2.4 and 2.04,
+because real reads still found out whether the replica had recovered.
+
+The penalty is gone. A late replica now returns only after it has answered probes, which are extra requests for a vote. Get p99
+during the stalls over that before them, on a quiet machine (`measure_faults.py slow-replica --rate 2000`):
+
+| Code | Ratios |
+|---|---|
+| Probes | 1.7, 1.6, 1.4, 1.6 |
+| Also jitter, because probes fell into the same phase of each stall; and four failures instead of one for a late vote; with other changes | 1.2, 2.9, 3.2 |
+
+A log of each read's requests, on a shared machine, showed two defects:
+
+- With four failures, a healthy replica that was late once stayed avoided for seconds, and the busy signer voted in 6% to 39% of the
+  reads. With one failure again, it votes in 0.1% to 10%.
+- Some labs had a hedge delay of 21 ms instead of 2 ms, which caused 16 of the 23 delayed reads. An unmeasured replica ranks
+  first and only serves pages, so it stays unmeasured. The fourth lowest estimate was then the highest one, of a replica that
+  was never asked again. That estimate no longer counts.

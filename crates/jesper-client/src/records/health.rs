@@ -12,8 +12,6 @@ const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
 /// The time between two probes of an avoided node is at most this value, doubled for each of its failures.
 const BASE_PROBE_INTERVAL_US: u64 = 100_000;
 const MAX_FAILURE_COUNT: u64 = 7;
-/// A node that left a vote unanswered must answer three probes. A late page may only have waited for a commit.
-const STALL_FAILURE_COUNT: u64 = 4;
 /// The base round trip rises by at most this much per second, so that one low sample does not count forever.
 const BASE_DRIFT_US: u64 = 500;
 const SECOND_US: u64 = 1_000_000;
@@ -83,6 +81,16 @@ pub(super) fn order_replicas(
     ranks.map(|(.., index)| index)
 }
 
+/// Returns the time within which a quorum of `replicas` nearly always votes, or `None` before any is measured.
+/// The slowest replica does not count, so it is hedged even if it is always slow. That also holds if one replica is
+/// unmeasured: it ranks first and serves the pages, so the slowest one is not asked and keeps an old estimate.
+pub(super) fn estimate_hedge_delay(replicas: &[Arc<NodeHealth>; REPLICA_COUNT]) -> Option<u64> {
+    let mut bounds = replicas.each_ref().map(|health| health.round_trip.get_upper_bound());
+    bounds.sort_unstable();
+    let [_, second_lowest, .., second_highest, highest] = bounds;
+    if second_lowest.is_some() { second_highest } else { highest }
+}
+
 impl NodeHealth {
     /// Returns the count of recent failures, and the round trip or 0 if it is unknown.
     fn estimate_cost(&self, now: Timestamp) -> (u64, u64) {
@@ -139,11 +147,6 @@ impl NodeHealth {
         self.record_request(now);
     }
 
-    pub fn record_stall(&self, now: Timestamp) {
-        self.record_failure(now);
-        self.failure_count.fetch_max(STALL_FAILURE_COUNT, Relaxed);
-    }
-
     pub fn record_violation(&self, now: Timestamp) {
         self.failure_count.store(MAX_FAILURE_COUNT, Relaxed);
         self.record_request(now);
@@ -194,13 +197,27 @@ impl RequestBudget {
 mod tests {
     use super::*;
 
+    fn create_health(latency: u64) -> Arc<NodeHealth> {
+        let round_trip = LatencyEstimate { latency: latency.into(), ..Default::default() };
+        Arc::new(NodeHealth { round_trip, ..Default::default() })
+    }
+
+    #[test]
+    fn the_slowest_replica_sets_the_hedge_delay_only_while_two_are_unmeasured() {
+        for (latencies, expected) in [
+            ([100, 200, 300, 400, 9000], Some(400)),
+            ([0, 200, 300, 400, 9000], Some(400)),
+            ([0, 0, 300, 400, 9000], Some(9000)),
+            ([0; REPLICA_COUNT], None),
+        ] {
+            assert_eq!(estimate_hedge_delay(&latencies.map(create_health)), expected);
+        }
+    }
+
     #[test]
     fn chunks_are_spread_over_the_near_replicas() {
         let list_used_replicas = |latencies: [u64; REPLICA_COUNT]| {
-            let replicas = latencies.map(|latency| {
-                let round_trip = LatencyEstimate { latency: latency.into(), ..Default::default() };
-                Arc::new(NodeHealth { round_trip, ..Default::default() })
-            });
+            let replicas = latencies.map(create_health);
             let mut counts = [0; REPLICA_COUNT];
             for seed in 0..1000u64 {
                 counts[order_replicas(&replicas, true, 0, seed.wrapping_mul(0x9e37_79b9_7f4a_7c15))[0]] += 1;

@@ -104,10 +104,7 @@ impl<E: Environment> Fetch<'_, E> {
                 false => index == purpose.voter_index,
             };
             for index in (0..self.voters.len()).filter(is_at_fault) {
-                match (purpose.state, purpose.min_counter) {
-                    (CallState::Overdue, None) => self.get_health(index).record_stall(self.exchange.now),
-                    _ => self.get_health(index).record_failure(self.exchange.now),
-                }
+                self.get_health(index).record_failure(self.exchange.now);
             }
         }
     }

@@ -20,7 +20,7 @@ use super::{
     circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     heads::CachedHead,
-    health::{NodeHealth, order_replicas},
+    health::{NodeHealth, estimate_hedge_delay, order_replicas},
     view::Route,
 };
 use crate::{Answer, Error, Result};
@@ -112,9 +112,6 @@ impl<'a, E: Environment> Fetch<'a, E> {
             request.min_counter.max(request.watermark.map(|head| head.counter).unwrap_or_default());
         let random = exchange.client.environment().generate_random();
         let order = order_replicas(&route.replica_health, request.is_chunk(), exchange.now, random);
-        let mut reply_times =
-            route.replica_health.each_ref().map(|health| health.round_trip.get_upper_bound());
-        reply_times.sort_unstable();
         let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
         // A client that never asks for votes measures whole page latencies.
         let includes_round_trip = !request.needs_quorum && page_delay.get_upper_bound().is_some();
@@ -123,13 +120,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
             voters: route.shard.descriptor.replicas.map(Voter::new).into(),
             signer_health: Vec::new(),
             order,
-            // The slowest replica does not set the delay, so it is hedged even if it is always slow.
-            hedge_delay: reply_times
-                .into_iter()
-                .flatten()
-                .take(QUORUM_SIZE)
-                .last()
-                .or(includes_round_trip.then_some(0)),
+            hedge_delay: estimate_hedge_delay(&route.replica_health).or(includes_round_trip.then_some(0)),
             page_delay: page_delay.get_upper_bound().unwrap_or(0).max(min_page_delay),
             vote_latency: None,
             known_head: route.heads.get_latest(),
