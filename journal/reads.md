@@ -108,3 +108,5 @@ A log of each read's requests, on a shared machine, showed two defects:
 - Some labs had a hedge delay of 21 ms instead of 2 ms, which caused 16 of the 23 delayed reads. An unmeasured replica ranks
   first and only serves pages, so it stays unmeasured. The fourth lowest estimate was then the highest one, of a replica that
   was never asked again. That estimate no longer counts.
+
+With both fixes the ratios were 1.4, 1.0 and 1.1 on the shared machine, whose fault-free p99 is at least twice the quiet one.

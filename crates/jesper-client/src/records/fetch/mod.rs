@@ -8,7 +8,7 @@ mod request;
 use std::sync::Arc;
 
 use jesper_types::{
-    Counter, Member, QUORUM_SIZE, REPLICA_COUNT, Timestamp,
+    Counter, Member, REPLICA_COUNT, Timestamp,
     sabotage::{Rule, is_enforced},
     wire::{Freshness, Refusal},
 };
