@@ -200,12 +200,21 @@ impl ProblemFinder<'_> {
 
     fn check_forced_seals(&mut self) {
         for succession in self.survey.forced_seals.values() {
-            let time = format_timestamp(succession.certificate.head().timestamp);
+            let Some(forced) = &succession.seal.forced else { continue };
+            // A head's timestamp is that of its latest write. After a fork it says nothing about the other branches.
+            let description = match &forced.adopted {
+                None => "lost all its writes, because no copy remained".to_owned(),
+                Some(_) if forced.promises.iter().any(|cited| !cited.promise.branch.is_empty()) => {
+                    "may have lost writes saved on another branch of a fork, because replicas were gone"
+                        .to_owned()
+                }
+                Some(adopted) => format!(
+                    "may have lost writes saved after {}, the time of its last remaining write, because replicas were gone",
+                    format_timestamp(adopted.head.timestamp)
+                ),
+            };
             for successor in &succession.seal.successors {
-                let description = format!(
-                    "may have lost writes saved before {time}, when it continued without replicas that were gone"
-                );
-                self.add_range_problem(ProblemKind::PossibleLoss, successor, description);
+                self.add_range_problem(ProblemKind::PossibleLoss, successor, description.clone());
             }
         }
     }

@@ -33,6 +33,10 @@ fn requester_runs_tasks_and_jobs_after_losing_a_receipt() {
     others[2..].iter().chain(&worker).for_each(|node| node.kill().and_then(|()| node.wipe()).unwrap());
     pool.start_all().unwrap();
     wait_for_count(1);
+    assert!(
+        String::from_utf8_lossy(&pool.run_line("status").stdout)
+            .contains("may have lost writes saved after 20")
+    );
     assert!(run_task("kept").unwrap().is_duplicate);
     assert!(!run_task("lost").unwrap().is_duplicate, "the node returned a receipt that no replica holds");
     pool.write_file("task.py", "print(1)");
