@@ -6,7 +6,7 @@ it passes each exported proof to `jesper verify` and compares the proved version
 
 ## What is promised, and what checks it
 
-| Promise (README, `docs/guarantees.md`, `reads.md`, `tiers.md`, `operations.md`) | Check |
+| Promise (README, `docs/guarantees.md`, `reads.md`, `tiers.md`, `operations.md`, `quotas.md`, `snapshots.md`) | Check |
 |---|---|
 | P1: a saved write has receipts of three replicas in other labs | `too few receipts`, `offline verification` |
 | No saved write is lost; a retried or refused write applies at most once | `write order`, `version saved twice`, `applied twice`, `not read back` |
@@ -22,8 +22,14 @@ it passes each exported proof to `jesper verify` and compares the proved version
 | A full disk refuses puts, keeps serving reads and loses nothing; a write refused for overload applies at most once | The checks above, under those faults |
 | A rolling restart fails no request | No `refused` status in the history |
 | A pool can be founded, extended, drained and restarted from the manual | By hand, below |
+| A forced seal loses nothing that an honest replica holds; a possible loss is reported; a client that saw a lost write refuses | One-off scripts, in the last repetition |
+| Evidence reaches every node, also after a partition | The same: each node's `jesper_evidence`, twice a second |
+| A put that fails as unavailable (windows, circuit breaker), over quota or with a conflict never applies | The same: no read returns its value |
+| A snapshot holds every write saved before it started | The same: its later listing is checked as a range read at its creation |
+| An honest lab exceeds its quota only by the documented lag | The same: saved bytes over time |
+| No node stores a private value in plaintext | The same: a search of all disks for one private and one shared marker |
 
-Not checked here: privacy, quotas, sandboxes, snapshots, purges and the S3 gateway, which have only their own tests.
+Not checked here: the quota and resource limits of a lying owner, sandboxes, purges and the S3 gateway, which have only their own tests.
 
 ## What it found
 
@@ -122,6 +128,63 @@ restart were refused, and none in the other 9 s until space was freed.
 
 No run destroyed three replicas of a shard, so forced seals are covered only by `test_faults.py` and the simulator. The
 median server was about half idle, so these runs say nothing about recovery on saturated machines.
+
+## Repeated with forced seals, overload and quotas
+
+Tree hashes, quotas, the exchange of heads, audits, seals, client windows and work-receipt signatures had changed. Twenty
+two-core virtual machines ran one node each, for ten labs, and four more recorded about 1,300 operations a second. One lab
+lied as before. Another forked every 4 s, now also during splits and from its running writer. Every saved put and delete
+was read back by version. The release build had no LTO, and the checker allowed 100 ms of clock skew.
+
+| Run | Faults |
+|---|---|
+| Main | The previous table on 20 machines, then two whole labs partitioned for 10 s |
+| Rolling | SIGTERM to each node in turn, then a drain and retirement. No liars; `split_record_count=300` gave 209 shards |
+| Overload | 20,000 more puts a second for 20 s, disks limited to 5 MiB/s and six CPU-bound processes per machine, with a power loss on all 20 during that and another afterwards |
+| Quota | One lab writes 8.7 MB/s past a quota of 100 MB. Power loss on all 20, then full file systems for 27 s with a second power loss |
+| Destroyed | The machines of three replicas of a shard are destroyed, and retired 9 s later. One of the other two lies |
+| Lossy | One honest replica and the liar are partitioned for 4 s. After a power loss on all 20, the other three are erased and retired |
+
+| Commit | Run | Operations, with the final reads | Saved writes | Lost or changed | Forks | Violations of P1 to P5 |
+|---|---|---|---|---|---|---|
+| 2c2c5b6 | Main | 333,660 | 130,309 | 0 | 34 | None |
+| 2c2c5b6 | Rolling | 151,954 | 64,790 | 0 | 0 | None, and no request failed |
+| 2c2c5b6 | Overload | 912,534 | 69,454 | 0 | 14 | None |
+| 2c2c5b6 | Quota | 138,285 | 32,454 | 0 | 15 | None |
+| 2c2c5b6 | Lossy | 118,410 | 43,005 | 711 | 13 | Only those of the reported loss |
+| 44b2de6 | Destroyed | 118,465 | 47,428 | 0 | 13 | None |
+| 5de5c9a | Lossy | 117,736 | 42,699 | 697 | 12 | Only those of the reported loss |
+| 5de5c9a | Main | 333,056 | 130,648 | 0 | 33 | None |
+
+In the last run, 499 of 2,252 tasks were submitted more than once, four complete recounts agreed, and all 68 snapshots were
+complete. Its read-back reached the script's own time limit with 480 versions left, which a second pass then found unchanged.
+Thirteen altered copies of each main history each failed the intended check: the previous eight, a gap in a history, an
+incomplete snapshot, a second work receipt, a refused put that applied, and a node without evidence.
+
+| Finding | Result |
+|---|---|
+| `jesper status` said that writes saved *before* a time may be lost. That was the time of the last remaining write, and the lost ones were saved *after* it | Fixed in 5de5c9a, and confirmed by the second lossy run. `test_faults.py` checked only the reported range |
+| Puts that failed with exit code 6 or 7 were applied, which was documented only for code 4. After a loss, most puts of a client that refuses the range still apply | Since ed876de, the verification error and `docs/cli.md` say that the write may take effect |
+| An honest lab, already refused at 106 MB of a 100 MB quota, saved 21 MB just after all nodes restarted, and 8 MB more 4 s later | Not fixed, and the cause was not examined. `docs/quotas.md` now states it |
+
+The lossy run destroys every copy of some writes on purpose, which is limit 7 of `docs/guarantees.md`. All of them were saved
+during the partition, in a range that `jesper status` reported. Clients that had seen one refused every later request for a
+key of that range. The unchanged history fails the checker, as it must. It passes once that owner's answers and the
+tallies of those 4 s, with a margin of 0.3 s, count as refusals. In all three forced-seal runs every shard returned to five copies.
+
+In the overload run, 363,919 puts were refused as unavailable, and none of them applied. The servers' CPUs were saturated.
+Their restart on the limited disks took up to 12 s, and refusals ended only when the limits did, so the run shows safety
+under saturation, but not recovery under it.
+
+Every node had each item of evidence within 8.3 s of the first node, counting the time for which it was partitioned or
+down. Some forks repeated a term that already had evidence: the first main run's 34 gave 29 items. Full file systems are now
+named in refusals, which the previous repetition had left unfixed.
+
+The circuit breaker has a cost. At 21604e5, clients waited through a 4 s outage of all nodes, and almost no request failed. Now
+up to 70% of the puts in a 3 s window of such an outage fail before their timeout of 10 s, and up to 32% in the 7 s partition.
+
+No audit failed in these runs, although the liar also denied 1% of its values. They were shorter than `repair_grace_ms`,
+so replacement by audits is covered only by `test_faults.py`.
 
 ## One machine
 
