@@ -303,3 +303,19 @@ fn idle_node_sends_at_most_three_messages_a_second_at_any_pool_size() {
         );
     }
 }
+
+#[test]
+fn an_owner_stays_over_its_quota_after_a_restart_until_the_sizes_can_have_returned() {
+    let mut network = Network::new(&[2; 6]);
+    let descriptor = network.get_first_descriptor();
+    let size = network.create_size(&descriptor, 1, 1 << 44);
+    network.inject_message(GossipMessage::Sizes(vec![size.into()]));
+    network.run_for(10 * SECOND);
+    for (node, (_, context)) in std::mem::take(&mut network.nodes) {
+        network.start_node(node, context.ledger);
+    }
+    for expected in [1 << 44, 1 << 44, 0] {
+        assert_eq!(network.count_nodes(|gossip, _| gossip.get_usage(&descriptor.owner) == expected), 12);
+        network.run_for(10 * SECOND);
+    }
+}
