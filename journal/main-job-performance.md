@@ -135,9 +135,25 @@ phases of two to four runs, and the host's disk stalled for 60 to 300 ms in some
 Wrong guesses: we expected UDP to cost a quarter of TCP, and blamed the remaining idle time on the kernel's load balancer.
 Two to four cores still idle under overload while 30 to 50 threads are runnable, and we do not know why.
 
+Three alternating runs of `benchmarks/main_job.py --rates 36000` against the code before this profile. They include the
+changes to the generator, the tree, the tallies and the client's windows.
+
+| | Before | After |
+|---|---|---|
+| Put p99 | 385 / 356 / 262 ms | 295 / 203 / 438 ms |
+| Put p50 | 114 / 118 / 112 ms | 156 / 102 / 154 ms |
+| Task p99 | 508 / 475 / 434 ms | 365 / 223 / 500 ms |
+| Node CPU per update | 524 / 513 / 508 µs | 497 / 482 / 508 µs |
+
+That shows no gain in put latency at this rate, and the median rose. The gain is nearer to the limit, in single runs: all
+of 50,000 updates a second are now saved, against 35,600.
+
+One owner with 30 million records got slower: its put p99 rose from 53 to 85 ms. With 1.5 million records, the generator's
+60 threads cost 40% more CPU than twelve and added 8 ms. Its longer polls and 31 compactions instead of 2 may explain the
+rest; we did not separate them.
+
 ## Remaining gaps
 
-At 50,000 a second the budget is 640 µs per update, and about 780 µs are used. The profile is flat. The largest parts are
-the eight packets of each read, the ten of each commit, and the 60 tallies that each verify every receipt. When the load
-rises suddenly, members exchange reports and verify each other's certificates (1.5 cores in one profile), and the busiest
-owner's write window closes and reopens slowly. Neither was fixed.
+At 50,000 a second an update takes 550 µs, which fills the 27 or 28 cores that the machine really delivers. The profile is
+flat. The largest parts are the eight packets of each read, the ten of each commit, signature checks (about 4.5 cores
+without AVX-512) and the tasks with their 60 tallies (3 cores).
