@@ -155,8 +155,9 @@ was read back by version. The release build had no LTO, and the checker allowed 
 | 44b2de6 | Destroyed | 118,465 | 47,428 | 0 | 13 | None |
 | 5de5c9a | Lossy | 117,736 | 42,699 | 697 | 12 | Only those of the reported loss |
 | 5de5c9a | Main | 333,056 | 130,648 | 0 | 33 | None |
+| 6ef68fa, with LTO | Quota | 137,395 | 31,843 | 0 | 15 | None |
 
-In the last run, 499 of 2,252 tasks were submitted more than once, four complete recounts agreed, and all 68 snapshots were
+In the last main run, 499 of 2,252 tasks were submitted more than once, four complete recounts agreed, and all 68 snapshots were
 complete. Its read-back reached the script's own time limit with 480 versions left, which a second pass then found unchanged.
 Thirteen altered copies of each main history each failed the intended check: the previous eight, a gap in a history, an
 incomplete snapshot, a second work receipt, a refused put that applied, and a node without evidence.
@@ -165,7 +166,7 @@ incomplete snapshot, a second work receipt, a refused put that applied, and a no
 |---|---|
 | `jesper status` said that writes saved *before* a time may be lost. That was the time of the last remaining write, and the lost ones were saved *after* it | Fixed in 5de5c9a, and confirmed by the second lossy run. `test_faults.py` checked only the reported range |
 | Puts that failed with exit code 6 or 7 were applied, which was documented only for code 4. After a loss, most puts of a client that refuses the range still apply | Since ed876de, the verification error and `docs/cli.md` say that the write may take effect |
-| An honest lab, already refused at 106 MB of a 100 MB quota, saved 21 MB just after all nodes restarted, and 8 MB more 4 s later | Not fixed, and the cause was not examined. `docs/quotas.md` now states it |
+| An honest lab, already refused at 106 MB of a 100 MB quota, saved 21 MB just after all nodes restarted, and 8 MB more 4 s later | Shard sizes are not persisted. Since 6ef68fa, each node persists which owners are over quota. In the second quota run the lab saved 99.4 MB of values by second 12, and no put after either restart |
 
 The lossy run destroys every copy of some writes on purpose, which is limit 7 of `docs/guarantees.md`. All of them were saved
 during the partition, in a range that `jesper status` reported. Clients that had seen one refused every later request for a
@@ -179,6 +180,10 @@ under saturation, but not recovery under it.
 Every node had each item of evidence within 8.3 s of the first node, counting the time for which it was partitioned or
 down. Some forks repeated a term that already had evidence: the first main run's 34 gave 29 items. Full file systems are now
 named in refusals, which the previous repetition had left unfixed.
+
+The main run was not repeated at 6ef68fa. From its code, not from a run: that fix does not cover an owner that is just
+below its quota at the restart. Nor is an owner recorded while the node's disk is full, or in the first 15 gossip rounds
+after a restart that restored another owner. Such an owner can exceed its quota until the sizes return.
 
 The circuit breaker has a cost. At 21604e5, clients waited through a 4 s outage of all nodes, and almost no request failed. Now
 up to 70% of the puts in a 3 s window of such an outage fail before their timeout of 10 s, and up to 32% in the 7 s partition.
