@@ -7,7 +7,7 @@ from pathlib import Path
 
 from summarize import Json, load_results, merge_reports
 
-PHASES = [name + suffix for name in ["random", "labs"] for suffix in ["", "-down", "-after", "-back"]]
+PHASES = ["random", "random-after", "labs", "labs-after"]
 OUTAGES = {"random": "10% of nodes killed", "labs": "six labs killed"}
 LEFT, WIDTH = 70, 620
 LATENCY_BOTTOM, REFUSAL_BOTTOM = 210, 310
