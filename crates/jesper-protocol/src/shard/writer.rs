@@ -284,8 +284,8 @@ impl LocalShard {
     }
 
     pub(super) fn tick_writer(&mut self, context: &mut Context) {
-        let timeout = self.get_write_timeout(context);
-        let Some(writer) = &mut self.writer else { return };
+        let timeout = self.writer.is_some().then(|| self.get_write_timeout(context));
+        let Some((writer, timeout)) = self.writer.as_mut().zip(timeout) else { return };
         writer.recent_requests.handle_tick(context);
         let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| {
             context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
