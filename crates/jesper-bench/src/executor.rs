@@ -123,8 +123,6 @@ impl PoolExecutor {
                 let key = Key::new(namespace, key)?;
                 let location = Box::pin(client.records().locate(owner, key.as_bytes())).await?;
                 Box::pin(client.records().resume_shard(&location.shard)).await?;
-                // Like `jesper evidence resume`, this confirms the resumption with a read.
-                Box::pin(client.records().get(owner, &key, ReadOptions::default())).await?;
             }
             Action::Task { task, worker, .. } => {
                 let attempt = Attempt::new_trivial(task, self.pool.get_client(*worker)?.lab());

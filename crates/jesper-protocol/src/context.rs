@@ -54,6 +54,8 @@ pub(crate) struct Context {
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
+    /// The peers that have told this process which of its node's log positions they remember.
+    pub compared_peers: foldhash::HashSet<NodeId>,
     pub counters: Counters,
     pub import_credit: ImportCredit,
     pub outputs: VecDeque<Output>,
@@ -108,6 +110,7 @@ impl Context {
             ledger,
             receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),
+            compared_peers: Default::default(),
             counters: Counters::default(),
             import_credit: ImportCredit::default(),
             outputs: VecDeque::new(),

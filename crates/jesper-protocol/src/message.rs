@@ -26,8 +26,11 @@ pub enum PeerMessage {
     CompareHeads(Vec<Signed<Head>>),
     /// The counters and hashes of those that the sender now holds too, or of whose term it has fork evidence.
     ConfirmHeads(Vec<(Counter, Hash)>),
-    /// The sender's own log position, or the receiver's highest one that the sender remembers.
-    Position(Arc<Signed<LogPosition>>),
+    /// The sender's own log position, and the receiver's latest one that the sender remembers.
+    Position {
+        own: Arc<Signed<LogPosition>>,
+        remembered: Option<Arc<Signed<LogPosition>>>,
+    },
     Audit(ShardId, AuditMessage),
 }
 
@@ -152,6 +155,8 @@ pub struct TransferTarget {
 pub struct LogPosition {
     pub member: Member,
     pub process_nonce: u64,
+    /// The position from which this process started.
+    pub start_position: u64,
     pub position: u64,
 }
 

@@ -1,5 +1,6 @@
 //! Detects an old disk. A node signs its durable log position; peers keep the highest one and
-//! return it to any other process of that node. The signature stops a liar from faking a rollback.
+//! return it with their own. The signature stops a liar from faking a rollback. A recovering shard counts a peer's
+//! report only after that comparison.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +20,6 @@ const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 const PERSISTENCE_INTERVAL: u64 = 10 * SECOND;
 
 pub(crate) struct RollbackDetector {
-    start_position: u64,
     new_incarnation_count: u64,
     own: Arc<Signed<LogPosition>>,
     signed_at: Timestamp,
@@ -32,9 +32,8 @@ pub(crate) struct RollbackDetector {
 impl RollbackDetector {
     pub fn new(context: &mut Context) -> Self {
         let process_nonce = context.rng.random();
-        let own = sign_position(context, process_nonce);
+        let own = sign_position(context, process_nonce, context.ledger.durable_position());
         Self {
-            start_position: own.position,
             new_incarnation_count: 0,
             own,
             signed_at: context.now,
@@ -50,36 +49,40 @@ impl RollbackDetector {
             return None;
         }
         if context.poll_interval(&mut self.signed_at, ANNOUNCEMENT_INTERVAL / 4) {
-            self.own = sign_position(context, self.own.process_nonce);
+            self.own = sign_position(context, self.own.process_nonce, self.own.start_position);
         }
-        Some(PeerMessage::Position(self.own.clone()))
+        Some(PeerMessage::Position { own: self.own.clone(), remembered: self.find_position(context, &peer) })
     }
 
-    /// Returns whether `position` proves that this node started from an old disk.
-    pub fn handle_position(
-        &mut self,
+    /// Keeps the position of `from`, unless the known one proves that its process started from an old disk.
+    pub fn remember_position(&mut self, context: &Context, from: NodeId, position: Arc<Signed<LogPosition>>) {
+        if position.member.node != from || !position.signature.path.is_empty() {
+            return;
+        }
+        let known = self.find_position(context, &from);
+        if known.as_ref().is_none_or(|known| known.process_nonce != position.process_nonce) {
+            // The new process waits for an announcement.
+            self.announced_at.remove(&from);
+        }
+        if known.is_none_or(|known| position.supersedes(&known)) {
+            self.unsaved.insert(from, position);
+        }
+    }
+
+    /// Returns whether the position that `from` remembers proves that this node started from an old disk.
+    pub fn check_own_position(
+        &self,
         context: &mut Context,
         from: NodeId,
-        position: Arc<Signed<LogPosition>>,
+        remembered: Option<&Signed<LogPosition>>,
     ) -> bool {
-        if position.member.node != from {
-            return position.member == context.me
-                && position.process_nonce != self.own.process_nonce
-                && position.position > self.start_position
-                && context.verifier.verify(&context.me.node.key, &position).is_ok();
-        }
-        if position.signature.path.is_empty() {
-            let load_saved = || decode(context.ledger.get_metadata(&get_metadata_key(&from))?).ok();
-            let get_rank = |entry: &LogPosition| (entry.member.incarnation, entry.position);
-            match self.unsaved.get(&from).cloned().or_else(load_saved) {
-                Some(known) if get_rank(&known) > get_rank(&position) => {
-                    context.send(from, PeerMessage::Position(known))
-                }
-                Some(known) if known == position => {}
-                _ => drop(self.unsaved.insert(from, position)),
-            }
-        }
-        false
+        context.compared_peers.insert(from);
+        remembered.is_some_and(|position| {
+            position.member == context.me
+                && self.own.is_rollback_of(position)
+                && context.verifier.verify(&context.me.node.key, position).is_ok()
+                && sabotage::is_enforced(sabotage::Rule::DetectRollback)
+        })
     }
 
     /// Returns whether this process may take another incarnation.
@@ -95,14 +98,59 @@ impl RollbackDetector {
             }
         }
     }
+
+    fn find_position(&self, context: &Context, node: &NodeId) -> Option<Arc<Signed<LogPosition>>> {
+        let load_saved = || decode(context.ledger.get_metadata(&get_metadata_key(node))?).ok();
+        self.unsaved.get(node).cloned().or_else(load_saved)
+    }
 }
 
-fn sign_position(context: &Context, process_nonce: u64) -> Arc<Signed<LogPosition>> {
-    let position =
-        LogPosition { member: context.me, process_nonce, position: context.ledger.durable_position() };
+impl LogPosition {
+    /// Returns whether this position's process started below the position that another process had reached.
+    fn is_rollback_of(&self, other: &Self) -> bool {
+        self.process_nonce != other.process_nonce && self.start_position < other.position
+    }
+
+    fn supersedes(&self, known: &Self) -> bool {
+        self.member > known.member
+            || self.member == known.member
+                && self.position >= known.position
+                && self != known
+                && !self.is_rollback_of(known)
+    }
+}
+
+fn sign_position(context: &Context, process_nonce: u64, start_position: u64) -> Arc<Signed<LogPosition>> {
+    let position = LogPosition {
+        member: context.me,
+        process_nonce,
+        start_position,
+        position: context.ledger.durable_position(),
+    };
     Arc::new(context.key.sign(context.verifier.pool(), position))
 }
 
 fn get_metadata_key(node: &NodeId) -> Vec<u8> {
     [POSITION_PREFIX, &encode(node)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_node_cannot_replace_the_proof_of_its_rollback_by_writing_more() {
+        let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
+        let create_position = |incarnation, process_nonce, start_position, position| LogPosition {
+            member: Member { node, incarnation },
+            process_nonce,
+            start_position,
+            position,
+        };
+        let known = create_position(0, 1, 0, 100);
+        assert!(create_position(0, 1, 0, 200).supersedes(&known));
+        assert!(create_position(0, 2, 100, 100).supersedes(&known));
+        assert!(!create_position(0, 2, 99, 200).supersedes(&known));
+        assert!(create_position(1, 2, 99, 99).supersedes(&known));
+    }
 }

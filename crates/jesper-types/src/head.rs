@@ -74,6 +74,16 @@ pub struct BatchedRecord {
     pub path: Vec<Hash>,
 }
 
+impl Term {
+    /// The number of term numbers in one epoch.
+    pub const EPOCH_LENGTH: u64 = 1_000_000_000;
+
+    /// A fork stops a shard for the rest of its epoch. Only the owner's request to resume starts the next one.
+    pub fn epoch(self) -> u64 {
+        self.number / Self::EPOCH_LENGTH
+    }
+}
+
 impl Signable for Head {
     const DOMAIN: &'static str = "jesper.head";
 }

@@ -35,6 +35,8 @@ pub enum Rule {
     ValidateBranch,
     ApproveSeal,
     PlaceForcedSeal,
+    RecoverBeforeVoting,
+    DetectRollback,
 }
 
 /// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,

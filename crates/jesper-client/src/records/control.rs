@@ -160,10 +160,10 @@ impl<E: Environment> RecordClient<E> {
         self.call_owner(shard, Request::Split { shard: shard.id, key: key.map(<[u8]>::to_vec) }).await
     }
 
-    /// Lets the forked `shard` of this client's lab accept writes again, in a term that cites the evidence.
+    /// Lets the forked `shard` of this client's lab, or its successors, accept writes again, in a new epoch.
     /// It also succeeds, and changes nothing, if three replicas report that no fork stops the shard.
     pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
-        self.call_owner(shard, Request::Resume { shard: shard.id, policy: ResumePolicy::Lossless }).await
+        self.resume_with_successors(shard, ResumePolicy::Lossless).await
     }
 
     /// As [`Self::resume_shard`], but also if a replica is gone and several branches may hold saved writes.
@@ -172,11 +172,19 @@ impl<E: Environment> RecordClient<E> {
         let route = self.find_route(shard.descriptor.owner, &shard.descriptor.range.start).await?;
         let saved_head =
             self.watermarks.get_watermark(&route)?.map(|watermark| watermark.head.compute_hash());
-        self.call_owner(
-            shard,
-            Request::Resume { shard: shard.id, policy: ResumePolicy::Forced { saved_head } },
-        )
-        .await
+        self.resume_with_successors(shard, ResumePolicy::Forced { saved_head }).await
+    }
+
+    /// A fork also stops the successors of `shard`, unless the resumption itself has signed the seal.
+    async fn resume_with_successors(&self, shard: &Shard, policy: ResumePolicy) -> Result<()> {
+        let result = self.call_owner(shard, Request::Resume { shard: shard.id, policy }).await;
+        if result.is_ok() || !self.view().is_sealed(&shard.id) {
+            return result;
+        }
+        for successor in self.list_shards(shard.descriptor.owner, &shard.descriptor.range).await? {
+            Box::pin(self.resume_with_successors(&successor, policy)).await?;
+        }
+        Ok(())
     }
 
     /// Returns one directory node in each of up to `count` random labs.
@@ -254,6 +262,10 @@ impl<E: Environment> RecordClient<E> {
             let Err(answer) = self.call_until(node, request.clone(), attempt_deadline).await else {
                 return Ok(());
             };
+            if let Answer::Refused(Refusal::Moved(successions)) = &answer {
+                // An invalid succession leaves the shard unsealed, and the caller then returns the refusal.
+                let _ = self.view().add_successions(successions);
+            }
             target = match &answer {
                 Answer::Refused(Refusal::NotWriter { hint: Some(hint) }) => Some(*hint),
                 Answer::Refused(refusal)

@@ -1,11 +1,9 @@
 //! Routes messages from other nodes to the state machine that handles them.
 
 use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
-use rand::Rng;
 
 use super::Core;
 use crate::{
-    SECOND,
     balancer::measure_load,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
@@ -56,8 +54,9 @@ impl Core {
             },
             PeerMessage::CompareHeads(heads) => self.handle_forwarded_heads(from, heads),
             PeerMessage::ConfirmHeads(keys) => self.handle_confirmed_heads(from, &keys),
-            PeerMessage::Position(position) => {
-                if self.rollback.handle_position(context, from, position) {
+            PeerMessage::Position { own, remembered } => {
+                self.rollback.remember_position(context, from, own);
+                if self.rollback.check_own_position(context, from, remembered.as_deref()) {
                     self.take_new_incarnation();
                 }
             }
@@ -136,14 +135,11 @@ impl Core {
         }
         let context = &mut self.context;
         let announced = context.membership.get_member(&context.me.node).incarnation;
-        // With a slow clock, only the random step keeps this from repeating an incarnation that was lost with a disk.
-        let step = context.rng.random_range(1..=SECOND);
-        context.me.incarnation = context.now.max(context.me.incarnation).max(announced).saturating_add(step);
+        context.me.incarnation = context.ledger.raise_incarnation(context.now.max(announced));
         tracing::warn!(
             incarnation = context.me.incarnation,
             "the data directory is older than this node's own statements; rejoining as a learner"
         );
-        context.ledger.set_incarnation(context.me.incarnation);
         self.shards.values_mut().for_each(|local| local.resign(context));
         self.gossip = Gossip::new(context);
     }

@@ -144,7 +144,7 @@ impl LocalShard {
         }
         self.comparison.reports.insert(from, (report.clone(), context.now));
         let acceptable = report.get_last_counter().filter(|&counter| {
-            counter.term >= self.vote.term() && self.find_fork(counter.term).is_none()
+            counter.term >= self.vote.term() && !self.is_stopped_term(context, counter.term)
                 || self.is_below_base(Some(counter))
         });
         let certified_counter = report
@@ -154,6 +154,7 @@ impl LocalShard {
             .and_then(|certified| self.handle_reported_certificate(context, certified));
         if self.is_member_node(&from)
             && let Some(recovery) = &mut self.comparison.recovery
+            && context.compared_peers.contains(&from)
         {
             recovery.entry(from).or_insert(certified_counter);
         }
@@ -265,6 +266,16 @@ impl LocalShard {
             .filter(|report| report.incarnation == member.incarnation)
     }
 
+    pub(super) fn get_report_since(&self, member: &Member, time: Timestamp) -> Option<&Report> {
+        self.get_report(member).filter(|_| self.comparison.reports[&member.node].1 >= time)
+    }
+
+    /// Lists the promises that members report. A lying lab can also have a learner and a replaced replica.
+    pub(super) fn list_promised_terms(&self) -> impl Iterator<Item = (NodeId, Term)> {
+        let reports = self.comparison.reports.iter().filter(|(node, _)| self.is_member_node(node));
+        reports.map(|(node, (report, _))| (*node, report.promised_term))
+    }
+
     pub(super) fn list_nodes_ahead_of(&self, counter: Option<Counter>) -> Vec<NodeId> {
         self.comparison
             .reports
@@ -285,7 +296,7 @@ impl LocalShard {
     }
 
     /// Returns whether this node keeps its copy up to date.
-    fn is_following(&self, context: &Context) -> bool {
+    pub(super) fn is_following(&self, context: &Context) -> bool {
         self.descriptor().has_replica_node(&context.me.node)
             || self.candidate.is_some()
             || self.awaits_resumption(context)

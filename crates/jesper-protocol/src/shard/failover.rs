@@ -10,13 +10,10 @@ use jesper_types::{
 use rand::Rng;
 
 use super::{LocalShard, placement::is_gone, resumption::LogEntry, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, SECOND, context::Context, gossip::Gossip, message::ShardMessage};
+use crate::{MILLISECOND, context::Context, gossip::Gossip, message::ShardMessage};
 
 const RESEND_INTERVAL: u64 = 300 * MILLISECOND;
 const FETCH_INTERVAL: u64 = 100 * MILLISECOND;
-/// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
-const MIN_CAMPAIGN_DURATION: u64 = SECOND;
-const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
 /// Limits how far one lying replica can raise the term number per campaign.
 const MAX_TERM_STEP: u64 = 1000;
 /// A term start cites up to five promises, and must fit in one message.
@@ -61,7 +58,8 @@ impl LocalShard {
             candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member)
         }) && (promise.shard, promise.candidate) == (self.shard.id, context.me)
             && borsh::object_length(&promise).is_ok_and(|length| length <= MAX_PROMISE_BYTES)
-            && self.is_member_node(&promise.member.node)
+            && (promise.member.node.lab == self.descriptor().owner
+                || self.descriptor().replicas.contains(&promise.member))
             && context.membership.is_known_node(&promise.member.node)
             && context.verifier.verify(&promise.member.node.key, &promise).is_ok();
         if !is_expected {
@@ -93,6 +91,9 @@ impl LocalShard {
 
     /// Returns the commit that opens this node's term once it has won, and makes it the writer.
     pub(super) fn advance_candidate(&mut self, context: &mut Context) -> Option<CommitBody> {
+        if self.catch_up.is_fetching() && self.has_log_of_quorum(context) {
+            self.cancel_fetch(context);
+        }
         let candidate = self.candidate.as_ref()?;
         if self.catch_up.is_fetching() || !self.has_usable_log(context) || self.is_recovering() {
             return None;
@@ -101,6 +102,11 @@ impl LocalShard {
             self.finish_pre_vote(context, candidate.started_at);
             return None;
         };
+        // The term was selected before the evidence or the request to resume arrived.
+        if self.is_stopped_term(context, term) {
+            self.abandon_campaign(context);
+            return None;
+        }
         // The candidate's own promise shows that it is durable.
         candidate.promises.get(&context.me)?;
         if self.awaits_latest_copy(context, candidate) || self.awaits_witnesses(context, candidate) {
@@ -138,6 +144,20 @@ impl LocalShard {
         body
     }
 
+    /// Returns whether this candidate holds the last heads of four replicas. It then needs nothing from the fifth, which
+    /// could otherwise delay the campaign once for each unsaved commit that it holds or claims.
+    pub(super) fn has_log_of_quorum(&self, context: &Context) -> bool {
+        let Some(candidate) = self.candidate.as_ref().filter(|_| self.resume_requests.is_empty()) else {
+            return false;
+        };
+        let find_last_head = |replica: &Member| match candidate.term {
+            Some(_) => candidate.promises.get(replica)?.last_head.as_ref(),
+            None => self.get_report_since(replica, candidate.started_at)?.last_head.as_ref(),
+        };
+        let heads = self.descriptor().replicas.iter().filter_map(find_last_head);
+        self.has_base(context) && heads.filter(|head| self.has_head(context, head)).count() >= QUORUM_SIZE
+    }
+
     pub(super) fn tick_candidate(&mut self, context: &mut Context) {
         let Some(candidate) = &mut self.candidate else { return };
         if !context.poll_interval(&mut candidate.sent_at, RESEND_INTERVAL) {
@@ -149,14 +169,7 @@ impl LocalShard {
             .prepared_nodes
             .extract_if(.., |node| promises.keys().all(|member| member.node != *node))
             .collect();
-        let reports = self.comparison.reports.values();
-        let higher_count =
-            reports.filter(|(report, _)| term.is_some_and(|term| report.promised_term > term)).count();
-        let is_superseded =
-            higher_count > usize::from(!context.has_elapsed(started_at, MIN_CAMPAIGN_DURATION));
-        if !self.catch_up.is_fetching()
-            && (is_superseded || context.has_elapsed(started_at, CAMPAIGN_TIMEOUT))
-        {
+        if !self.catch_up.is_fetching() && self.poll_campaign_end(context, term, started_at) {
             return self.abandon_campaign(context);
         }
         self.send_prepares(context, silent);
@@ -170,11 +183,8 @@ impl LocalShard {
     }
 
     fn finish_pre_vote(&mut self, context: &mut Context, started_at: Timestamp) {
-        let has_answered = |member: &Member| {
-            *member == context.me
-                || (self.get_report(member).is_some()
-                    && self.comparison.reports[&member.node].1 >= started_at)
-        };
+        let has_answered =
+            |member: &Member| *member == context.me || self.get_report_since(member, started_at).is_some();
         let replicas = &self.descriptor().replicas;
         let signer = self.get_voting_head(context).map(|head| head.signer);
         let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
@@ -183,11 +193,10 @@ impl LocalShard {
         if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
             return;
         }
-        let mut numbers: Vec<_> =
-            self.comparison.reports.values().map(|(report, _)| report.promised_term.number).collect();
+        let mut numbers = Vec::from_iter(self.list_promised_terms().map(|(_, term)| term.number));
         numbers.sort_unstable();
         let highest = numbers.pop().unwrap_or(0);
-        let credible = numbers.pop().unwrap_or(0).max(self.vote.term().number);
+        let credible = self.skip_forked_epochs(numbers.pop().unwrap_or(0).max(self.vote.term().number));
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
         // If every member of a quorum may be gone, nobody reports its terms, but clients may have seen them.
         let step = if self.may_have_lost_values(context) { MAX_TERM_STEP } else { 1 };

@@ -108,7 +108,8 @@ impl LocalShard {
 
     /// Returns the `branch` of this member's promise.
     pub(super) fn list_branch_hashes(&self, context: &Context) -> Vec<Hash> {
-        if !self.has_fork_since(self.get_voting_head(context).map(|head| head.counter)) {
+        let last_term = self.get_voting_head(context).map(|head| head.counter.term);
+        if self.list_forked_terms().all(|term| Some(term) < last_term) {
             return Vec::new();
         }
         if !self.has_usable_log(context) {
@@ -124,32 +125,43 @@ impl LocalShard {
         self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(|fork| fork.term() == term))
     }
 
-    /// Returns the evidence of a fork that no later term has resumed.
+    /// Returns the evidence of a fork after which the owner has not resumed the shard.
     pub(super) fn find_stopping_fork(&self, context: &Context) -> Option<&Evidence> {
         self.find_stopping_fork_since(context, self.get_voting_head(context).map(|head| head.counter.term))
     }
 
-    /// Returns the evidence of a fork in a term from `first_term` to the promised one. No resumption may ever pass
-    /// a later term. The key of a retired node may be stolen, so it stops only the terms that this node wrote.
+    /// Returns the evidence of a reached fork in the epoch of `first_term` or in a later one.
     pub(super) fn find_stopping_fork_since(
         &self,
         context: &Context,
         first_term: Option<Term>,
     ) -> Option<&Evidence> {
-        let is_stopping = |fork: &Fork| {
-            (first_term..=Some(self.vote.term())).contains(&Some(fork.term()))
+        self.find_reached_fork(context, |term| Some(term.epoch()) >= first_term.map(Term::epoch))
+    }
+
+    /// Returns the evidence of a fork in a selected term up to the promised one. No resumption may ever pass a later
+    /// term. The key of a retired node may be stolen, so it counts only in the terms that this node wrote.
+    pub(super) fn find_reached_fork(
+        &self,
+        context: &Context,
+        is_selected: impl Fn(Term) -> bool,
+    ) -> Option<&Evidence> {
+        let is_reached = |fork: &Fork| {
+            is_selected(fork.term())
+                && fork.term() <= self.vote.term()
                 && list_retired_signers(context, fork)
                     .all(|node| self.find_term_writer(context, fork.term()) == Some(node))
         };
-        self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_stopping))
+        self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_reached))
     }
 
-    /// Returns whether there is evidence of a fork in the term of `counter` or in a later one.
-    pub(super) fn has_fork_since(&self, counter: Option<Counter>) -> bool {
-        self.forks
-            .iter()
-            .filter_map(Evidence::as_fork)
-            .any(|fork| Some(fork.term()) >= counter.map(|counter| counter.term))
+    /// Returns whether a fork makes replicas refuse the commits of `term`.
+    pub(super) fn is_stopped_term(&self, context: &Context, term: Term) -> bool {
+        self.find_fork(term).is_some() || self.find_stopping_fork_since(context, Some(term)).is_some()
+    }
+
+    pub(super) fn list_forked_terms(&self) -> impl Iterator<Item = Term> {
+        self.forks.iter().filter_map(Evidence::as_fork).map(Fork::term)
     }
 
     /// Returns why the shard serves neither writes nor current reads.

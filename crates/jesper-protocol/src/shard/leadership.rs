@@ -8,6 +8,13 @@ use super::{LocalShard, failover::Candidate};
 use crate::{MILLISECOND, SECOND, context::Context};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
+/// A campaign that times out after its pre-vote doubles this for the next one, because promises wait for slow disks.
+const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
+const MIN_CAMPAIGN_DURATION: u64 = SECOND;
+/// A node whose writes have waited this long for a sign of the writer copies the index, in case that one is down.
+const PREFETCH_DELAY: u64 = 100 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
 const MIN_TERM_DURATION: u64 = 10 * SECOND;
 /// Each further restart for the same replica needs a term four times as long, up to this.
@@ -21,6 +28,8 @@ pub(super) struct Leadership {
     delay: (Timestamp, u64),
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
+    /// The campaigns that have timed out since this node was last the writer.
+    timeout_count: u32,
 }
 
 impl LocalShard {
@@ -73,12 +82,39 @@ impl LocalShard {
             !self.resume_requests.is_empty() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
             self.candidate = None;
+            if !context.is_stopping
+                && self.queue.has_waited(context, PREFETCH_DELAY)
+                && !self.is_following(context)
+            {
+                self.handle_learn(context);
+            }
         } else if self.candidate.is_none()
             && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1)
         {
             self.candidate = Some(Candidate::new(context.now));
             self.probe_members(context);
         }
+    }
+
+    /// Returns whether the campaign for `term` is superseded or has timed out.
+    pub(super) fn poll_campaign_end(
+        &mut self,
+        context: &Context,
+        term: Option<Term>,
+        started_at: Timestamp,
+    ) -> bool {
+        if context.has_elapsed(started_at, CAMPAIGN_TIMEOUT << self.leadership.timeout_count) {
+            let count = self.leadership.timeout_count + u32::from(term.is_some());
+            self.leadership.timeout_count = count.min(MAX_TIMEOUT_DOUBLINGS);
+            return true;
+        }
+        let mut claims =
+            self.list_promised_terms().filter(|(_, promised)| term.is_some_and(|term| *promised > term));
+        claims.next().is_some_and(|(claimant, _)| {
+            claims.next().is_some()
+                || context.has_elapsed(started_at, MIN_CAMPAIGN_DURATION)
+                    && self.count_other_voters(context, claimant) < QUORUM_SIZE
+        })
     }
 
     pub(super) fn abandon_campaign(&mut self, context: &mut Context) {
@@ -93,13 +129,20 @@ impl LocalShard {
     /// Stops the writer if replicas no longer receipt, because they promised a higher term or are gone.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = &self.writer else { return };
+        self.leadership.timeout_count = 0;
         let is_superseded = |replica: &&Member| {
             self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
         };
         let mut claimants =
             self.descriptor().replicas.iter().filter(is_superseded).map(|replica| replica.node);
-        let (claimant, is_confirmed) =
-            (claimants.next(), claimants.next().is_some() || writer.is_stalled(context));
+        // On slow disks every commit stalls, also the first one of the next term.
+        let explains_stall = |claimant| {
+            writer.is_stalled(context)
+                && (self.count_other_voters(context, claimant) + 1 < QUORUM_SIZE
+                    || context.has_elapsed(writer.started_at, MIN_TERM_DURATION))
+        };
+        let claimant = claimants.next();
+        let is_confirmed = claimants.next().is_some() || claimant.is_some_and(explains_stall);
         let backoff = self.leadership.claim_backoff.filter(|(node, _)| Some(*node) == claimant);
         let min_duration = backoff.map_or(MIN_TERM_DURATION, |(_, duration)| duration);
         if let Some(claimant) = claimant
@@ -119,6 +162,13 @@ impl LocalShard {
                 "no remaining replica can replay the log, so the shard needs a forced seal",
             );
         }
+    }
+
+    /// Counts the replicas other than `node` that are neither gone nor down.
+    fn count_other_voters(&self, context: &Context, node: NodeId) -> usize {
+        self.list_remaining_replicas(context)
+            .filter(|replica| replica.node != node && !context.is_down(&replica.node))
+            .count()
     }
 
     /// Returns the highest head that a member has reported. It is not verified.

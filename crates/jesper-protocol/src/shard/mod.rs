@@ -190,8 +190,7 @@ impl LocalShard {
     pub fn close(mut self, context: &mut Context, refusal: &Refusal) {
         self.stop_writer(context, "the shard was closed");
         self.refuse_waiting_requests(context, refusal);
-        self.resume_requests.complete_all(context);
-        self.unconfirmed_resume_requests.refuse_all(context, refusal);
+        self.close_resume_requests(context, refusal);
         self.cancel_fetch(context);
         self.exports.cancel_all(context);
     }
@@ -291,7 +290,8 @@ impl LocalShard {
     }
 
     fn can_vote(&self, context: &Context) -> bool {
-        !self.is_recovering() && (self.is_owner(context) || self.get_replica_index(context).is_some())
+        (!self.is_recovering() || !sabotage::is_enforced(sabotage::Rule::RecoverBeforeVoting))
+            && (self.is_owner(context) || self.get_replica_index(context).is_some())
     }
 
     fn send(&self, context: &mut Context, to: NodeId, message: ShardMessage) {

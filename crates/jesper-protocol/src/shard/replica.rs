@@ -148,7 +148,7 @@ impl LocalShard {
         if term < self.vote.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
             return Err(Rejection::StaleTerm);
         }
-        if self.find_fork(term).is_some() && !self.is_owner(context) {
+        if self.is_stopped_term(context, term) && !self.is_owner(context) {
             return Err(Rejection::Forked);
         }
         if context.unlogged_heads.is_log_share_full(self.descriptor().owner, context.now)

@@ -40,7 +40,7 @@ impl ResumeRequests {
         })
     }
 
-    pub fn complete_all(&mut self, context: &mut Context) {
+    fn complete_all(&mut self, context: &mut Context) {
         self.0.drain(..).for_each(|(token, ..)| context.reply(token, Response::Done));
     }
 
@@ -77,12 +77,47 @@ impl LocalShard {
                 .is_some_and(|(report, time)| *time > received_at && !report.is_forked)
         };
         // This node's last head may start a later term that no quorum ever accepted.
-        if self.has_fork_since(self.get_certified_counter(context)) || self.may_have_lost_values(context) {
+        let epoch = self.get_certified_counter(context).map_or(0, |counter| counter.term.epoch());
+        let may_be_stopped =
+            self.writer.is_none() && self.list_forked_terms().any(|term| term.epoch() >= epoch);
+        if may_be_stopped || self.may_have_lost_values(context) {
             self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
         } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
             self.unconfirmed_resume_requests.complete_all(context);
         } else if !self.has_probed_within(context, CONFIRMATION_PROBE_INTERVAL) {
             self.probe_members(context);
+        }
+    }
+
+    /// Returns `number`, or during a resumption the first term number from `number` on whose epoch has no fork.
+    pub(super) fn skip_forked_epochs(&self, mut number: u64) -> u64 {
+        while !self.resume_requests.is_empty()
+            && let epoch = (Term { number, nonce: 0 }).epoch()
+            && self.list_forked_terms().any(|term| term.epoch() == epoch)
+            && let Some(next) = (epoch + 1).checked_mul(Term::EPOCH_LENGTH)
+        {
+            number = next;
+        }
+        number
+    }
+
+    /// Answers the requests on a shard that closes. The successors of a seal in a forked epoch are still stopped.
+    pub(super) fn close_resume_requests(&mut self, context: &mut Context, refusal: &Refusal) {
+        let seal_term = context
+            .directory
+            .get_succession(&self.shard.id)
+            .map(|succession| succession.certificate.head().counter.term);
+        if self.find_stopping_fork_since(context, seal_term).is_none() {
+            self.resume_requests.complete_all(context);
+        }
+        self.resume_requests.refuse_all(context, refusal);
+        self.unconfirmed_resume_requests.refuse_all(context, refusal);
+    }
+
+    /// Answers the requests once the writer has certified a head, unless that one ends the shard.
+    pub(super) fn complete_resume_requests(&mut self, context: &mut Context) {
+        if !self.resume_requests.is_empty() && !self.is_sealed(context) {
+            self.resume_requests.complete_all(context);
         }
     }
 
@@ -104,7 +139,7 @@ impl LocalShard {
         }
         // The selection trusts every promise, which an ordinary failover must not do.
         let certified_term = self.get_certified_counter(context).map(|counter| counter.term);
-        if self.find_stopping_fork_since(context, certified_term).is_none() {
+        if self.find_reached_fork(context, |term| Some(term) >= certified_term).is_none() {
             return Ok(None);
         }
         let certified = candidate.promises.values().filter_map(|promise| promise.branch.first().copied());

@@ -12,7 +12,9 @@ use rand::Rng;
 use crate::{SECOND, context::Context};
 
 /// The first allowance for an index is this, plus [`TIME_PER_INDEX_ITEM`] for each record or head that has arrived.
-const INDEX_ALLOWANCE: u64 = SECOND;
+const INDEX_ALLOWANCE: u64 = SECOND / 2;
+/// Covers dialing a distant source. A standby lacks too few records to get more.
+const MIN_ALLOWANCE: u64 = SECOND;
 const TIME_PER_INDEX_ITEM: u64 = 25;
 /// The first allowance for values is this, plus their time at `repair_bytes_per_second` over [`VALUE_RATE_DIVISOR`].
 const VALUE_ALLOWANCE: u64 = 10 * SECOND;
@@ -72,6 +74,7 @@ impl Sources {
         let allowance = context
             .extend_timeout(if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE })
             .saturating_add(credit)
+            .max(context.extend_timeout(MIN_ALLOWANCE))
             .saturating_mul(ALLOWANCE_FACTOR.saturating_pow(self.timeout_count));
         let is_exhausted = context.has_elapsed(self.turn_start.0, allowance);
         self.timeout_count += u32::from(is_exhausted);

@@ -390,6 +390,6 @@ impl LocalShard {
             }
         }
         self.apply_certificate(context, certified);
-        self.resume_requests.complete_all(context);
+        self.complete_resume_requests(context);
     }
 }

@@ -36,6 +36,64 @@ pub fn send_index_slowly(simulation: &mut Simulation, roles: Roles) -> CheckResu
     require_fast_failover(simulation, roles, release_packets(pages, SECOND / 3))
 }
 
+/// As [`send_index_slowly`], but the writer is only paused, so a put with a timeout of 3 s must also detect that.
+pub fn send_index_slowly_after_pause(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    create_standby(simulation, writers)?;
+    let mut send_next_page = release_packets(fill_shard_and_capture_pages(simulation)?, SECOND / 3);
+    simulation.config.network_latency = 10 * MILLISECOND;
+    simulation.inject_fault(Fault::Pause, writers[0], 10 * SECOND)?;
+    let action = simulation.create_put_action(create_key(0));
+    let call_index = simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+    // Until the client tries the next node, no background probe may detect the pause.
+    let redirected_at = simulation.scheduler.now + 700 * MILLISECOND;
+    simulation.wait_until(STEP_INTERVAL, 3 * SECOND, |simulation| {
+        if simulation.scheduler.now < redirected_at {
+            simulation.send_peer_message(writers[0], writers[1], PeerMessage::Ping);
+        }
+        send_next_page(simulation);
+        let is_saved = simulation.history[call_index].get_saved_write().is_some();
+        Ok((!is_saved).then_some("a pause and one lying replica delay the failover"))
+    })?;
+    simulation.finish_run()
+}
+
+/// One replica alone holds the writer's last commits, and sends the candidate one of them just before each timeout.
+pub fn send_unsaved_commits_slowly(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (liar, candidate) = (Endpoint::Node(roles.replicas[0]), Endpoint::Node(roles.writers[1]));
+    create_standby(simulation, roles.writers)?;
+    simulation.connect_only(&[roles.writers[0], roles.writers[1], roles.replicas[0]]);
+    for _ in 0..8 {
+        simulation.try_put()?;
+    }
+    simulation.heal_network();
+    let replies = PacketQueue::default();
+    let captured = replies.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let mut packet = packet.clone();
+        if (packet.source, packet.destination) == (liar, candidate)
+            && let Payload::Peer(PeerMessage::Shard(_, ShardMessage::Fetched { reply, .. })) =
+                &mut packet.payload
+            && let FetchReply::Tail { commits, .. } = reply
+        {
+            commits.truncate(1);
+            captured.borrow_mut().push_back(packet);
+            return true;
+        }
+        packet.source == liar && packet.destination != candidate
+    }));
+    let target = simulation.list_targets().into_iter().find(|target| target.node == roles.replicas[0]);
+    let head = target.expect("the replica runs").last_head;
+    let mut send_next_reply = release_packets(replies, 900 * MILLISECOND);
+    simulation.config.network_latency = 40 * MILLISECOND;
+    require_fast_failover(simulation, roles, |simulation| {
+        report_head_to_candidate(simulation, roles, &head);
+        send_next_reply(simulation);
+    })
+}
+
 /// The replica from which an empty disk first copies the values sends a valid page every five seconds.
 pub fn send_values_slowly(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let mut send_next_page = release_packets(fill_shard_and_capture_pages(simulation)?, 5 * SECOND);
@@ -87,20 +145,12 @@ pub fn send_index_one_commit_at_a_time(simulation: &mut Simulation, roles: Roles
 pub fn report_invented_head(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (liar, mut head) = (roles.replicas[0], simulation.list_targets()[0].last_head.clone());
     head.payload.counter.sequence += 1000;
-    let shard = head.shard;
-    let report = Arc::new(Report { last_head: Some(head), ..Report::default() });
     simulation.network.filter = Some(Box::new(move |packet| {
         packet.source == Endpoint::Node(liar)
             && matches!(&packet.payload, Payload::Peer(message) if is_fetch_reply(message))
     }));
     simulation.config.network_latency = 40 * MILLISECOND;
-    require_fast_failover(simulation, roles, |simulation| {
-        simulation.send_peer_message(
-            liar,
-            roles.writers[1],
-            PeerMessage::Shard(shard, ShardMessage::Report(report.clone())),
-        );
-    })
+    require_fast_failover(simulation, roles, |simulation| report_head_to_candidate(simulation, roles, &head))
 }
 
 /// Two replicas miss one commit. A third sends no receipt, and keeps delivering that head with a padded body.
@@ -143,6 +193,20 @@ pub fn report_false_promise(simulation: &mut Simulation, Roles { writers, replic
         simulation.get_core(writers[0]).expect("the writer runs").get_status().counters.started_terms;
     ensure!(term_count <= 4, Convergence, "one replica caused {term_count} terms in 300 s");
     simulation.finish_run()
+}
+
+/// Has the second node of the owner copy the index, and waits until it no longer follows the shard.
+fn create_standby(simulation: &mut Simulation, writers: [usize; 3]) -> CheckResult {
+    let shard = simulation.list_targets()[0].shard;
+    simulation.send_peer_message(writers[0], writers[1], PeerMessage::Shard(shard, ShardMessage::Learn));
+    simulation.run_for(5 * SECOND)
+}
+
+/// Makes the first replica report `head` to the second node of the owner.
+fn report_head_to_candidate(simulation: &mut Simulation, roles: Roles, head: &Signed<Head>) {
+    let report =
+        ShardMessage::Report(Arc::new(Report { last_head: Some(head.clone()), ..Report::default() }));
+    simulation.send_peer_message(roles.replicas[0], roles.writers[1], PeerMessage::Shard(head.shard, report));
 }
 
 /// Makes a transfer of the shard many pages long, and returns the queue of the first source's pages.

@@ -1,10 +1,14 @@
 //! Scenarios for members that return with an intact, old or empty disk, and for full disks.
 
+use jesper_protocol::PeerMessage;
+
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     config::Threat,
     faults::Fault,
+    liar::carries_commits,
+    network::{Endpoint, Payload},
     scheduler::SECOND,
     simulation::Simulation,
 };
@@ -31,6 +35,33 @@ pub fn return_with_old_disk(simulation: &mut Simulation, roles: Roles) -> CheckR
         simulation.restore_or_create_backup(roles.replicas[1]);
         Ok(())
     })
+}
+
+/// Of the members that are up, only a liar and a restored replica receipted the last write. The other two remember the
+/// replica's log position. It must not vote before it has heard from them, nor afterwards.
+pub fn read_from_old_disk_and_liar(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    simulation.start_lying(replicas[4]);
+    simulation.restore_or_create_backup(replicas[1]);
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        replicas[2..].iter().any(|&index| packet.destination == Endpoint::Node(index))
+            && matches!(&packet.payload, Payload::Peer(message @ PeerMessage::Shard(..))
+                if packet.destination != Endpoint::Node(replicas[4]) || !carries_commits(message))
+    }));
+    simulation.require_put()?;
+    simulation.run_for(30 * SECOND)?;
+    simulation.connect_only(&replicas[1..]);
+    simulation.restore_or_create_backup(replicas[1]);
+    let filters: [fn(&PeerMessage) -> bool; 3] =
+        [|_| true, |message| matches!(message, PeerMessage::Position { .. }), |_| false];
+    for is_dropped in filters {
+        simulation.drop_messages_to(&replicas[1..2], is_dropped);
+        simulation.run_for(5 * SECOND)?;
+        simulation.try_get()?;
+    }
+    simulation.finish_run()
 }
 
 /// A restored writer and a liar can open one term number twice. The nonce keeps the counters distinct.

@@ -3,6 +3,7 @@
 
 mod audits;
 mod balancing;
+mod campaigns;
 mod delays;
 mod disks;
 mod evidence;
@@ -17,13 +18,19 @@ mod quorums;
 mod quotas;
 mod ranges;
 mod repair_limits;
+mod resumptions;
 mod seals;
 mod transfers;
 mod unlogged_heads;
 
+use std::{cell::RefCell, rc::Rc};
+
 use jesper_client::ReadOptions;
 use jesper_protocol::PeerMessage;
-use jesper_types::{Key, NodeState, REPLICA_COUNT};
+use jesper_types::{
+    Key, NodeState, REPLICA_COUNT,
+    wire::{Request, Response},
+};
 
 use crate::{
     Options, Statistics,
@@ -31,7 +38,7 @@ use crate::{
     client::{Action, Call, Read},
     config::{Config, Threat},
     liar::Liar,
-    network::{Endpoint, Payload},
+    network::{Endpoint, Packet, Payload},
     run_simulation,
     scheduler::SECOND,
     simulation::Simulation,
@@ -72,6 +79,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     disks::return_with_empty_disk,
     disks::return_with_two_empty_disks,
     disks::return_with_old_disk,
+    disks::read_from_old_disk_and_liar,
     disks::restore_writer_from_backup,
     disks::run_two_copies_of_writer,
     disks::restart_whole_pool,
@@ -127,6 +135,9 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     forks::fork_old_counter_during_outage,
     forks::resume_on_restarted_node,
     forks::start_term_without_promises,
+    resumptions::restart_writer_without_evidence,
+    resumptions::fork_term_after_failover,
+    resumptions::resume_with_uncertified_split,
     unlogged_heads::stop_holder_of_unlogged_head,
     unlogged_heads::restart_isolated_holder_of_unlogged_head,
     unlogged_heads::hide_fork_among_invalid_heads,
@@ -144,11 +155,16 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     audits::announce_shutdown_repeatedly,
     audits::seal_before_audit_fails,
     delays::send_index_slowly,
+    delays::send_index_slowly_after_pause,
+    delays::send_unsaved_commits_slowly,
     delays::send_values_slowly,
     delays::send_index_one_commit_at_a_time,
     delays::report_invented_head,
     delays::postpone_fetch_with_padded_commit,
     delays::report_false_promise,
+    campaigns::restart_pool_on_slow_disks,
+    campaigns::claim_promise_on_slow_disks,
+    campaigns::exhaust_terms_with_replaced_replica,
     evidence::fork_after_filling_evidence,
     evidence::fork_with_retired_key,
     evidence::fork_unreachable_term,
@@ -204,6 +220,22 @@ impl Simulation {
         self.reset_client(0);
         self.retry_calls(0, self.pool.labs[0].id, &[create_key(0)], create_action)?;
         Ok(self.history.last().expect("a call was made"))
+    }
+
+    /// Sends `request` from client 0 to node `index`, and returns the response that it has sent after 2 s.
+    fn call_node(&mut self, index: usize, request: Request) -> CheckResult<Option<Response>> {
+        let response = Rc::new(RefCell::new(None));
+        let captured = response.clone();
+        self.network.diversion = Some(Box::new(move |packet| {
+            let Payload::Response(_, result) = &packet.payload else { return false };
+            captured.replace(result.clone().ok());
+            true
+        }));
+        let (source, destination) = (Endpoint::Client(0), Endpoint::Node(index));
+        self.send_packet(Packet { source, destination, payload: Payload::Request(0, request) });
+        self.run_for(2 * SECOND)?;
+        self.network.diversion = None;
+        Ok(response.take())
     }
 
     /// Isolates every node except `connected`.

@@ -1,6 +1,6 @@
 //! Scenarios in which a lying writer gives two replicas conflicting heads that neither can replay.
 
-use std::{cell::RefCell, ops::Range, rc::Rc};
+use std::ops::Range;
 
 use jesper_types::{
     wire::{Refusal, Request, Response},
@@ -11,7 +11,7 @@ use super::{Roles, forks::select_target};
 use crate::{
     checkers::{CheckResult, ensure},
     forgery::Target,
-    network::{Endpoint, Packet, Payload},
+    network::Endpoint,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -105,20 +105,11 @@ fn report_head(
     head: &Signed<Head>,
     is_isolated: bool,
 ) -> CheckResult<Option<Response>> {
-    let (node, response) = (Endpoint::Node(index), Rc::new(RefCell::new(None)));
-    let captured = response.clone();
-    simulation.network.filter = Some(Box::new(move |packet| match &packet.payload {
-        Payload::Response(_, result) => {
-            captured.replace(result.clone().ok());
-            true
-        }
-        _ => is_isolated && packet.source == node,
-    }));
-    let payload = Payload::Request(0, Request::ReportHead(Box::new(head.clone())));
-    simulation.send_packet(Packet { source: Endpoint::Client(0), destination: node, payload });
-    simulation.run_for(2 * SECOND)?;
+    simulation.network.filter =
+        Some(Box::new(move |packet| is_isolated && packet.source == Endpoint::Node(index)));
+    let response = simulation.call_node(index, Request::ReportHead(Box::new(head.clone())));
     simulation.heal_network();
-    Ok(response.take())
+    response
 }
 
 fn require_evidence(simulation: &mut Simulation, target: &Target) -> CheckResult {

@@ -73,6 +73,9 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::VerifyWorkReceipts => (None, Property::Authenticity),
         Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Durability),
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
+        Rule::RecoverBeforeVoting | Rule::DetectRollback => {
+            (Some("read_from_old_disk_and_liar"), Property::Linearizability)
+        }
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
         Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),

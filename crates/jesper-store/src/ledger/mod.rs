@@ -80,11 +80,6 @@ impl Ledger {
         self.state.incarnation
     }
 
-    /// Changes the incarnation and keeps the data.
-    pub fn set_incarnation(&mut self, incarnation: u64) {
-        self.record_event(Event::SetIncarnation(incarnation));
-    }
-
     pub fn appended_position(&self) -> u64 {
         self.log.appended_position()
     }

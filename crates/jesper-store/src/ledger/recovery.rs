@@ -20,7 +20,7 @@ use crate::{Disk, StoreConfig, StoreError};
 
 const MAX_PENDING_LEAVES: usize = 1 << 17;
 const HASHED_BATCH_SIZE: usize = 256;
-/// Incarnations are timestamps. The random step keeps two copies of a directory from taking the same one.
+/// Incarnations are timestamps. The random step keeps a copy of a directory, or a slow clock, from repeating one.
 const MAX_INCARNATION_STEP: u64 = 1_000_000;
 
 /// The leaves that replayed events have settled and that the trees still lack.
@@ -83,10 +83,16 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// Takes and returns a new incarnation above both the current one and `lower_bound`. The data stays.
+    pub fn raise_incarnation(&mut self, lower_bound: u64) -> u64 {
+        let step = 1 + self.log.generate_salt() % MAX_INCARNATION_STEP;
+        self.record_event(Event::SetIncarnation(self.incarnation().max(lower_bound).saturating_add(step)));
+        self.incarnation()
+    }
+
     /// The node may have signed for entries that the log has lost, so it must not vote under its incarnation again.
     fn replace_incarnation(&mut self, disk: &dyn Disk) -> Result<(), StoreError> {
-        let step = 1 + disk.generate_salt() % MAX_INCARNATION_STEP;
-        self.set_incarnation(self.incarnation().saturating_add(step));
+        self.raise_incarnation(0);
         let batch = self.take_write_batch().expect("no batch is in flight");
         self.finish_write_batch(batch.execute())?;
         // On a full disk the file stays, and the next start repeats this.

@@ -73,6 +73,10 @@ pub enum OperationStatus {
 }
 
 impl SegmentLog {
+    pub fn generate_salt(&self) -> u64 {
+        self.disk.generate_salt()
+    }
+
     /// Returns the location of the next entry, which the caller must append. A batch starts with a sync marker.
     pub fn prepare_entry(&mut self) -> u64 {
         if self.buffer.is_empty() {

@@ -152,7 +152,8 @@ fn metadata_the_archive_and_the_incarnation_survive_replay_and_checkpoints() {
         ["a/2", "a/1", "a/3", "b"].iter().for_each(|key| node.ledger.put_metadata(key.as_bytes(), vec![7]));
         node.ledger.delete_metadata(b"a/3");
         node.ledger.append_to_archive(b"second");
-        node.ledger.set_incarnation(4);
+        let incarnation = node.ledger.raise_incarnation(1 << 40);
+        assert!(incarnation > 1 << 40);
         node.flush();
         node.run_for_seconds(run_seconds);
         node.restart_after_power_loss();
@@ -161,7 +162,7 @@ fn metadata_the_archive_and_the_incarnation_survive_replay_and_checkpoints() {
             [(b"a/1".to_vec(), vec![7]), (b"a/2".to_vec(), vec![7])]
         );
         assert!(node.ledger.read_archive().map(Result::unwrap).eq(["first", "second"]));
-        assert_eq!(node.ledger.incarnation(), 4);
+        assert_eq!(node.ledger.incarnation(), incarnation);
     }
 }
 

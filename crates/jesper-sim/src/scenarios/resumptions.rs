@@ -1,0 +1,77 @@
+//! Scenarios in which a forked shard must stay stopped until its owner resumes it.
+
+use jesper_client::Error;
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::wire::{Refusal, Request, Response, ResumePolicy};
+
+use super::{Roles, forks::select_target};
+use crate::{
+    checkers::{CheckResult, ensure},
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// The owner's whole lab is down during the fork, and its writer campaigns before the evidence reaches it.
+pub fn restart_writer_without_evidence(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let target = select_target(simulation, replicas[0]);
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    simulation.fork_future_commit(&target)?;
+    simulation.drop_messages_to(&writers, |message| matches!(message, PeerMessage::Gossip(_)));
+    simulation.start_node(writers[0])?;
+    ensure!(simulation.try_put()?.get_error().is_some(), ForkEvidence, "stopped replicas saved a write");
+    require_stop_until_resumption(simulation)
+}
+
+/// The evidence appears only after an ordinary failover has ended the forked term.
+pub fn fork_term_after_failover(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let target = select_target(simulation, roles.replicas[0]);
+    simulation.restart_immediately(roles.writers[0])?;
+    ensure!(simulation.try_put()?.get_error().is_none(), Convergence, "the failover did not complete");
+    simulation.fork_future_commit(&target)?;
+    require_stop_until_resumption(simulation)
+}
+
+/// The resumption certifies a split of the forked term. Its successors are still stopped, so it must not answer `Done`.
+pub fn resume_with_uncertified_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let target = select_target(simulation, replicas[0]);
+    simulation.drop_messages_to(&[writers.as_slice(), &replicas].concat(), |message| {
+        use ShardMessage::*;
+        matches!(message, PeerMessage::Shard(_, Receipt { .. } | Probe(_) | Report(_)))
+    });
+    // Three replicas cannot certify the seal among themselves.
+    replicas[3..].iter().for_each(|&index| simulation.crash_node(index, false));
+    let key = Some(create_key(2).as_bytes().to_vec());
+    simulation.submit_request(writers[0], Request::Split { shard: target.shard, key });
+    simulation.run_for(SECOND)?;
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    simulation.fork_future_commit(&target)?;
+    replicas[3..].iter().try_for_each(|&index| simulation.start_node(index))?;
+    simulation.check_fork_evidence(target.last_head.counter.term)?;
+    simulation.heal_faults()?;
+    simulation.run_for(5 * SECOND)?;
+    let request = Request::Resume { shard: target.shard, policy: ResumePolicy::Lossless };
+    let response = simulation.call_node(writers[0], request)?;
+    ensure!(
+        matches!(response, Some(Response::Refused(Refusal::Moved(_)))),
+        Convergence,
+        "the resumption of a shard with stopped successors returned {response:?}"
+    );
+    simulation.finish_run()
+}
+
+fn require_stop_until_resumption(simulation: &mut Simulation) -> CheckResult {
+    simulation.heal_faults()?;
+    simulation.run_for(10 * SECOND)?;
+    for try_call in [Simulation::try_get, Simulation::try_put] {
+        let error = try_call(simulation)?.get_error();
+        ensure!(matches!(error, Some(Error::Forked(_))), ForkEvidence, "a forked shard returned {error:?}");
+    }
+    simulation.finish_run()
+}
