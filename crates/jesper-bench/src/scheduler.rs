@@ -17,8 +17,9 @@ const MAX_OPEN_OPERATIONS: usize = 1_000_000;
 /// The dispatcher sleeps at least this long, so that each wake-up of a runtime starts several operations.
 const MIN_DISPATCH_INTERVAL_US: u64 = 1000;
 const MIN_OPEN_OPERATIONS_PER_RUNTIME: usize = 8;
-/// Finished operations are collected at this interval, so that each one does not wake the collecting thread.
-const COLLECTION_INTERVAL: Duration = Duration::from_millis(5);
+/// A thread hands over its finished operations in chunks of this length. One growing list would be copied, and would
+/// take page faults on every copy, during the measurement.
+const HISTORY_CHUNK_LENGTH: usize = 1024;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Carries out trace lines against one system.
@@ -81,15 +82,11 @@ pub async fn run_open_loop(
             std::thread::sleep(Duration::from_micros(delay_us).min(CANCELLATION_POLL_INTERVAL));
         }
     });
-    let (mut history, mut entries) = (Vec::new(), Vec::new());
-    while history_receiver.recv_many(&mut entries, usize::MAX).await > 0 {
-        for (index, entry) in entries.drain(..) {
-            history.resize_with(history.len().max(index + 1), || None);
-            history[index] = Some(entry);
-        }
-        tokio::time::sleep(COLLECTION_INTERVAL).await;
-    }
+    let mut chunks = Vec::new();
+    while history_receiver.recv_many(&mut chunks, usize::MAX).await > 0 {}
     dispatcher.join().expect("the dispatcher does not panic");
+    let mut history = vec![None; chunks.iter().map(Vec::len).sum()];
+    chunks.into_iter().flatten().for_each(|(index, entry)| history[index] = Some(entry));
     history.into_iter().map(|entry| entry.expect("every operation reports an outcome")).collect()
 }
 
@@ -128,20 +125,44 @@ enum StartMode {
     Sequential,
 }
 
+/// One thread's finished operations, with their indexes in the trace. Dropping it sends the last chunk.
+struct HistoryWriter {
+    chunk: Mutex<HistoryChunk>,
+    sender: mpsc::UnboundedSender<HistoryChunk>,
+}
+
+type HistoryChunk = Vec<(usize, HistoryLine)>;
+
+impl HistoryWriter {
+    fn add_entry(&self, index: usize, entry: HistoryLine) {
+        let mut chunk = self.chunk.lock();
+        chunk.push((index, entry));
+        if chunk.len() == HISTORY_CHUNK_LENGTH {
+            let _ = self.sender.send(std::mem::replace(&mut chunk, Vec::with_capacity(HISTORY_CHUNK_LENGTH)));
+        }
+    }
+}
+
+impl Drop for HistoryWriter {
+    fn drop(&mut self) {
+        let _ = self.sender.send(std::mem::take(self.chunk.get_mut()));
+    }
+}
+
 /// Starts each of the numbered `lines` on the current runtime, and sends its outcome to `history`.
 async fn start_operations(
     executor: Arc<impl Executor>,
     mut lines: mpsc::UnboundedReceiver<(usize, TraceLine, OwnedSemaphorePermit)>,
-    history: mpsc::UnboundedSender<(usize, HistoryLine)>,
+    history: mpsc::UnboundedSender<HistoryChunk>,
     mode: StartMode,
 ) {
     // Only this thread changes the reference count.
-    let shared = Arc::new((executor, history));
+    let shared = Arc::new((executor, HistoryWriter { chunk: Mutex::default(), sender: history }));
     while let Some((index, line, permit)) = lines.recv().await {
         let shared = shared.clone();
         let operation = tokio::spawn(async move {
             let (executor, history) = &*shared;
-            let _ = history.send((index, record_operation(&**executor, line).await));
+            history.add_entry(index, record_operation(&**executor, line).await);
             drop(permit);
         });
         match mode {

@@ -125,7 +125,8 @@ impl ThreadAssignment {
             *cost += if line.is_update() { 1.0 } else { READ_COST };
             *is_reader |= !line.is_update();
         }
-        let share_count = thread_count - if is_paced { counts.spare } else { 0 };
+        // A pool of few labs has few nodes to compete with, and fewer threads form larger batches.
+        let share_count = labs.len().clamp(counts.unpaced.max(1), thread_count - if is_paced { counts.spare } else { 0 });
         let thread_share = labs.values().map(|(cost, _)| cost).sum::<f64>() / share_count as f64;
         let mut slices = Vec::from_iter(labs.iter().flat_map(|(&lab, (cost, _))| {
             let slice_count = (cost / thread_share - TOLERATED_IMBALANCE).ceil().max(1.0);
