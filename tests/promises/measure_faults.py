@@ -22,6 +22,8 @@ from recorder import NAMESPACE, create_writer_fork, replay_trace, resume_forked_
 
 WARMUP_SECONDS = 5
 WINDOW_SECONDS = 3
+OUTAGE_SECONDS = 4
+RESTART_LOAD_SECONDS = 16
 NO_SPLITS = {"split_updates_per_second": 10**9, "split_record_count": 10**9}
 FORK_CASES = ("never read", "overwritten", "old counter", "during a split", "during an outage")
 FORKS_PER_CASE = 10
@@ -88,6 +90,28 @@ def measure_failover(arguments: argparse.Namespace) -> None:
                 pool.start_nodes(writer)
             else:
                 os.kill(process_id, signal.SIGCONT)
+
+
+def measure_restart(arguments: argparse.Namespace) -> None:
+    """Kills all nodes under load and starts them again. Counts the refusals by the second of their scheduled start."""
+    with run_pool(8) as pool:
+        process_ids = pool.get_process_ids()
+        with run_in_background(pool, generate_load(pool, arguments.rate, RESTART_LOAD_SECONDS)):
+            killed_at = time.time()
+            pool.kill_nodes(*process_ids)
+            time.sleep(max(0, killed_at + OUTAGE_SECONDS - time.time()))
+            pool.start_nodes(*process_ids)
+        for name in ("put", "get"):
+            rows = [row for row in pool.history if row["op"] == name]
+            refusals = Counter(int(row["at_us"] / 1e6 // 1 - killed_at // 1) for row in rows if row["status"] == "refused")
+            finish_times = (row["finished_us"] / 1e6 - killed_at for row in rows if row["status"] == "ok")
+            print_result(
+                op=name,
+                count=len(rows),
+                refusals_by_second=dict(sorted(refusals.items())),
+                first_answer_seconds=round(min(seconds for seconds in finish_times if seconds > OUTAGE_SECONDS), 2),
+                last_p99_ms=get_p99_ms(pool, name, killed_at + RESTART_LOAD_SECONDS - WINDOW_SECONDS),
+            )
 
 
 def measure_forks(arguments: argparse.Namespace) -> None:
@@ -278,6 +302,7 @@ def main() -> None:
     cases: dict[str, Callable[[argparse.Namespace], None]] = {
         "slow-replica": measure_slow_replica,
         "failover": measure_failover,
+        "restart": measure_restart,
         "forks": measure_forks,
         "writer-forks": measure_writer_forks,
         "repair": measure_repair,

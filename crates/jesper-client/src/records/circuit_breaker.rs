@@ -1,57 +1,123 @@
 //! A circuit breaker for the reads or the writes of one shard.
 //!
-//! The operations that meet an outage retry until their deadlines. Once it has lasted, new operations are refused at
-//! once with the same answers, so that they neither accumulate nor add retries. The breaker closes when no operation
-//! retries any more, so a sequential caller always gets its whole timeout.
+//! The operations that meet an outage retry until their deadlines. Once it has lasted, the breaker is open: new
+//! operations wait without sending a request or holding a permit, except for a few probes. The first success releases
+//! them all, so an operation whose timeout outlasts the outage succeeds.
 
 use std::{
+    pin::pin,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
+use futures::future::{Either, select};
 use jesper_types::Timestamp;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-use crate::Answers;
+use super::Environment;
+use crate::{Answers, Error, Result};
 
-/// An outage is lasting once it spans a new operation's timeout divided by this.
-const TIMEOUT_DIVISOR: u32 = 5;
+/// The breaker opens once failures span this time.
+const MIN_OUTAGE_US: u64 = 500_000;
+/// An open breaker admits one operation per interval.
+const PROBE_INTERVAL_US: u64 = 500_000;
+/// Beyond this many waiting or retrying operations, new ones are refused at once.
+const MAX_OPERATION_COUNT: usize = 8192;
 
 #[derive(Default)]
-pub(super) struct CircuitBreaker(Mutex<Weak<Mutex<Outage>>>);
+pub(super) struct CircuitBreaker(Mutex<Weak<Outage>>);
 
-/// Keeps an outage current while an operation retries.
-pub(super) type OutageGuard = Arc<Mutex<Outage>>;
+/// Keeps an outage current while an operation waits or retries.
+pub(super) type OutageGuard = Arc<Outage>;
 
 pub(super) struct Outage {
     started_at: Timestamp,
+    state: Mutex<OutageState>,
+    /// It has no permits, and is closed when the outage ends.
+    end: Semaphore,
+}
+
+struct OutageState {
     confirmed_at: Timestamp,
+    next_probe_at: Timestamp,
     answers: Answers,
 }
 
 impl CircuitBreaker {
+    /// Waits until an operation may send requests. At `deadline` it fails with the outage's latest answers.
+    pub async fn wait_for_admission(
+        &self,
+        environment: &impl Environment,
+        deadline: Timestamp,
+    ) -> Result<()> {
+        match self.find_lasting_outage() {
+            Some(outage) => Box::pin(outage.wait_for_end_or_probe(environment, deadline)).await,
+            None => Ok(()),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.find_lasting_outage().is_some()
+    }
+
     pub fn record_failure(&self, now: Timestamp, answers: Answers) -> OutageGuard {
         let mut current = self.0.lock();
-        let Some(guard) = current.upgrade() else {
-            let guard = Arc::new(Mutex::new(Outage { started_at: now, confirmed_at: now, answers }));
-            *current = Arc::downgrade(&guard);
-            return guard;
+        let Some(outage) = current.upgrade() else {
+            let state = Mutex::new(OutageState { confirmed_at: now, next_probe_at: now, answers });
+            let outage = Arc::new(Outage { started_at: now, state, end: Semaphore::new(0) });
+            *current = Arc::downgrade(&outage);
+            return outage;
         };
-        let mut outage = guard.lock();
-        (outage.confirmed_at, outage.answers) = (now, answers);
-        drop(outage);
-        guard
+        let mut state = outage.state.lock();
+        (state.confirmed_at, state.answers) = (now, answers);
+        drop(state);
+        outage
     }
 
-    pub fn record_success(&self) {
-        *self.0.lock() = Weak::new();
+    /// Ends the outage if `result` is a definite answer, such as a success, a redirect or a conflict.
+    pub fn record_result<T>(&self, result: &Result<T>) {
+        if !matches!(result, Err(Error::Unavailable(_) | Error::OutcomeUnknown(_) | Error::Verification(_)))
+            && let Some(outage) = std::mem::take(&mut *self.0.lock()).upgrade()
+        {
+            outage.end.close();
+        }
     }
 
-    /// Returns the latest answers of an outage that is lasting for an operation with `timeout`.
-    pub fn find_outage(&self, timeout: Duration) -> Option<Answers> {
-        let guard = self.0.lock().upgrade()?;
-        let outage = guard.lock();
-        let duration = Duration::from_micros(outage.confirmed_at.saturating_sub(outage.started_at));
-        (duration >= timeout / TIMEOUT_DIVISOR).then(|| outage.answers.clone())
+    fn find_lasting_outage(&self) -> Option<OutageGuard> {
+        let outage = self.0.lock().upgrade();
+        outage.filter(|outage| outage.state.lock().confirmed_at >= outage.started_at + MIN_OUTAGE_US)
+    }
+}
+
+impl Outage {
+    async fn wait_for_end_or_probe(
+        self: Arc<Self>,
+        environment: &impl Environment,
+        deadline: Timestamp,
+    ) -> Result<()> {
+        let (mut now, is_full) = (environment.get_time(), Arc::strong_count(&self) > MAX_OPERATION_COUNT);
+        let mut end = pin!(self.end.acquire());
+        while !self.try_start_probe(now) {
+            if !is_full {
+                let timer = environment.sleep_until(deadline.min(now + PROBE_INTERVAL_US));
+                if let Either::Left(_) = select(&mut end, timer).await {
+                    break;
+                }
+                now = environment.get_time();
+            }
+            if is_full || now >= deadline {
+                return Err(Error::Unavailable(self.state.lock().answers.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    fn try_start_probe(&self, now: Timestamp) -> bool {
+        let mut state = self.state.lock();
+        let is_due = now >= state.next_probe_at;
+        if is_due {
+            state.next_probe_at = now + PROBE_INTERVAL_US;
+        }
+        is_due
     }
 }

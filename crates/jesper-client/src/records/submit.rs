@@ -119,12 +119,14 @@ impl<'a, E: Environment> Submission<'a, E> {
         let Exchange { client, route, deadline, .. } = self.exchange;
         // A full disk still accepts deletes and purges.
         let has_value = self.get_value_size() > 0;
-        let find_outage = || route.write_breaker.find_outage(client.timeout()).filter(|_| has_value);
-        let is_cancelled = |_| client.view().is_sealed(&route.shard.id) || find_outage().is_some();
-        let shard_permit = match find_outage() {
-            None => route.write_window.acquire_permit(client.environment(), deadline, is_cancelled).await,
-            Some(answers) => return Err(self.classify_error(Error::Unavailable(answers))),
-        };
+        if has_value {
+            let admission = route.write_breaker.wait_for_admission(client.environment(), deadline).await;
+            admission.map_err(|error| self.classify_error(error))?;
+        }
+        let is_cancelled =
+            |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
+        let shard_permit =
+            route.write_window.acquire_permit(client.environment(), deadline, is_cancelled).await;
         let _shard_permit = match shard_permit {
             Ok(permit) => permit,
             Err(WaitError::Cancelled) => return Ok(None),
@@ -140,7 +142,9 @@ impl<'a, E: Environment> Submission<'a, E> {
         let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
         if is_saved {
             route.write_window.record_success(now);
-            route.write_breaker.record_success();
+        }
+        if has_value {
+            route.write_breaker.record_result(&result);
         }
         match self.is_refused_for_overload {
             true => route.write_window.lower_limit(1),

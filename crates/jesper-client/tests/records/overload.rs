@@ -2,8 +2,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use futures::FutureExt;
 use jesper_client::*;
-use jesper_types::wire::*;
+use jesper_types::{Operation, wire::*};
 
 use crate::{driver::*, fake_pool::*};
 
@@ -66,6 +67,10 @@ impl OpenLoop {
         }
         counts
     }
+}
+
+fn refuse_without_quorum(_: &Request) -> Response {
+    Response::Refused(Refusal::Unavailable("the shard has no quorum".into()))
 }
 
 #[test]
@@ -135,40 +140,60 @@ fn retries_after_overload_refusals_stay_within_the_budget() {
 }
 
 #[test]
-fn a_lasting_outage_refuses_new_writes_at_once_until_a_retry_succeeds() {
+fn every_write_whose_timeout_outlasts_an_outage_is_saved() {
     let mut pool = FakePool::new();
     let mut load = OpenLoop::new(&pool);
-    let refuse = |_: &Request| Response::Refused(Refusal::Unavailable("the shard has no quorum".into()));
-    assert_eq!(load.run_steps(8, usize::MAX, refuse).refused_at_once, 0);
-    load.run_steps(4, usize::MAX, refuse);
-    assert_eq!(load.run_steps(10, usize::MAX, refuse).refused_at_once, 10 * WRITES_PER_STEP);
-    let delete = load.client.write(create_key("b"), jesper_types::Operation::Delete, WriteOptions::default());
-    assert!(futures::FutureExt::now_or_never(delete).is_none(), "a delete is still sent");
-    assert!(load.run_steps(6, usize::MAX, |request| pool.respond(request)).saved >= 8 * WRITES_PER_STEP);
-    assert_eq!(load.run_steps(2, usize::MAX, |request| pool.respond(request)).refused_at_once, 0);
+    let during = load.run_steps(25, usize::MAX, refuse_without_quorum);
+    let after = load.run_steps(20, usize::MAX, |request| pool.respond(request));
+    for counts in [&during, &after] {
+        assert_eq!([counts.refused_at_once, counts.refused_later], [0, 0], "{counts:?}");
+    }
+    assert_eq!(after.saved, 44 * WRITES_PER_STEP);
 }
 
 #[test]
-fn a_lasting_outage_refuses_a_new_read_at_once_only_while_another_one_retries() {
+fn a_lasting_outage_gets_few_requests_and_holds_a_bounded_number_of_writes() {
+    let mut load = OpenLoop::new(&FakePool::new());
+    load.run_steps(50, usize::MAX, refuse_without_quorum);
+    let counts = load.run_steps(50, usize::MAX, refuse_without_quorum);
+    assert_eq!([counts.refused_at_once, counts.refused_later], [0, 50 * WRITES_PER_STEP]);
+    assert!((1..counts.refused_later / 3).contains(&counts.requests), "{counts:?}");
+
+    let client = load.client.clone();
+    let mut delete = Box::pin(client.write(create_key("b"), Operation::Delete, WriteOptions::default()));
+    assert!((&mut delete).now_or_never().is_none());
+    assert!(
+        client.environment().poll_request().is_some(),
+        "a delete must be sent, because it frees a full disk"
+    );
+
+    let mut puts = Vec::from_iter((0..10_000).map(|_| Box::pin(client.put(create_key("a"), "value"))));
+    puts.retain_mut(|put| put.now_or_never().is_none());
+    assert_eq!(puts.len() + load.writes.len(), 8192);
+}
+
+#[test]
+fn a_read_waits_out_an_outage_that_another_one_has_found() {
     let mut pool = FakePool::new();
     let (client, key) = (create_client(&pool), create_key("a"));
     let environment = client.environment();
     let measure_read = async |delay_us| {
         let started_at = environment.get_time() + delay_us;
         environment.sleep_until(started_at).await;
-        let error = client.get(client.lab(), &key, ReadOptions::default()).await.unwrap_err();
-        assert_eq!(error.to_string().matches("connection failed").count(), 3, "{error}");
-        (environment.get_time() - started_at) / 1_000_000
+        let error = client.get(client.lab(), &key, ReadOptions::default()).await.err();
+        let failure_count = error.map_or(0, |error| error.to_string().matches("connection failed").count());
+        ((environment.get_time() - started_at) / 1_000_000, failure_count)
     };
+    let recovered_at = environment.get_time() + 15_000_000;
     let mut discovery_count = 0;
     let reads = futures::future::join_all([0, 3_000_000, 11_000_000].map(measure_read));
-    let seconds = run_operation(&client, reads, |node, request| {
+    let results = run_operation(&client, reads, |node, request| {
         discovery_count += u32::from(matches!(request, Request::Routes { .. }));
         match pool.get_member_index(node) {
-            0..3 => Reaction::Disconnect { is_unsent: true },
+            0..3 if environment.get_time() < recovered_at => Reaction::Disconnect { is_unsent: true },
             _ => pool.respond(request).into(),
         }
     });
-    assert_eq!(seconds, [10, 0, 10]);
+    assert_eq!(results, [(10, 3), (10, 3), (4, 0)]);
     assert!((10..40).contains(&discovery_count), "{discovery_count}");
 }

@@ -33,10 +33,8 @@ impl<E: Environment> RecordClient<E> {
         request: PageRequest<'_>,
         deadline: Timestamp,
     ) -> Result<Option<ProvedPage>> {
-        if request.needs_quorum
-            && let Some(answers) = route.read_breaker.find_outage(self.timeout())
-        {
-            return Err(Error::Unavailable(answers));
+        if request.needs_quorum {
+            route.read_breaker.wait_for_admission(self.environment(), deadline).await?;
         }
         let permit = self.acquire_pool_permit(deadline).await?;
         self.view().hedge_budget.record_operation();
@@ -44,8 +42,8 @@ impl<E: Environment> RecordClient<E> {
         let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
         let result = fetch.run().await;
         drop(permit);
-        if request.needs_quorum && result.is_ok() {
-            route.read_breaker.record_success();
+        if request.needs_quorum {
+            route.read_breaker.record_result(&result);
         }
         fetch.record_unanswered_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
