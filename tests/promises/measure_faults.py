@@ -103,7 +103,9 @@ def measure_restart(arguments: argparse.Namespace) -> None:
             pool.start_nodes(*process_ids)
         for name in ("put", "get"):
             rows = [row for row in pool.history if row["op"] == name]
-            refusals = Counter(int(row["at_us"] / 1e6 // 1 - killed_at // 1) for row in rows if row["status"] == "refused")
+            refusals = Counter(
+                int(row["at_us"] / 1e6 // 1 - killed_at // 1) for row in rows if row["status"] == "refused"
+            )
             finish_times = (row["finished_us"] / 1e6 - killed_at for row in rows if row["status"] == "ok")
             print_result(
                 op=name,

@@ -39,7 +39,11 @@ pub enum GossipMessage {
     /// To a directory node of the sender's lab, with the checksum of the sender's totals.
     UsageRequest(u64),
     /// Retained bytes per owner. It is accepted only within a lab, the unit of trust.
-    Usage(Vec<(LabId, u64)>),
+    Usage {
+        totals: Vec<(LabId, u64)>,
+        /// False while the sender refills its table, so that the totals may be too low.
+        is_complete: bool,
+    },
     /// To a directory node of the sender's lab: the sizes of shards that the sender's process has not reported before.
     FirstSizes(Vec<Arc<ShardSize>>),
 }

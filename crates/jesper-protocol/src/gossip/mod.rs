@@ -13,7 +13,6 @@ mod message;
 mod overlay;
 mod routes;
 mod sizes;
-mod stored_usage;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -30,7 +29,6 @@ pub use self::message::{Checksums, GossipMessage, ShardSize};
 use self::message::{send_batches, send_message};
 use self::overlay::{Group, Overlay};
 use self::sizes::SizeTable;
-use self::stored_usage::StoredUsage;
 use self::usage::{SizeReports, TableRefill};
 use crate::context::Context;
 
@@ -65,19 +63,19 @@ pub(crate) struct Gossip {
     reports: SizeReports,
     refill: TableRefill,
     usage: BTreeMap<LabId, u64>,
-    stored_usage: StoredUsage,
 }
 
 impl Gossip {
-    /// Restores the persisted membership and evidence.
+    /// Restores the persisted membership, evidence and usage.
     pub(crate) fn new(context: &mut Context) -> Self {
         let mut gossip = Self {
             evidence: EvidenceSet::load(context),
-            stored_usage: StoredUsage::load(context),
+            sizes: SizeTable::load(context),
             round_started_at: context.now,
             ..Self::default()
         };
         gossip.restore_membership(context);
+        gossip.restore_usage(context);
         gossip
     }
 
@@ -128,7 +126,7 @@ impl Gossip {
             Sizes(sizes) => self.handle_sizes(context, sizes),
             FirstSizes(sizes) => self.handle_first_sizes(context, from, sizes),
             UsageRequest(checksum) => self.answer_usage_request(context, from, checksum),
-            Usage(totals) => self.handle_usage(context, from, totals),
+            Usage { totals, is_complete } => self.handle_usage(context, from, totals, is_complete),
         }
     }
 
@@ -144,7 +142,7 @@ impl Gossip {
 
     /// Returns the sum of the last reported sizes of the owner's shards.
     pub(crate) fn get_usage(&self, owner: &LabId) -> u64 {
-        self.usage.get(owner).copied().max(self.stored_usage.get_minimum(owner)).unwrap_or(0)
+        self.usage.get(owner).copied().unwrap_or(0)
     }
 
     pub(crate) fn list_usage(&self) -> Vec<(LabId, u64)> {
@@ -173,7 +171,6 @@ impl Gossip {
             );
         }
         self.run_usage_round(context);
-        self.stored_usage.update_totals(context, self.round, &self.usage);
         self.repeat_excess_evidence(context);
         self.peer_clocks.remove_old_samples(self.round);
         self.round += 1;

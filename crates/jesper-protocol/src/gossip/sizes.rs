@@ -1,22 +1,50 @@
-//! A directory node's table of certified shard sizes, with the total per owner. It is not persisted: after a
-//! restart it is refilled by other directory nodes and by the shards' members.
+//! A directory node's table of certified shard sizes, with the total per owner. The ledger's metadata keeps
+//! the byte counts, so the totals survive a restart. Their proofs return from other directory nodes and from members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use jesper_types::{Counter, Hash, LabId, Query, ShardId, VerifyError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use jesper_types::{Counter, Hash, LabId, Query, ShardId, VerifyError, decode, encode};
 
 use super::message::{ShardSize, compute_checksum};
 use crate::context::Context;
+
+const METADATA_PREFIX: &[u8] = b"size/";
 
 #[derive(Default)]
 pub(super) struct SizeTable {
     entries: foldhash::HashMap<ShardId, SizeEntry>,
     owners: BTreeMap<LabId, OwnerTotal>,
+    /// The shards whose entries differ from the ledger's copy.
+    unsaved_ids: BTreeSet<ShardId>,
 }
 
 impl SizeTable {
-    /// Verifies and stores `size` if it is newer than the stored one. Returns whether the byte count changed.
+    pub fn load(context: &Context) -> Self {
+        let mut table = Self::default();
+        for (_, value) in context.ledger.list_metadata(METADATA_PREFIX) {
+            let (id, entry) = decode(&value).expect("the ledger returns the metadata that was stored");
+            table.add_entry(id, entry);
+        }
+        table
+    }
+
+    pub fn save_changes(&mut self, context: &mut Context) {
+        if !context.ledger.has_space(1) {
+            return;
+        }
+        // Removals go first, so that no crash leaves an ancestor beside its successors.
+        let ids = std::mem::take(&mut self.unsaved_ids);
+        for id in ids.iter().filter(|id| !self.entries.contains_key(id)) {
+            context.ledger.delete_metadata(&get_metadata_key(id));
+        }
+        for (id, entry) in ids.iter().filter_map(|id| self.entries.get_key_value(id)) {
+            context.ledger.put_metadata(&get_metadata_key(id), encode(&(id, entry)));
+        }
+    }
+
+    /// Verifies and stores `size` if it is newer than the stored one. Returns whether the checksum changed.
     /// The first size of a successor replaces that of its sealed ancestor.
     pub fn insert(&mut self, context: &Context, size: &Arc<ShardSize>) -> Result<bool, VerifyError> {
         if !self.is_newer_size(context, size) {
@@ -25,21 +53,21 @@ impl SizeTable {
         let shard = context.directory.get_shard(&size.shard).ok_or(VerifyError::UnknownShard(size.shard))?;
         let root = shard.verify_head(&size.head, &context.membership, &context.verifier)?;
         let byte_count = size.verify_byte_count(&root)?;
-        let total = self.owners.entry(shard.descriptor.owner).or_default();
         let get_parent =
             |id: &ShardId| context.directory.get_shard(id)?.descriptor.origin.map(|origin| origin.parent);
-        let replaced =
-            std::iter::successors(Some(size.shard), get_parent).find_map(|id| self.entries.remove(&id));
-        if let Some(replaced) = &replaced {
-            total.byte_count = total.byte_count.wrapping_sub(replaced.byte_count);
-            total.checksum ^= replaced.compute_checksum();
+        let replaced = std::iter::successors(Some(size.shard), get_parent)
+            .find_map(|id| Some((id, self.remove_entry(&id)?)));
+        let (owner, counter) = (shard.descriptor.owner, size.head.head.counter);
+        self.add_entry(size.shard, SizeEntry { owner, counter, byte_count, size: Some(size.clone()) });
+        let Some((replaced_id, replaced)) = replaced else {
+            self.unsaved_ids.insert(size.shard);
+            return Ok(true);
+        };
+        let has_changed = (replaced_id, replaced.byte_count) != (size.shard, byte_count);
+        if has_changed {
+            self.unsaved_ids.extend([replaced_id, size.shard]);
         }
-        let entry = SizeEntry { size: size.clone(), byte_count };
-        total.byte_count = total.byte_count.wrapping_add(byte_count);
-        total.checksum ^= entry.compute_checksum();
-        self.entries.insert(size.shard, entry);
-        Ok(replaced
-            .is_none_or(|replaced| (replaced.size.shard, replaced.byte_count) != (size.shard, byte_count)))
+        Ok(has_changed || replaced.size.is_none())
     }
 
     /// Verifies the signatures of the newer `sizes` in one batch, so that [`Self::insert`] finds them cached.
@@ -51,16 +79,17 @@ impl SizeTable {
         context.verifier.verify_batch(claims.flatten().collect());
     }
 
+    /// Returns the counter of the size whose proof this process holds.
     pub fn get_counter(&self, shard: &ShardId) -> Option<Counter> {
-        self.entries.get(shard).map(|entry| entry.size.head.head.counter)
+        self.find_proved_entry(shard).map(|entry| entry.counter)
     }
 
     pub fn get_byte_count(&self, shard: &ShardId) -> Option<u64> {
-        self.entries.get(shard).map(|entry| entry.byte_count)
+        self.find_proved_entry(shard).map(|entry| entry.byte_count)
     }
 
     pub fn find_newer_size(&self, shard: &ShardId, counter: Option<Counter>) -> Option<Arc<ShardSize>> {
-        self.entries.get(shard).filter(|_| self.get_counter(shard) > counter).map(|entry| entry.size.clone())
+        self.entries.get(shard).filter(|entry| Some(entry.counter) > counter)?.size.clone()
     }
 
     pub fn get_checksum(&self, owner: &LabId) -> u64 {
@@ -73,7 +102,29 @@ impl SizeTable {
 
     fn is_newer_size(&self, context: &Context, size: &ShardSize) -> bool {
         context.directory.get_succession(&size.shard).is_none()
-            && self.get_counter(&size.shard) < Some(size.head.head.counter)
+            && self
+                .entries
+                .get(&size.shard)
+                .is_none_or(|entry| (entry.counter, entry.size.is_some()) < (size.head.head.counter, true))
+    }
+
+    fn find_proved_entry(&self, shard: &ShardId) -> Option<&SizeEntry> {
+        self.entries.get(shard).filter(|entry| entry.size.is_some())
+    }
+
+    fn add_entry(&mut self, shard: ShardId, entry: SizeEntry) {
+        let total = self.owners.entry(entry.owner).or_default();
+        total.byte_count = total.byte_count.wrapping_add(entry.byte_count);
+        total.checksum ^= entry.compute_checksum();
+        self.entries.insert(shard, entry);
+    }
+
+    fn remove_entry(&mut self, shard: &ShardId) -> Option<SizeEntry> {
+        let entry = self.entries.remove(shard)?;
+        let total = self.owners.entry(entry.owner).or_default();
+        total.byte_count = total.byte_count.wrapping_sub(entry.byte_count);
+        total.checksum ^= entry.compute_checksum();
+        Some(entry)
     }
 }
 
@@ -89,9 +140,18 @@ pub(super) fn build_size_query() -> Query {
     Query { changed_since: Some(u64::MAX), ..Query::point([]) }
 }
 
+fn get_metadata_key(shard: &ShardId) -> Vec<u8> {
+    [METADATA_PREFIX, &shard.0].concat()
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
 struct SizeEntry {
-    size: Arc<ShardSize>,
+    owner: LabId,
+    counter: Counter,
     byte_count: u64,
+    /// `None` after a restart. Checksums omit such an entry, so that other nodes send its proof.
+    #[borsh(skip)]
+    size: Option<Arc<ShardSize>>,
 }
 
 #[derive(Default)]
@@ -102,6 +162,6 @@ struct OwnerTotal {
 
 impl SizeEntry {
     fn compute_checksum(&self) -> u64 {
-        compute_checksum(&(self.size.shard, self.byte_count))
+        self.size.as_ref().map_or(0, |size| compute_checksum(&(size.shard, self.byte_count)))
     }
 }

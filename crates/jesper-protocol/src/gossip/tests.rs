@@ -41,7 +41,9 @@ impl Network {
         let (key, membership) =
             (self.pool.get_node_key(&node).clone(), Arc::new(self.pool.membership.clone()));
         let mut context = Context::new(node, key, membership, ledger, [0; 32], 0);
-        self.nodes.insert(node, (Gossip::new(&mut context), context));
+        let gossip = Gossip::new(&mut context);
+        context.load_successions();
+        self.nodes.insert(node, (gossip, context));
     }
 
     fn run_for(&mut self, duration: u64) {
@@ -305,17 +307,29 @@ fn idle_node_sends_at_most_three_messages_a_second_at_any_pool_size() {
 }
 
 #[test]
-fn an_owner_stays_over_its_quota_after_a_restart_until_the_sizes_can_have_returned() {
-    let mut network = Network::new(&[2; 6]);
-    let descriptor = network.get_first_descriptor();
-    let size = network.create_size(&descriptor, 1, 1 << 44);
-    network.inject_message(GossipMessage::Sizes(vec![size.into()]));
-    network.run_for(10 * SECOND);
-    for (node, (_, context)) in std::mem::take(&mut network.nodes) {
-        network.start_node(node, context.ledger);
-    }
-    for expected in [1 << 44, 1 << 44, 0] {
-        assert_eq!(network.count_nodes(|gossip, _| gossip.get_usage(&descriptor.owner) == expected), 12);
-        network.run_for(10 * SECOND);
+fn usage_survives_a_restart_of_all_nodes_and_changes_only_with_newer_sizes() {
+    let mut network = Network::new(&[5; 6]);
+    let parent = network.get_first_descriptor();
+    let split = network.create_split(&parent, 5, 100);
+    let report_size = |network: &mut Network, descriptor, sequence, byte_count| {
+        let size = network.create_size(descriptor, sequence, byte_count);
+        network.inject_message(GossipMessage::Sizes(vec![size.into()]));
+        network.run_for(20 * SECOND);
+    };
+    let assert_usage = |network: &Network, expected: u64| {
+        assert_eq!(network.count_nodes(|gossip, _| gossip.get_usage(&parent.owner) == expected), 30);
+    };
+    report_size(&mut network, &parent, 1, 500);
+    network.inject_message(GossipMessage::Successions(vec![split.clone()]));
+    split.seal.successors.iter().for_each(|half| report_size(&mut network, half, 7, 600));
+    let mut usage = 1200;
+    for (sequence, byte_count, expected) in [(6, 1, 1200), (8, 1 << 44, 600 + (1 << 44)), (9, 100, 700)] {
+        for (node, (_, context)) in std::mem::take(&mut network.nodes) {
+            network.start_node(node, context.ledger);
+        }
+        assert_usage(&network, usage);
+        report_size(&mut network, &split.seal.successors[0], sequence, byte_count);
+        assert_usage(&network, expected);
+        usage = expected;
     }
 }

@@ -11,7 +11,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use jesper_types::{CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, Term, VerifyError};
+use jesper_types::{
+    CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, Term, VerifyError, decode, encode,
+};
 
 use super::message::{ShardSize, compute_checksum, send_batches, send_message};
 use super::overlay::{Group, is_directory_node};
@@ -19,6 +21,8 @@ use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
 
+/// Holds the totals of a node that has no size table.
+const METADATA_KEY: &[u8] = b"usage";
 const QUOTA_PRECISION_DIVISOR: u64 = 128;
 /// The number of small size changes that all nodes of a pool together report per round.
 const POOL_SMALL_REPORTS_PER_ROUND: usize = 4;
@@ -86,6 +90,13 @@ impl Gossip {
         }
     }
 
+    pub(super) fn restore_usage(&mut self, context: &Context) {
+        self.usage = match context.ledger.get_metadata(METADATA_KEY).filter(|_| !self.is_directory_node) {
+            Some(bytes) => decode(bytes).expect("the ledger returns the metadata that was stored"),
+            None => self.sizes.list_totals().collect(),
+        };
+    }
+
     pub(super) fn handle_sizes(&mut self, context: &mut Context, sizes: Vec<Arc<ShardSize>>) {
         if !self.is_directory_node {
             return;
@@ -118,20 +129,35 @@ impl Gossip {
         }
     }
 
-    pub(super) fn handle_usage(&mut self, context: &Context, from: NodeId, totals: Vec<(LabId, u64)>) {
+    pub(super) fn handle_usage(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        totals: Vec<(LabId, u64)>,
+        is_complete: bool,
+    ) {
         if from.lab == context.me.node.lab
             && !self.is_directory_node
             && is_directory_node(&context.membership, &from)
         {
-            // A directory node that has just restarted omits the owners that it has not heard of yet.
-            self.usage
-                .extend(totals.into_iter().filter(|(owner, _)| context.membership.get_lab(owner).is_some()));
+            for (owner, byte_count) in totals {
+                if context.membership.get_lab(&owner).is_some()
+                    && (is_complete || byte_count >= self.get_usage(&owner))
+                {
+                    self.usage.insert(owner, byte_count);
+                }
+            }
+            let bytes = encode(&self.usage);
+            if context.ledger.get_metadata(METADATA_KEY) != Some(&bytes) && context.ledger.has_space(1) {
+                context.ledger.put_metadata(METADATA_KEY, bytes);
+            }
         }
     }
 
     pub(super) fn answer_usage_request(&self, context: &mut Context, from: NodeId, checksum: u64) {
         if from.lab == context.me.node.lab && checksum != compute_checksum(&self.usage) {
-            send_message(context, from, GossipMessage::Usage(self.list_usage()));
+            let (totals, is_complete) = (self.list_usage(), self.refill.is_finished);
+            send_message(context, from, GossipMessage::Usage { totals, is_complete });
         }
     }
 
@@ -160,6 +186,7 @@ impl Gossip {
         self.refill.is_finished |= self.round > self.refill.last_round;
         self.reports.release_small_reports(self.overlay.node_count());
         self.retry_early_sizes(context);
+        self.sizes.save_changes(context);
         if !self.is_directory_node
             && self.round.is_multiple_of(USAGE_POLL_ROUNDS)
             && let Some(node) = self.select_directory_node(context)
