@@ -37,13 +37,13 @@ pub(crate) fn count_whole_bytes(bit_count: BitIndex) -> usize {
 
 /// Returns the length of the prefix that [`append_prefix`] writes for `bit_count`.
 #[inline]
-pub(crate) fn count_prefix_bytes(bit_count: BitIndex) -> usize {
+pub(crate) const fn count_prefix_bytes(bit_count: BitIndex) -> usize {
     bit_count.div_ceil(SYMBOL_BITS) as usize
 }
 
 /// Returns the mask of the bits of a prefix's last byte that the first `bit_count` bits determine.
 #[inline]
-pub(crate) fn get_last_byte_mask(bit_count: BitIndex) -> u8 {
+pub(crate) const fn get_last_byte_mask(bit_count: BitIndex) -> u8 {
     (0xff00_u16 >> ((bit_count + 8) % SYMBOL_BITS)) as u8
 }
 

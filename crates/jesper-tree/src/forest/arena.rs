@@ -37,7 +37,12 @@ impl<T: Copy + Default> Arena<T> {
     /// Starts loading the cache line that is `byte_offset` bytes after the element at `index`.
     #[inline(always)]
     pub fn prefetch(&self, index: usize, byte_offset: usize) {
-        prefetch_address(self.as_ptr().wrapping_add(index).cast::<i8>().wrapping_add(byte_offset));
+        prefetch_address(self.get_address(index).wrapping_add(byte_offset));
+    }
+
+    #[inline(always)]
+    pub fn get_address(&self, index: usize) -> *const i8 {
+        self.as_ptr().wrapping_add(index).cast()
     }
 }
 
@@ -89,11 +94,11 @@ fn grow_mapping(mapping: &mut MmapMut, byte_count: usize) -> io::Result<()> {
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn prefetch_address(address: *const i8) {
+pub(super) fn prefetch_address(address: *const i8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 CPU has SSE, and a prefetch never faults, whatever the address.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_address(_address: *const i8) {}
+pub(super) fn prefetch_address(_address: *const i8) {}

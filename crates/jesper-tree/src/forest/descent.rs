@@ -4,7 +4,7 @@ use super::nodes::{NodeId, Nodes};
 use crate::Summary;
 
 /// The maximum number of keys that descend in lockstep.
-pub(super) const LOCKSTEP_KEY_COUNT: usize = 64;
+pub(super) const LOCKSTEP_KEY_COUNT: usize = 128;
 /// A scan prefetches each largest subtree that has at most this many leaves.
 pub(crate) const MAX_PREFETCHED_LEAVES: u64 = 64;
 
@@ -20,30 +20,46 @@ impl Nodes {
         id
     }
 
-    /// Returns the nearest leaf of each of `items`, padded to [`LOCKSTEP_KEY_COUNT`] elements. The keys
-    /// descend in lockstep, so that their cache misses overlap.
-    pub fn find_nearest_leaves<T>(
+    /// Calls `visit` with each of `items` and its nearest leaf under `id`.
+    #[inline(always)]
+    pub fn visit_nearest_leaves<T>(
         &self,
         id: NodeId,
         items: &[T],
         get_key: impl Fn(&T) -> &[u8],
-    ) -> [NodeId; LOCKSTEP_KEY_COUNT] {
-        let mut cursors = [id; LOCKSTEP_KEY_COUNT];
+        mut visit: impl FnMut(&T, NodeId),
+    ) {
+        for group in items.chunks(LOCKSTEP_KEY_COUNT) {
+            if let [item] = group {
+                visit(item, self.find_nearest_leaf(id, get_key(item)));
+                continue;
+            }
+            let mut cursors = [id; LOCKSTEP_KEY_COUNT];
+            self.descend_in_lockstep(&mut cursors[..group.len()], |index| get_key(&group[index]));
+            group.iter().zip(&cursors).for_each(|(item, &leaf)| visit(item, leaf));
+        }
+    }
+
+    /// Moves each of `cursors` to the nearest leaf of its key, one level at a time, so that their cache misses overlap.
+    #[inline(never)]
+    fn descend_in_lockstep<'k>(&self, cursors: &mut [NodeId], get_key: impl Fn(usize) -> &'k [u8]) {
         let mut active_indices: [u8; LOCKSTEP_KEY_COUNT] = std::array::from_fn(|index| index as u8);
-        let mut children = [[id; 2]; LOCKSTEP_KEY_COUNT];
-        let mut active_count = items.len();
+        let mut children = [[NodeId::default(); 2]; LOCKSTEP_KEY_COUNT];
+        let mut active_count = cursors.len();
         while let level_width @ 1.. = std::mem::take(&mut active_count) {
-            for position in 0..level_width {
-                let index = usize::from(active_indices[position]);
-                let Some(inner) = self.get_inner(cursors[index]) else { continue };
-                children[position] = inner.children;
-                cursors[index] = inner.select_child(get_key(&items[index]));
-                active_indices[active_count] = index as u8;
-                active_count += usize::from(!cursors[index].is_leaf());
+            // Short loops without data-dependent stores let the CPU run many iterations at once.
+            for (&index, children) in active_indices[..level_width].iter().zip(&mut children) {
+                let cursor = &mut cursors[usize::from(index)];
+                let Some(inner) = self.get_inner(*cursor) else { continue };
+                (*cursor, *children) = (inner.select_child(get_key(index.into())), inner.children);
             }
             children[..level_width].as_flattened().iter().for_each(|&child| self.prefetch_node(child));
+            for position in 0..level_width {
+                let index = active_indices[position];
+                active_indices[active_count] = index;
+                active_count += usize::from(!cursors[usize::from(index)].is_leaf());
+            }
         }
-        cursors
     }
 
     /// Loads the nodes under `id` level by level, so that their cache misses overlap. It skips the nodes

@@ -1,105 +1,100 @@
-//! New inner nodes that still need their hash.
+//! The input of an update, and the inner nodes that it has planned but not stored yet.
 
-use super::nodes::{NodeId, Nodes};
-use crate::hashing::{Child, ChildHash, NodeHasher, PendingHash};
-use crate::key_bits::BitIndex;
-use crate::{Hash, Summary};
+use std::cell::Cell;
+use std::ops::Range;
 
-/// One owned reference to a node whose hash may be pending.
-#[derive(Clone, Copy)]
-pub(super) struct Subtree {
-    pub id: NodeId,
-    /// Valid until the next [`DirtyNodes::hash_nodes`].
-    pending_hash: Option<PendingHash>,
+use super::nodes::NodeId;
+use crate::Leaf;
+use crate::hashing::KeyHead;
+use crate::key_bits::{BitIndex, NO_DIVERGENCE};
+
+pub(super) const BOTH_SIDES: u8 = 2;
+
+pub(super) struct Change<'a> {
+    pub key: &'a [u8],
+    pub key_head: KeyHead,
+    pub leaf: Leaf,
+    /// The first bit in which `key` differs from its nearest old key. The merge sets it.
+    pub divergence: Cell<BitIndex>,
 }
 
-/// An inner node of a new version that waits for its child on a path.
-pub(super) struct Step {
+#[derive(Clone, Copy, Default)]
+pub(super) struct DirtyNode {
+    /// A replacement has the id of the replaced node here until that is vacated.
     pub slot: NodeId,
-    pub split_bit: BitIndex,
-    /// The side on which the path continues.
-    pub side: u32,
-    pub sibling: Subtree,
-    /// The parent of `sibling` in the old version.
+    /// Each starts as the old subtree on its side, if `has_old_children` says that there is one.
+    pub children: [NodeId; 2],
+    pub has_old_children: [bool; 2],
+    /// The old version's nearest node above this one.
     pub old_parent: Option<NodeId>,
+    pub link: Link,
+    pub split_bit: u16,
+    /// The first bit in which the changed keys differ from each other or from the old keys. It saturates.
+    pub path_end_bit: u16,
+    /// The side that has changes, or [`BOTH_SIDES`].
+    pub side: u8,
+    /// The start and the end of the indices of the changes under this node.
+    pub change_bounds: [u32; 2],
 }
 
-#[derive(Default)]
-pub(super) struct DirtyNodes {
-    hasher: NodeHasher,
-    nodes: Vec<(NodeId, PendingHash)>,
-}
+/// Identifies one child of one dirty node.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link(u32);
 
-impl Subtree {
-    /// Wraps a leaf, or an inner node that has its hash.
-    pub fn from_hashed(id: NodeId) -> Self {
-        Self { id, pending_hash: None }
-    }
-}
-
-impl DirtyNodes {
-    pub fn node_count(&self) -> usize {
-        self.nodes.len()
-    }
-
-    /// Creates the ancestors of `subtree`, from the bottom, schedules their hashes and returns the topmost one.
-    /// `key` has their prefixes.
-    #[inline(never)]
-    pub fn create_path(
-        &mut self,
-        nodes: &mut Nodes,
-        mut subtree: Subtree,
-        key: &[u8],
-        steps: impl Iterator<Item = Step>,
-    ) -> Subtree {
-        let (child, mut height) = self.describe_child(nodes, subtree);
-        let mut summary = child.summary;
-        let mut known_hash = Hash::default();
-        match child.hash {
-            ChildHash::Known(hash) => known_hash = *hash,
-            ChildHash::Pending(pending_hash) => subtree.pending_hash = Some(pending_hash),
-        }
-        for Step { slot, split_bit, side, sibling, .. } in steps {
-            let (sibling_child, sibling_height) = self.describe_child(nodes, sibling);
-            let hash = subtree.pending_hash.map_or(ChildHash::Known(&known_hash), ChildHash::Pending);
-            let children = [Child { hash, summary }, sibling_child];
-            let pending_hash = self.hasher.add_inner(key, split_bit, children, side as usize);
-            (summary, height) = (summary.combine(sibling_child.summary), 1 + height.max(sibling_height));
-            let ids = std::hint::select_unpredictable(
-                side == 0,
-                [subtree.id, sibling.id],
-                [sibling.id, subtree.id],
-            );
-            nodes.write_inner(slot, split_bit, ids, summary, height);
-            self.nodes.push((slot, pending_hash));
-            subtree = Subtree { id: slot, pending_hash: Some(pending_hash) };
-        }
-        subtree
-    }
-
-    /// Hashes all scheduled nodes.
-    pub fn hash_nodes(&mut self, nodes: &mut Nodes) {
-        self.hasher.hash_nodes();
-        for (id, pending_hash) in self.nodes.drain(..) {
-            nodes.set_hash(id, self.hasher.get_hash(pending_hash));
-        }
-        self.hasher.clear();
-    }
-
-    /// Returns what a parent commits to for `subtree`, and its height.
+impl<'a> Change<'a> {
     #[inline(always)]
-    fn describe_child<'a>(&mut self, nodes: &'a Nodes, subtree: Subtree) -> (Child<'a>, usize) {
-        let Some(inner) = nodes.get_inner(subtree.id) else {
-            std::hint::cold_path();
-            let leaf = nodes.get_leaf(subtree.id);
-            let hash = ChildHash::Pending(
-                subtree
-                    .pending_hash
-                    .unwrap_or_else(|| self.hasher.add_leaf(nodes.get_key(subtree.id), &leaf)),
-            );
-            return (Child { hash, summary: Summary::from(&leaf).pack() }, 0);
-        };
-        let hash = subtree.pending_hash.map_or(ChildHash::Known(&inner.commitment.hash), ChildHash::Pending);
-        (Child { hash, summary: inner.commitment.summary }, inner.height())
+    pub fn new(key: &'a [u8], leaf: Leaf) -> Self {
+        Self { key, key_head: KeyHead::new(key), leaf, divergence: Cell::new(NO_DIVERGENCE) }
+    }
+}
+
+impl DirtyNode {
+    /// Whether the old version has a node with the same prefix.
+    #[inline(always)]
+    pub fn is_replacement(&self) -> bool {
+        self.has_old_children == [true; 2]
+    }
+
+    #[inline(always)]
+    pub fn get_split_bit(&self) -> BitIndex {
+        self.split_bit.into()
+    }
+
+    #[inline(always)]
+    pub fn get_change_indices(&self) -> Range<usize> {
+        self.change_bounds[0] as usize..self.change_bounds[1] as usize
+    }
+
+    /// Returns `None` if both sides have changes.
+    #[inline(always)]
+    pub fn get_only_changed_side(&self) -> Option<usize> {
+        (self.side < BOTH_SIDES).then_some(self.side.into())
+    }
+
+    #[inline(always)]
+    pub fn get_unchanged_child(&self) -> Option<NodeId> {
+        self.get_only_changed_side().map(|side| self.children[1 - side])
+    }
+}
+
+impl Link {
+    #[inline(always)]
+    pub fn new(parent_index: usize, side: usize) -> Self {
+        Self((2 * parent_index + side) as u32)
+    }
+
+    #[inline(always)]
+    pub fn get_parent_index(self) -> usize {
+        self.0 as usize / 2
+    }
+
+    #[inline(always)]
+    pub fn get_side(self) -> usize {
+        self.0 as usize % 2
+    }
+
+    #[inline(always)]
+    pub fn set_child(self, dirty: &mut [DirtyNode], id: NodeId) {
+        dirty[self.get_parent_index()].children[self.get_side()] = id;
     }
 }

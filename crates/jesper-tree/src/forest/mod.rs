@@ -5,15 +5,16 @@ mod arena;
 pub(crate) mod descent;
 mod dirty;
 mod iter;
+mod merge;
 pub(crate) mod nodes;
 mod rank;
 mod update;
+mod writer;
 
 use std::fmt;
 
 pub use iter::Iter;
 
-use self::descent::LOCKSTEP_KEY_COUNT;
 use self::nodes::{NodeId, Nodes};
 use crate::hashing::{Commitment, commit_leaf, hash_root};
 use crate::{Hash, Leaf, Summary};
@@ -25,9 +26,9 @@ const RELEASE_BUDGET: usize = 1 << 16;
 #[derive(Default)]
 pub struct Forest {
     pub(crate) nodes: Nodes,
-    // Both are empty between calls, and kept only for their buffers.
-    dirty: dirty::DirtyNodes,
-    steps: Vec<dirty::Step>,
+    // Both are kept between calls only for their buffers.
+    dirty: Vec<dirty::DirtyNode>,
+    writer: writer::NodeWriter,
 }
 
 /// A handle to one immutable tree version in a [`Forest`].
@@ -62,7 +63,7 @@ impl Forest {
     /// free the nodes in steps.
     pub fn release(&mut self, root: Root) {
         if let Some(id) = root.0 {
-            self.nodes.queue_release(id);
+            self.nodes.release_version(id);
         }
         self.nodes.process_due_releases(RELEASE_BUDGET);
     }
@@ -86,13 +87,9 @@ impl Forest {
     pub fn get_many<K: AsRef<[u8]>>(&self, root: Root, keys: &[K]) -> Vec<Option<Leaf>> {
         let Some(id) = root.0 else { return vec![None; keys.len()] };
         let mut leaves = Vec::with_capacity(keys.len());
-        for keys in keys.chunks(LOCKSTEP_KEY_COUNT) {
-            for (key, &nearest) in keys.iter().zip(&self.nodes.find_nearest_leaves(id, keys, K::as_ref)) {
-                leaves.push(
-                    (self.nodes.get_key(nearest) == key.as_ref()).then(|| self.nodes.get_leaf(nearest)),
-                );
-            }
-        }
+        self.nodes.visit_nearest_leaves(id, keys, K::as_ref, |key, nearest| {
+            leaves.push((self.nodes.get_key(nearest) == key.as_ref()).then(|| self.nodes.get_leaf(nearest)));
+        });
         leaves
     }
 
@@ -124,7 +121,11 @@ impl Forest {
     }
 
     fn find_leaf(&self, root: Root, key: &[u8]) -> Option<NodeId> {
-        Some(self.nodes.find_nearest_leaf(root.0?, key)).filter(|&id| self.nodes.get_key(id) == key)
+        let mut id = root.0?;
+        while let Some(inner) = self.nodes.get_inner(id) {
+            id = inner.select_child(key);
+        }
+        (self.nodes.get_key(id) == key).then_some(id)
     }
 }
 

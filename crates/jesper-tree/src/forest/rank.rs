@@ -4,9 +4,9 @@
 
 use std::ops::Range;
 
-use super::dirty::{Step, Subtree};
 use super::nodes::NodeId;
 use super::{Forest, Root};
+use crate::hashing::{Child, NodeHasher};
 use crate::key_bits::{NO_DIVERGENCE, find_divergence, get_bit};
 use crate::{KeyRange, Leaf, Summary};
 
@@ -17,9 +17,8 @@ impl Forest {
         // Every new node is an ancestor of the first or the last remaining leaf.
         let outer_keys = [ranks.start, ranks.end - 1]
             .map(|rank| self.select_by_index(root, rank).expect("rank is below leaf_count").0.to_vec());
-        let top = self.restrict_subtree(id, 0, &ranks, &outer_keys);
-        self.dirty.hash_nodes(&mut self.nodes);
-        Root(top.map(|subtree| subtree.id))
+        self.nodes.add_postponed_references(id);
+        Root(self.restrict_subtree(id, 0, &ranks, &outer_keys, &mut NodeHasher::default()))
     }
 
     /// Returns the totals over the leaves in `range`.
@@ -140,19 +139,28 @@ impl Forest {
         first_rank: u64,
         ranks: &Range<u64>,
         outer_keys: &[Vec<u8>; 2],
-    ) -> Option<Subtree> {
+        hasher: &mut NodeHasher,
+    ) -> Option<NodeId> {
         let children = match self.classify_subtree(id, first_rank, ranks) {
             Overlap::Disjoint => return None,
-            Overlap::Contained => return Some(Subtree::from_hashed(self.nodes.retain(id))),
+            Overlap::Contained => return Some(self.nodes.retain(id)),
             Overlap::Partial(children) => children,
         };
-        match children.map(|(child, rank)| self.restrict_subtree(child, rank, ranks, outer_keys)) {
+        match children.map(|(child, rank)| self.restrict_subtree(child, rank, ranks, outer_keys, hasher)) {
             [Some(left), Some(right)] => {
                 let split_bit = self.nodes.get_inner(id)?.split_bit();
-                let (slot, key) =
-                    (self.nodes.allocate_inner(), &outer_keys[usize::from(first_rank > ranks.start)]);
-                let step = Step { slot, split_bit, side: 0, sibling: right, old_parent: None };
-                Some(self.dirty.create_path(&mut self.nodes, left, key, [step].into_iter()))
+                let key = &outer_keys[usize::from(first_rank > ranks.start)];
+                let commitments = [left, right].map(|child| self.compute_commitment(child));
+                let pending_hash =
+                    hasher.add_inner(key, split_bit, commitments.each_ref().map(Child::from), 0);
+                hasher.hash_nodes();
+                let slot = self.nodes.allocate_inner(self.count_leaves(id));
+                let summary = commitments[0].summary.combine(commitments[1].summary);
+                let height = 1 + self.nodes.get_height(left).max(self.nodes.get_height(right));
+                self.nodes.write_inner(slot, split_bit, [left, right], summary, height);
+                self.nodes.set_hash(slot, hasher.get_hash(pending_hash));
+                hasher.clear();
+                Some(slot)
             }
             [left, right] => left.or(right),
         }

@@ -7,7 +7,7 @@ use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 
 use crate::Hash;
 
-pub(super) const LANE_COUNT: usize = 16;
+pub(crate) const LANE_COUNT: usize = 16;
 /// The length of the longest input of [`compress_lanes`].
 pub(super) const MAX_LANE_BLOCKS: usize = 5;
 

@@ -5,11 +5,13 @@
 //! nothing else, so that only one compression per node has to wait for them.
 
 pub(crate) mod compression;
+mod lanes;
 mod schedule;
 
 use blake3::BLOCK_LEN;
 
 use self::compression::{Block, hash_blocks};
+pub(crate) use self::lanes::{InnerLanes, KeyHead, MAX_SHORT_PREFIX_BITS};
 pub(crate) use self::schedule::{NodeHasher, PendingHash};
 use crate::key_bits::{BitIndex, count_prefix_bytes, get_bit, get_last_byte_mask};
 use crate::leaf::{PackedSummary, SUMMARY_BYTES, encode_u48};
@@ -64,8 +66,7 @@ pub(crate) fn commit_inner(
     child: Commitment,
     sibling: Commitment,
 ) -> Commitment {
-    let children = [&child, &sibling]
-        .map(|Commitment { hash, summary }| Child { hash: ChildHash::Known(hash), summary: *summary });
+    let children = [&child, &sibling].map(Child::from);
     let hash = hash_node(|hasher| hasher.add_inner(key, split_bit, children, get_bit(key, split_bit)));
     Commitment { hash, summary: child.summary.combine(sibling.summary) }
 }
@@ -108,15 +109,19 @@ impl NodeHasher {
             self.add_preimage(block_count, [first.hash.get_pending(), second.hash.get_pending()], first_side);
         let (last_block, leading_blocks) = blocks.split_last_mut().expect("block_count is at least 2");
         let (header, prefix) = leading_blocks.as_flattened_mut().split_at_mut(INNER_HEADER_BYTES);
-        header[0] = INNER_TAG;
-        header[1..3].copy_from_slice(&(split_bit as u16).to_le_bytes());
-        first.write_to(header, last_block, first_side & 1);
-        second.write_to(header, last_block, !first_side & 1);
+        write_inner_fields(header, last_block, split_bit, [first, second], first_side);
         if let Some((last, whole_bytes)) = key[..prefix_length].split_last() {
             prefix[..whole_bytes.len()].copy_from_slice(whole_bytes);
             prefix[whole_bytes.len()] = last & get_last_byte_mask(split_bit);
         }
         pending_hash
+    }
+}
+
+impl<'a> From<&'a Commitment> for Child<'a> {
+    #[inline(always)]
+    fn from(commitment: &'a Commitment) -> Self {
+        Self { hash: ChildHash::Known(&commitment.hash), summary: commitment.summary }
     }
 }
 
@@ -138,6 +143,21 @@ impl ChildHash<'_> {
             Self::Pending(pending_hash) => Some(pending_hash),
         }
     }
+}
+
+/// Writes all of an inner node's preimage but its prefix and its pending hashes.
+#[inline(always)]
+fn write_inner_fields(
+    header: &mut [u8],
+    last_block: &mut Block,
+    split_bit: BitIndex,
+    [first, second]: [Child; 2],
+    first_side: usize,
+) {
+    header[0] = INNER_TAG;
+    header[1..3].copy_from_slice(&(split_bit as u16).to_le_bytes());
+    first.write_to(header, last_block, first_side & 1);
+    second.write_to(header, last_block, !first_side & 1);
 }
 
 fn hash_node(add_node: impl FnOnce(&mut NodeHasher) -> PendingHash) -> Hash {

@@ -54,6 +54,9 @@ impl NodeHasher {
     /// Computes the hashes of all nodes. Call [`Self::clear`] before adding more.
     pub fn hash_nodes(&mut self) {
         self.sort_by_level();
+        if self.levels.len() == 1 {
+            return compress_preimages(&mut self.blocks, &mut self.sorted, true);
+        }
         let levels = self
             .levels
             .iter()

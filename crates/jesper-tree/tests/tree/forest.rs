@@ -166,6 +166,39 @@ fn batch_that_is_hashed_in_several_steps_matches_the_reference() {
 }
 
 #[test]
+fn large_batch_can_leave_the_old_tree_at_any_level() {
+    let create_keys = |prefix: &str| Vec::from_iter((0..300).map(|index| format!("{prefix}{index}")));
+    let old_model = create_model([create_keys("data/a/"), create_keys("data/b/")].concat());
+    let long_prefix = "data/b/1".repeat(4);
+    for prefixes in
+        [&["a"][..], &["z"], &["data/a"], &["data/a/1"], &["a", "data/c", "data/b/", &long_prefix]]
+    {
+        let updates = create_model(prefixes.iter().flat_map(|prefix| create_keys(prefix)));
+        let (mut forest, old_root) = build_forest(&old_model);
+        let root = forest.update(old_root, &Entries::from_iter(updates.clone())).unwrap();
+        assert_full_range_matches(&forest, old_root, &old_model);
+        forest.release(old_root);
+        let model: Model = old_model.clone().into_iter().chain(updates).collect();
+        assert_eq!(forest.get_root_hash(root), Node::from_model(&model).compute_root_hash());
+        assert_eq!(forest.get_used_bytes(), build_forest(&model).0.get_used_bytes());
+    }
+}
+
+#[test]
+fn leaf_that_a_large_batch_overwrites_survives_in_a_restricted_version() {
+    let model = create_numbered_model(100);
+    let (mut forest, old_root) = build_forest(&model);
+    let restricted = forest.restrict(old_root, &KeyRange::point([0; 4]));
+    let updates = Vec::from_iter(model.keys().map(|key| (key, create_leaf(1000))));
+    let root = forest.update(old_root, &updates).unwrap();
+    forest.release(old_root);
+    forest.release(root);
+    let expected = create_numbered_model(1);
+    assert_eq!(forest.get_used_bytes(), build_forest(&expected).0.get_used_bytes());
+    assert_full_range_matches(&forest, restricted, &expected);
+}
+
+#[test]
 fn long_keys_survive_arena_growth_and_span_pages() {
     let model = create_model((0..55_000_u32).map(|index| index.to_be_bytes().repeat(MAX_KEY_BYTES / 4)));
     let (forest, root) = build_forest(&model);

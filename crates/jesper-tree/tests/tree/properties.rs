@@ -116,6 +116,38 @@ proptest! {
         prop_assert_eq!(forest.get_used_bytes(), 0);
     }
 
+    /// Large batches postpone their reference counts, so each other operation must also work between such an
+    /// update and the release of either of its versions.
+    #[test]
+    fn versions_survive_any_order_of_updates_and_releases(
+        steps in vec((any::<Index>(), 0..8, vec(any::<u8>(), 1..60)), 1..24),
+    ) {
+        let model = create_model((0..=u8::MAX).step_by(2).map(|key| [key]));
+        let (mut forest, root) = build_forest(&model);
+        let mut versions = vec![(root, model)];
+        for ((index, operation, keys), sequence) in steps.into_iter().zip(1000..) {
+            let index = index.index(versions.len());
+            let (root, mut model) = versions[index].clone();
+            match operation {
+                0 => versions.push((forest.retain(root), model)),
+                1 => {
+                    let range = KeyRange { start: vec![keys[0]], end: None };
+                    versions.push((forest.restrict(root, &range), model.split_off(&range.start)));
+                }
+                2..=5 if versions.len() > 1 => forest.release(versions.swap_remove(index).0),
+                _ => {
+                    let updates = Entries::from_iter(keys.iter().map(|&key| (vec![key], create_leaf(sequence))));
+                    versions.push((forest.update(root, &updates)?, model.into_iter().chain(updates).collect()));
+                }
+            }
+        }
+        for (root, model) in versions {
+            assert_version_matches(&forest, root, &model);
+            forest.release(root);
+        }
+        prop_assert_eq!(forest.get_used_bytes(), 0);
+    }
+
     #[test]
     fn split_proof_yields_only_the_restricted_roots(model in generate_model(30), key in generate_key(), other_key in generate_key()) {
         let (mut forest, root) = build_forest(&model);

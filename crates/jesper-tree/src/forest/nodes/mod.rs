@@ -4,14 +4,16 @@
 //! is 56 bytes plus its key, and its hash is recomputed when needed.
 
 mod references;
+mod relocation;
+mod transitions;
 
 use std::ops::Range;
 
-use super::arena::Arena;
+use super::arena::{Arena, prefetch_address};
 use crate::hashing::Commitment;
 use crate::key_bits::{BitIndex, SYMBOL_BITS, get_bit};
 use crate::leaf::{PackedSummary, decode_integer, encode_u48};
-use crate::{Hash, Leaf, MAX_KEY_BYTES, Summary};
+use crate::{Hash, Leaf, MAX_DEPTH, MAX_KEY_BYTES, Summary};
 
 const LEAF_FLAG: u32 = 1 << 31;
 const MAX_LEAF_WORDS: usize = LEAF_FLAG as usize;
@@ -19,6 +21,13 @@ const WORD_BYTES: usize = 8;
 /// A prefetch that misses the TLB does not retire before its page walk ends. Misses therefore overlap only
 /// if their prefetches are issued back to back; a fixed distance ahead of the work gains nothing.
 const PREFETCH_BURST: usize = 64;
+/// The inner nodes of one 4 KiB page. A virtual machine can have TLB entries of that size despite huge pages.
+const INNERS_PER_PAGE: usize = 64;
+/// A page holds about this many levels of a subtree, so that a path through them needs one TLB entry.
+const LEVELS_PER_TIER: u32 = 5;
+const TIER_COUNT: usize = (u32::BITS / LEVELS_PER_TIER + 1) as usize;
+/// A node of an upper tier takes an unused slot while at most this many others are free.
+const MAX_BYPASSED_SLOTS: usize = 1024;
 
 // Byte offsets within a leaf.
 const KEY_LENGTH: Range<usize> = 0..2;
@@ -51,9 +60,12 @@ pub(crate) struct Nodes {
     inners: Arena<Inner>,
     leaf_words: Arena<[u8; WORD_BYTES]>,
     free_inners: Vec<NodeId>,
+    /// The slots of each tier's latest page that were never allocated.
+    unused_inners: [Range<u32>; TIER_COUNT],
     /// Indexed by the leaf's size in words.
     free_leaves: Vec<Vec<NodeId>>,
     references: references::References,
+    transitions: transitions::Transitions,
     used_bytes: usize,
 }
 
@@ -70,6 +82,19 @@ impl NodeId {
 }
 
 impl Inner {
+    /// Returns a stand-in for the leaf with `commitment`.
+    #[inline(always)]
+    pub fn from_commitment(commitment: Commitment) -> Self {
+        Self { commitment, ..Self::default() }
+    }
+
+    /// Returns the summary and the height of the parent of both nodes. The height saturates above [`MAX_DEPTH`].
+    #[inline(always)]
+    pub fn combine(&self, other: &Self) -> (PackedSummary, usize) {
+        let height = 1 + self.height().max(other.height()).min(MAX_DEPTH);
+        (self.commitment.summary.combine(other.commitment.summary), height)
+    }
+
     /// The index of the first bit in which the keys under this node differ.
     #[inline(always)]
     pub fn split_bit(&self) -> BitIndex {
@@ -82,8 +107,18 @@ impl Inner {
     }
 
     #[inline(always)]
+    fn replace_child(&mut self, old_child: NodeId, new_child: NodeId) {
+        let replace = |child| std::hint::select_unpredictable(child == old_child, new_child, child);
+        self.children = [replace(self.children[0]), replace(self.children[1])];
+    }
+
+    #[inline(always)]
     pub fn select_child(&self, key: &[u8]) -> NodeId {
-        self.children[get_bit(key, self.split_bit())]
+        std::hint::select_unpredictable(
+            get_bit(key, self.split_bit()) == 0,
+            self.children[0],
+            self.children[1],
+        )
     }
 }
 
@@ -91,6 +126,12 @@ impl Nodes {
     #[inline(always)]
     pub fn get_inner(&self, id: NodeId) -> Option<&Inner> {
         (!id.is_leaf()).then(|| &self.inners[id.index()])
+    }
+
+    /// Returns all inner nodes, and the index of `id` among them unless it is a leaf.
+    #[inline(always)]
+    pub fn locate_inner(&self, id: NodeId) -> (&[Inner], usize) {
+        (&self.inners, id.0 as usize)
     }
 
     #[inline(always)]
@@ -154,12 +195,16 @@ impl Nodes {
         id
     }
 
-    /// Returns a slot that the caller must pass to [`Self::write_inner`].
+    /// Returns a slot that the caller must pass to [`Self::write_inner`], for a node above about `leaf_count` leaves.
+    ///
+    /// Nodes of similar sizes share pages, so keys that are inserted in order fill each page with part of one subtree.
     #[inline(always)]
-    pub fn allocate_inner(&mut self) -> NodeId {
+    pub fn allocate_inner(&mut self, leaf_count: u64) -> NodeId {
         self.prefetch_free_slots(&self.free_inners);
         self.used_bytes += size_of::<Inner>();
-        self.free_inners.pop().unwrap_or_else(|| NodeId(self.inners.allocate(1) as u32))
+        let tier = (leaf_count.ilog2() / LEVELS_PER_TIER) as usize;
+        let can_reuse = tier == 0 || self.free_inners.len() > MAX_BYPASSED_SLOTS;
+        self.free_inners.pop_if(|_| can_reuse).unwrap_or_else(|| self.take_unused_inner(tier))
     }
 
     /// Fills `slot` with an unhashed inner node that has one reference. It takes over one reference to each child.
@@ -178,30 +223,7 @@ impl Nodes {
         (inner.shape, inner.reference_count) = (shape, 1);
     }
 
-    /// Prepares the replacement of the inner node `id`. Returns that node's id and the slot of its replacement.
-    ///
-    /// If only `parent` refers to the node, it moves to a free slot and leaves its own to the replacement. Updates
-    /// thus keep the tree's memory locality, and the nodes that a release frees occupy the same few slots every time.
     #[inline(always)]
-    pub fn vacate_inner(&mut self, parent: Option<NodeId>, id: NodeId) -> (NodeId, NodeId) {
-        let free_slot = self.allocate_inner();
-        let inner = self.inners[id.index()];
-        let Some(parent) = parent.filter(|_| inner.reference_count == 1) else { return (id, free_slot) };
-        self.inners[free_slot.index()] = inner;
-        self.replace_child(parent, id, free_slot);
-        (free_slot, id)
-    }
-
-    /// Like [`Self::vacate_inner`]. The next leaf of the same size takes the vacated slot.
-    pub fn vacate_leaf(&mut self, parent: Option<NodeId>, id: NodeId) {
-        let Some(parent) = parent.filter(|_| *self.get_reference_count_mut(id) == 1) else { return };
-        let word_count = count_leaf_words(self.get_key(id).len());
-        let free_slot = self.allocate_leaf(word_count);
-        self.leaf_words.copy_within(id.index()..id.index() + word_count, free_slot.index());
-        self.get_free_leaves(word_count).push(id);
-        self.replace_child(parent, id, free_slot);
-    }
-
     pub fn set_hash(&mut self, id: NodeId, hash: &Hash) {
         self.inners[id.index()].commitment.hash = *hash;
     }
@@ -210,10 +232,13 @@ impl Nodes {
         self.get_leaf_bytes_mut(id)[LOCATION].copy_from_slice(&location.to_le_bytes());
     }
 
-    #[inline(always)]
-    fn replace_child(&mut self, parent: NodeId, old_child: NodeId, new_child: NodeId) {
-        let children = &mut self.inners[parent.index()].children;
-        children[usize::from(children[1] == old_child)] = new_child;
+    #[inline(never)]
+    fn take_unused_inner(&mut self, tier: usize) -> NodeId {
+        NodeId(self.unused_inners[tier].next().unwrap_or_else(|| {
+            let start = self.inners.allocate(INNERS_PER_PAGE) as u32;
+            self.unused_inners[tier] = start + 1..start + INNERS_PER_PAGE as u32;
+            start
+        }))
     }
 
     #[inline(always)]
@@ -246,6 +271,13 @@ impl Nodes {
         } else {
             self.inners.prefetch(id.index(), 0);
         }
+    }
+
+    /// Prefetches the first cache line of `id`, without a branch on its kind.
+    #[inline(always)]
+    pub fn prefetch_header(&self, id: NodeId) {
+        let addresses = (self.leaf_words.get_address(id.index()), self.inners.get_address(id.index()));
+        prefetch_address(std::hint::select_unpredictable(id.is_leaf(), addresses.0, addresses.1));
     }
 
     #[inline(always)]

@@ -36,7 +36,7 @@ impl Nodes {
     }
 
     /// Gives up one reference. It takes effect in [`Self::process_releases`].
-    pub fn queue_release(&mut self, id: NodeId) {
+    pub(super) fn queue_release(&mut self, id: NodeId) {
         self.references.released.push(id);
     }
 
@@ -87,7 +87,7 @@ impl Nodes {
 
     /// Returns whether that was the last reference.
     #[inline(always)]
-    pub fn subtract_reference(&mut self, id: NodeId) -> bool {
+    fn subtract_reference(&mut self, id: NodeId) -> bool {
         let count @ 1..=MAX_UNSATURATED_COUNT = self.get_reference_count_mut(id) else {
             self.subtract_overflow_reference(id);
             return false;
@@ -118,8 +118,13 @@ impl Nodes {
             self.references.released.extend_from_slice(&children);
             self.free_inners.push(id);
             self.used_bytes -= size_of::<Inner>();
-            return;
+        } else {
+            self.free_leaf(id);
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn free_leaf(&mut self, id: NodeId) {
         let word_count = count_leaf_words(self.get_key(id).len());
         self.get_free_leaves(word_count).push(id);
         self.used_bytes -= word_count * WORD_BYTES;
