@@ -54,6 +54,8 @@ def print_report(parts: list[Json]) -> None:
         f"{len(parts)} parts, {seconds:.0f} s, {report['shard_count']} shards, {saved_megabytes:.0f} MB saved at"
         f" {saved_megabytes / seconds:.0f} MB/s, {report['tasks']['accepted']} tasks accepted"
     )
+    if report["unwritable_shard_count"]:
+        print(f"  {report['unwritable_shard_count']} shards cannot save updates")
     for name, distribution in (report["operations"] | report["outage"] | report["evidence"]).items():
         latencies = "/".join(str(distribution[f"{key}_us"] // 1000) for key in ["p50", "p99", "p999", "max"])
         print(f"  {name}: p50/p99/p99.9/max {latencies} ms, {distribution['counts']}")

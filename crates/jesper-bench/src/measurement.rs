@@ -79,7 +79,7 @@ pub async fn measure_trace(
         duration_seconds: finish_us.saturating_sub(start_us).max(1) as f64 / 1e6,
         nodes: last_usage[0].compute_usage_since(&first_usage[0]),
         clients: last_usage[1].compute_usage_since(&first_usage[1]),
-        shard_count: pool.fetch_routes().await,
+        shard_count: pool.fetch_routes().await.len(),
         ..Report::from_history(&history, start_us, pool.get_observer().timeout().as_micros() as u64)
     };
     Measurement { start_us, history, report }

@@ -1,9 +1,10 @@
 //! Predicts from the placement which operations an outage makes impossible. It uses no node's or client's verdict.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use jesper_client::RecordClient;
-use jesper_types::{Descriptor, Key, LabId, Membership, NodeId, QUORUM_SIZE};
+use jesper_types::{Descriptor, Key, LabId, Membership, NodeId, QUORUM_SIZE, Shard};
 use parking_lot::RwLock;
 
 use crate::trace::TraceLine;
@@ -28,6 +29,16 @@ impl Outage {
         let (namespace, name) = line.get_key()?;
         let shard = client.find_known_shard(owner, &Key::new(namespace, name).ok()?)?;
         Some(has_quorum(&client.get_membership(), &shard.descriptor, &down_nodes, line.is_update()))
+    }
+
+    /// Returns how many of `shards` cannot save an update while `down_nodes` are down.
+    pub fn count_unwritable_shards(
+        membership: &Membership,
+        shards: &[Arc<Shard>],
+        down_nodes: &[NodeId],
+    ) -> usize {
+        let down_nodes = down_nodes.iter().copied().collect();
+        shards.iter().filter(|shard| !has_quorum(membership, &shard.descriptor, &down_nodes, true)).count()
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use crate::check::{CheckOptions, check_history};
 use crate::executor::PoolExecutor;
+use crate::outage::Outage;
 use crate::pool::{Pool, PoolOptions};
 use crate::presplit::split_key_spaces;
 use crate::report::{Report, TaskCounts};
@@ -139,7 +140,7 @@ async fn run_phase(
 ) -> Result<Vec<HistoryLine>> {
     let (pool, workload) = (&executor.pool, &phase.workload);
     tokio::time::sleep(Duration::from_micros(start_us.saturating_sub(get_time_us()))).await;
-    let (mut history, mut shard_count) = (Vec::new(), 0);
+    let (mut history, mut shard_count, mut unwritable_count) = (Vec::new(), 0, 0);
     if matches!(phase.step, Step::Split | Step::Preload) {
         let namespaces = workload.list_writing_labs().map(|lab| (lab, &*workload.namespace));
         if let Err(error) = executor.create_namespaces(namespaces.collect()).await {
@@ -161,7 +162,7 @@ async fn run_phase(
             (history, _) = run_until_answered(executor, lines, concurrency).await;
         }
         Step::Connect => {
-            shard_count = pool.fetch_routes().await;
+            shard_count = pool.fetch_routes().await.len();
             pool.connect_readers(assignment).await?;
         }
         Step::Outage => {
@@ -171,6 +172,11 @@ async fn run_phase(
             pool.outage.add_nodes(&nodes);
             tokio::time::sleep(workload.duration).await;
             pool.outage.remove_nodes(&nodes);
+            if workload.part == 0 {
+                let shards = pool.fetch_routes().await;
+                (shard_count, unwritable_count) =
+                    (shards.len(), Outage::count_unwritable_shards(&membership, &shards, &nodes));
+            }
         }
         Step::Run => {
             let load = run_open_loop(executor, assignment, workload.generate_trace(), start_us);
@@ -182,6 +188,7 @@ async fn run_phase(
     let mut report = block_in_place(|| Report::from_history(&history, start_us, timeout_us));
     (report.duration_seconds, report.shard_count) =
         (finish_us.saturating_sub(start_us) as f64 / 1e6, shard_count);
+    report.unwritable_shard_count = unwritable_count;
     report.tasks = Some(complete_tasks(executor, &mut history).await);
     write_lines(File::create(report_path)?, [&report])?;
     Ok(history)

@@ -126,14 +126,12 @@ impl Pool {
         Ok(NodeConfig::load(&local.directory)?.secret_key)
     }
 
-    /// Fetches every owner's routes, and returns the number of shards.
-    pub async fn fetch_routes(&self) -> usize {
-        let count_shards = async |owner: &Client| {
-            let shards = self.get_observer().list_shards(owner.lab(), &KeyRange::full()).await;
-            shards.map_or(0, |shards| shards.len())
+    /// Fetches every owner's routes, and returns the shards.
+    pub async fn fetch_routes(&self) -> Vec<Arc<jesper_types::Shard>> {
+        let list_shards = async |owner: &Client| {
+            self.get_observer().list_shards(owner.lab(), &KeyRange::full()).await.unwrap_or_default()
         };
-        let counts = stream::iter(&self.clients).map(count_shards).buffer_unordered(ROUTE_FETCH_CONCURRENCY);
-        counts.collect::<Vec<_>>().await.iter().sum()
+        stream::iter(&self.clients).map(list_shards).buffer_unordered(ROUTE_FETCH_CONCURRENCY).concat().await
     }
 
     /// Has each lab that reads send one trivial request to every node, from each of its threads. Nodes may be down.

@@ -22,6 +22,9 @@ pub struct Report {
     /// From the start until the last operation finished.
     pub duration_seconds: f64,
     pub shard_count: usize,
+    /// For an `outage` phase: the shards without a quorum or without a running node of their owner.
+    #[serde(default)]
+    pub unwritable_shard_count: usize,
     pub saved_value_bytes: u64,
     pub operations: BTreeMap<String, Distribution>,
     /// The updates of each owner.
@@ -177,6 +180,7 @@ impl Merge for Report {
     fn merge_part(&mut self, other: Self) {
         self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
         self.shard_count = self.shard_count.max(other.shard_count);
+        self.unwritable_shard_count = self.unwritable_shard_count.max(other.unwritable_shard_count);
         self.saved_value_bytes += other.saved_value_bytes;
         self.operations.merge_part(other.operations);
         self.owners.merge_part(other.owners);

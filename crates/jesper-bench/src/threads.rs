@@ -126,7 +126,8 @@ impl ThreadAssignment {
             *is_reader |= !line.is_update();
         }
         // A pool of few labs has few nodes to compete with, and fewer threads form larger batches.
-        let share_count = labs.len().clamp(counts.unpaced.max(1), thread_count - if is_paced { counts.spare } else { 0 });
+        let share_count =
+            labs.len().clamp(counts.unpaced.max(1), thread_count - if is_paced { counts.spare } else { 0 });
         let thread_share = labs.values().map(|(cost, _)| cost).sum::<f64>() / share_count as f64;
         let mut slices = Vec::from_iter(labs.iter().flat_map(|(&lab, (cost, _))| {
             let slice_count = (cost / thread_share - TOLERATED_IMBALANCE).ceil().max(1.0);

@@ -149,6 +149,7 @@ fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     let report = run_for_json(&directory, "merge reports/a.json");
     assert!(report["saved_value_bytes"].as_u64() > Some(0));
     assert!(report["outage"]["put with quorum"]["counts"]["ok"].as_u64() > Some(0));
+    assert_eq!(run_for_json(&directory, "merge reports/down.json")["unwritable_shard_count"], 1);
     fs::write(directory.path().join("plan"), format!("{plan}b 1 walk peak")).unwrap();
     assert_fails_with(&directory, &command, "line 5 of the plan is invalid");
 }

@@ -133,6 +133,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         config.secret_key.clone(),
         Arc::new(membership),
         ledger,
+        Some(&config.data_directory),
         rand::random(),
         get_system_time(),
     ))

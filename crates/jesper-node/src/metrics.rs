@@ -157,6 +157,7 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("saved_updates", "Updates certified as a writer", counters.saved_updates),
         ("signed_commits", "Commits signed as a writer", counters.signed_commits),
         ("replayed_commits", "Commits accepted as a replica", counters.replayed_commits),
+        ("forwarded_commits", "Commits forwarded for busy writers", counters.forwarded_commits),
         ("rejected_commits", "Commits rejected as a replica", counters.rejected_commits),
         ("served_reads", "Pages served", counters.served_reads),
         ("refused_requests", "Requests refused or redirected", counters.refused_requests),

@@ -57,7 +57,8 @@ impl Services {
         let membership = Membership::clone(core.membership());
         let environment = NetEnvironment::new(&membership, config.lab, &config.secret_key);
         let records =
-            RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone());
+            RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone())
+                .with_spill_directory(&config.data_directory);
         let client = Client::new(records.clone(), config.data_keys.clone());
         let jobs = JobService::new(ServiceContext {
             client: client.clone(),

@@ -1,11 +1,11 @@
 //! Balances load among the nodes of one lab, which trust each other. A node on a busy machine delegates one of its
-//! writers, and a node with too many replicas moves some to their other candidate node. Loads arrive in the answers
-//! to pings. Nothing here is durable, and safety does not depend on it.
+//! writers, and a node with too many replicated bytes moves some replicas to their other candidate node. Loads arrive
+//! in the answers to pings. Nothing here is durable, and safety does not depend on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use jesper_types::{NodeId, ShardId, Timestamp};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 
 use crate::{
     SECOND,
@@ -14,8 +14,10 @@ use crate::{
     shard::LocalShard,
 };
 
-/// A node delegates at most one writer per round, so that it sees the effect before the next one.
+/// A node delegates at most one writer per round.
 const ROUND_INTERVAL: u64 = 4 * SECOND;
+/// The time constant of the mean CPU utilization, in ticks. Single seconds vary by more than machines differ.
+const CPU_AVERAGING_TICKS: f64 = 100.0;
 /// Below this CPU utilization, queueing delays a write less than a handover does.
 const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
@@ -23,42 +25,52 @@ const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
 const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
-/// A node keeps up to its lab's median replica count times this factor, plus [`REPLICA_COUNT_SLACK`].
-const REPLICA_COUNT_TOLERANCE: f64 = 1.1;
-const REPLICA_COUNT_SLACK: f64 = 2.0;
+/// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
+const MIN_REPLICA_SIZE_DIVISOR: u64 = 256;
+/// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size.
+const REPLICA_BYTES_TOLERANCE: f64 = 1.1;
+const SLACK_REPLICA_COUNT: f64 = 2.0;
 
 type Shards = BTreeMap<ShardId, LocalShard>;
 
 #[derive(Default)]
 pub(crate) struct Balancer {
     round_started_at: Timestamp,
+    mean_cpu_percent: f64,
     may_delegate_writer: bool,
-    /// The last reported replica count of each other node of this lab, scaled to this node's weight.
-    replica_counts: BTreeMap<NodeId, f64>,
-    /// The shards of which this node was a replica when the round started.
-    held_shards: BTreeSet<ShardId>,
+    /// The last reported bytes of each other node of this lab, scaled to this node's weight.
+    peer_bytes: BTreeMap<NodeId, f64>,
+    /// The size of each shard of which this node was a replica or learner when the round started.
+    shard_bytes: BTreeMap<ShardId, u64>,
+    reported_bytes: u64,
     /// The shards that this node would move in this round, by target node.
     offers: BTreeMap<NodeId, ShardId>,
-    /// The replicas that this node has held for two rounds and has not asked to move in this one.
-    replica_count: f64,
-    replica_limit: f64,
+    /// The bytes of the replicas that this node has held for two rounds and has not asked to move in this one.
+    kept_bytes: f64,
+    max_kept_bytes: f64,
 }
 
 impl Balancer {
     pub fn handle_tick(&mut self, context: &mut Context, shards: &Shards) {
+        self.mean_cpu_percent +=
+            (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
         if !context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL) {
             return;
         }
         self.select_offers(context, shards);
-        self.may_delegate_writer =
-            context.cpu_percent >= BUSY_CPU_PERCENT && select_delegated_shard(context, shards).is_some();
+        self.may_delegate_writer = self.select_delegated_shard(context, shards, 0).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
         if self.may_delegate_writer {
             let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
-            nodes.retain(|node| !is_on_same_host(context, node));
+            nodes.retain(|node| !context.is_on_same_host(node));
             targets.extend(nodes.choose_multiple(&mut context.rng, WRITER_TARGETS_PER_ROUND));
         }
         targets.into_iter().for_each(|node| context.send(node, PeerMessage::Ping));
+    }
+
+    pub fn get_load(&self, context: &Context) -> NodeLoad {
+        let cpu_percent = context.cpu_percent.max(self.mean_cpu_percent as u8);
+        NodeLoad { cpu_percent, replica_bytes: self.reported_bytes }
     }
 
     pub fn handle_load(&mut self, context: &mut Context, shards: &mut Shards, from: NodeId, load: NodeLoad) {
@@ -67,18 +79,19 @@ impl Balancer {
         }
         let get_weight = |node| context.membership.get_node(node).map_or(1.0, |entry| entry.weight.into());
         let scale = get_weight(&context.me.node) / get_weight(&from);
-        let remote_count = f64::from(load.replica_count) * scale;
-        self.replica_counts.insert(from, remote_count);
+        let remote_bytes = load.replica_bytes as f64 * scale;
+        self.peer_bytes.insert(from, remote_bytes);
         if let Some(local) = self.offers.remove(&from).and_then(|id| shards.get(&id))
-            && self.replica_count > self.replica_limit.max(remote_count + scale + 1.0)
+            && let moved_bytes = self.shard_bytes[&local.shard.id] as f64
+            && self.kept_bytes > self.max_kept_bytes.max(remote_bytes + moved_bytes * (scale + 1.0))
         {
-            self.replica_count -= 1.0;
+            self.kept_bytes -= moved_bytes;
             local.request_move(context, from);
         }
         if self.may_delegate_writer
-            && context.cpu_percent.saturating_sub(load.cpu_percent) >= MIN_CPU_PERCENT_DIFFERENCE
-            && !is_on_same_host(context, &from)
-            && let Some(local) = select_delegated_shard(context, shards).and_then(|id| shards.get_mut(&id))
+            && !context.is_on_same_host(&from)
+            && let Some(id) = self.select_delegated_shard(context, shards, load.cpu_percent)
+            && let Some(local) = shards.get_mut(&id)
         {
             self.may_delegate_writer = false;
             local.delegate_writer(context, from);
@@ -86,42 +99,55 @@ impl Balancer {
     }
 
     fn select_offers(&mut self, context: &mut Context, shards: &Shards) {
-        let held = shards.iter().filter(|(_, local)| local.get_replica_index(context).is_some());
-        let previous = std::mem::replace(&mut self.held_shards, held.map(|(id, _)| *id).collect());
+        let min_bytes = context.membership.limits().split_byte_count.div_ceil(MIN_REPLICA_SIZE_DIVISOR);
+        let held = shards.iter().filter(|(_, local)| local.descriptor().owner != context.me.node.lab);
+        let sizes = held.map(|(id, _)| (*id, context.ledger.get_summary(id).byte_count.max(min_bytes)));
+        let previous = std::mem::replace(&mut self.shard_bytes, sizes.collect());
+        self.reported_bytes = self.shard_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes));
         // The half of a split that is about to move to its own slot's replicas does not count.
-        let stable_shards = self.held_shards.intersection(&previous);
-        self.replica_count = stable_shards.clone().count() as f64;
-        self.replica_counts.retain(|node, _| context.membership.is_active(node));
-        let mut counts = Vec::from_iter(self.replica_counts.values().copied().chain([self.replica_count]));
-        counts.sort_unstable_by(f64::total_cmp);
-        self.replica_limit = counts[(counts.len() - 1) / 2] * REPLICA_COUNT_TOLERANCE + REPLICA_COUNT_SLACK;
+        let is_stable =
+            |id: &&ShardId| previous.contains_key(id) && shards[id].get_replica_index(context).is_some();
+        let stable_shards = Vec::from_iter(self.shard_bytes.keys().filter(is_stable));
+        let sizes = Vec::from_iter(stable_shards.iter().map(|id| self.shard_bytes[id] as f64));
+        self.kept_bytes = sizes.iter().sum();
+        self.peer_bytes.retain(|node, _| context.membership.is_active(node));
+        let median_bytes =
+            compute_median(self.peer_bytes.values().copied().chain([self.kept_bytes]).collect());
+        self.max_kept_bytes =
+            median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * compute_median(sizes);
         self.offers.clear();
-        if self.replica_count > self.replica_limit {
+        if self.kept_bytes > self.max_kept_bytes {
             let ids = stable_shards.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_ROUND);
-            self.offers
-                .extend(ids.into_iter().filter_map(|id| Some((shards[id].find_move_target(context)?, *id))));
+            self.offers.extend(ids.filter_map(|&id| Some((shards[id].find_move_target(context)?, *id))));
         }
     }
-}
 
-pub(crate) fn measure_load(context: &Context, shards: &Shards) -> NodeLoad {
-    let replicas = shards.values().filter(|local| local.descriptor().owner != context.me.node.lab);
-    NodeLoad { cpu_percent: context.cpu_percent, replica_count: replicas.count() as u32 }
-}
-
-/// Returns the busiest shard that is not hot and has at most half of this node's updates. Delegating a busier one
-/// would only move the overload, so the others leave instead.
-fn select_delegated_shard(context: &Context, shards: &Shards) -> Option<ShardId> {
-    let rates = shards.iter().map(|(id, local)| (local.get_update_rate(), *id));
-    let total_rate: u64 = rates.clone().map(|(rate, _)| rate).sum();
-    if total_rate < MIN_DELEGATING_UPDATE_RATE {
-        return None;
+    /// Returns the busiest shard that is not hot and causes at most half of the difference to a machine at
+    /// `remote_cpu_percent`. Delegating a busier one would only move the overload, so the others leave instead.
+    fn select_delegated_shard(
+        &self,
+        context: &Context,
+        shards: &Shards,
+        remote_cpu_percent: u8,
+    ) -> Option<ShardId> {
+        let cpu_percent = context.cpu_percent.min(self.mean_cpu_percent as u8);
+        let difference = cpu_percent.saturating_sub(remote_cpu_percent);
+        let rates = shards.iter().map(|(id, local)| (local.get_update_rate(), *id));
+        let total_rate: u64 = rates.clone().map(|(rate, _)| rate).sum();
+        if cpu_percent < BUSY_CPU_PERCENT
+            || difference < MIN_CPU_PERCENT_DIFFERENCE
+            || total_rate < MIN_DELEGATING_UPDATE_RATE
+        {
+            return None;
+        }
+        let excess_rate = total_rate * u64::from(difference) / u64::from(cpu_percent) / 2;
+        let max_rate = context.membership.limits().split_updates_per_second.min(excess_rate);
+        rates.filter(|(rate, _)| (1..=max_rate).contains(rate)).max().map(|(_, id)| id)
     }
-    let max_rate = context.membership.limits().split_updates_per_second.min(total_rate / 2);
-    rates.filter(|(rate, _)| (1..=max_rate).contains(rate)).max().map(|(_, id)| id)
 }
 
-fn is_on_same_host(context: &Context, node: &NodeId) -> bool {
-    let get_host = |node| Some(context.membership.get_node_address(node)?.rsplit_once(':')?.0);
-    get_host(node) == get_host(&context.me.node)
+/// Returns the lower median, or 0 if there are no `values`.
+fn compute_median(mut values: Vec<f64>) -> f64 {
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -15,11 +16,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    liveness::Liveness,
+    liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
     receipt_cache::ReceiptCache,
-    shard::ImportCredit,
+    shard::{ForwardingBudget, ImportCredit},
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
 };
@@ -50,6 +51,8 @@ pub(crate) struct Context {
     /// Per writer, when its last large commit arrived.
     pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
+    /// Where lineages and certified sizes are kept instead of memory.
+    pub spill_directory: Option<PathBuf>,
     pub ledger: Ledger,
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
@@ -58,6 +61,7 @@ pub(crate) struct Context {
     pub compared_peers: foldhash::HashSet<NodeId>,
     pub counters: Counters,
     pub import_credit: ImportCredit,
+    pub forwarding_budget: ForwardingBudget,
     pub outputs: VecDeque<Output>,
     /// Statements with the ledger position that each one waits for.
     pub statements: VecDeque<(u64, Statement)>,
@@ -103,6 +107,7 @@ impl Context {
             rng: ChaCha8Rng::from_seed(seed),
             verifier: Arc::new(Verifier::new(membership.pool_id())),
             directory: Directory::new(&membership),
+            spill_directory: None,
             large_commit_times: Default::default(),
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
@@ -113,6 +118,7 @@ impl Context {
             compared_peers: Default::default(),
             counters: Counters::default(),
             import_credit: ImportCredit::default(),
+            forwarding_budget: ForwardingBudget::default(),
             outputs: VecDeque::new(),
             statements: VecDeque::new(),
             new_successions: Vec::new(),
@@ -185,9 +191,18 @@ impl Context {
         if *node == self.me.node { !self.is_stopping } else { !self.is_down(node) }
     }
 
+    pub fn is_on_same_host(&self, node: &NodeId) -> bool {
+        let get_host = |node| Some(self.membership.get_node_address(node)?.rsplit_once(':')?.0);
+        get_host(node) == get_host(&self.me.node)
+    }
+
     /// Checks whether `node` answers, unless it just did.
     pub fn probe(&mut self, node: NodeId) {
-        if node != self.me.node && self.liveness.start_probe(node, self.now) {
+        self.probe_with_urgency(node, Urgency::Awaited);
+    }
+
+    pub fn probe_with_urgency(&mut self, node: NodeId, urgency: Urgency) {
+        if node != self.me.node && self.liveness.start_probe(node, self.now, urgency) {
             self.send(node, PeerMessage::Ping);
         }
     }

@@ -11,6 +11,8 @@ use crate::{MILLISECOND, SECOND};
 const RECENT_CONTACT: u64 = 400 * MILLISECOND;
 /// Ticks without an answer before a peer is down. Counting ticks ignores this node's own pauses.
 const PROBE_TIMEOUT_TICKS: u64 = 8;
+/// The same for a background probe. A saturated node answers late, and would otherwise lose all its shards.
+const BACKGROUND_PROBE_TIMEOUT_TICKS: u64 = 50;
 const MAX_PING_INTERVAL_TICKS: u64 = 32;
 /// Messages from a peer that announced its shutdown do not mark it as up for this long.
 const SHUTDOWN_DURATION: u64 = SECOND;
@@ -25,9 +27,17 @@ pub(crate) struct Liveness {
     pub generation: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Urgency {
+    /// Some work waits for the result.
+    Awaited,
+    Background,
+}
+
 #[derive(Default)]
 struct Probe {
     tick_count: u64,
+    is_background: bool,
     down_since: Option<Timestamp>,
     left_at: Option<Timestamp>,
     /// Whether the peer's state was read since the last ping.
@@ -83,11 +93,16 @@ impl Liveness {
     }
 
     /// Returns whether the caller must send the first ping.
-    pub fn start_probe(&mut self, node: NodeId, now: Timestamp) -> bool {
-        let running_probe = self.probes.get(&node).inspect(|probe| probe.is_observed.set(true));
-        let is_needed = running_probe.is_none() && !self.has_recent_contact(&node, now);
+    pub fn start_probe(&mut self, node: NodeId, now: Timestamp, urgency: Urgency) -> bool {
+        let is_background = urgency == Urgency::Background;
+        if let Some(probe) = self.probes.get_mut(&node) {
+            probe.is_observed.set(true);
+            probe.is_background &= is_background;
+            return false;
+        }
+        let is_needed = !self.has_recent_contact(&node, now);
         if is_needed {
-            self.probes.insert(node, Probe::default());
+            self.probes.insert(node, Probe { is_background, ..Probe::default() });
         }
         is_needed
     }
@@ -109,7 +124,9 @@ impl Liveness {
         let mut targets = Vec::new();
         for (node, probe) in &mut self.probes {
             probe.tick_count += 1;
-            if probe.tick_count >= PROBE_TIMEOUT_TICKS && probe.down_since.is_none() {
+            let timeout =
+                if probe.is_background { BACKGROUND_PROBE_TIMEOUT_TICKS } else { PROBE_TIMEOUT_TICKS };
+            if probe.tick_count >= timeout && probe.down_since.is_none() {
                 probe.down_since = Some(now);
                 self.generation += u64::from(node.lab == self.own_lab);
             }
@@ -133,6 +150,22 @@ mod tests {
     use jesper_types::{GeneratedPool, PoolSettings};
 
     use super::*;
+
+    #[test]
+    fn background_probe_times_out_late_unless_its_result_becomes_awaited() {
+        let pool = GeneratedPool::new(1, &[2; 6], PoolSettings::default());
+        let nodes @ [_, awaited] = [0, 1].map(|index| pool.labs[0].get_node(index));
+        let mut liveness = Liveness::new(awaited.lab);
+        let run_ticks = |liveness: &mut Liveness, tick_count| {
+            (0..tick_count).for_each(|_| drop(liveness.handle_tick(0)));
+            nodes.map(|node| liveness.get_down_since(&node).is_some())
+        };
+        assert!(nodes.into_iter().all(|node| liveness.start_probe(node, 0, Urgency::Background)));
+        assert_eq!(run_ticks(&mut liveness, 2 * PROBE_TIMEOUT_TICKS), [false, false]);
+        assert!(!liveness.start_probe(awaited, 0, Urgency::Awaited));
+        assert_eq!(run_ticks(&mut liveness, 1), [false, true]);
+        assert_eq!(run_ticks(&mut liveness, BACKGROUND_PROBE_TIMEOUT_TICKS), [true, true]);
+    }
 
     #[test]
     fn down_peer_is_pinged_only_if_it_is_observed_or_in_the_own_lab() {

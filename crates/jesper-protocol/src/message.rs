@@ -81,14 +81,21 @@ pub enum ShardMessage {
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
     Witness(Box<Signed<Witness>>),
+    /// A writer at `cpu_percent` asks a replica to send its commit to the others, and to collect their receipts.
+    Forward {
+        counter: Counter,
+        cpu_percent: u8,
+    },
+    /// Three replicas' receipts for a forwarded commit, or none if the sender refuses to forward it.
+    Forwarded(CertificateNotice),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NodeLoad {
-    /// The CPU utilization of the node's machine.
+    /// The CPU utilization of the node's machine: the higher of the current and the mean one.
     pub cpu_percent: u8,
-    /// The shards that the node holds as a replica or learner.
-    pub replica_count: u32,
+    /// The size of the shards that the node holds as a replica or learner.
+    pub replica_bytes: u64,
 }
 
 /// The receipts that certify a head which the receiver already holds.

@@ -42,6 +42,8 @@ pub struct Config {
     /// The probability that a lying node falsifies a message.
     pub lie_probability: f64,
     pub client_reset_probability: f64,
+    /// Labs are assigned to this many sites in turn. Within a site, links between nodes are 30 times as fast.
+    pub site_count: Option<usize>,
     /// This and the following fields are in microseconds.
     pub network_latency: u64,
     pub fsync_latency: u64,
@@ -65,6 +67,7 @@ impl Config {
             has_mass_loss: false,
             lie_probability: 0.0,
             client_reset_probability: 0.0,
+            site_count: None,
             network_latency: MILLISECOND,
             fsync_latency: MILLISECOND,
             mean_call_interval: 50 * MILLISECOND,
@@ -121,6 +124,7 @@ impl Config {
             mean_call_interval: fault_phase_duration / choose_value(rng, [50, 120]),
             mean_fault_interval: choose_value(rng, [150, 400, 1000]) * MILLISECOND,
             fault_phase_duration,
+            site_count: choose_value(rng, [None, Some(3)]),
         }
     }
 }

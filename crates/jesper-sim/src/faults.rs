@@ -212,12 +212,13 @@ impl Simulation {
     fn destroy_latest_holders(&mut self) -> CheckResult {
         let Some(saved) = self.history.iter().rev().find_map(Call::get_saved_write) else { return Ok(()) };
         let (directory, key) = (self.merge_directories()?, saved.header.key.as_bytes());
-        let creation = directory
-            .find_shard(&saved.shard.descriptor.owner, key)
-            .and_then(|shard| shard.creation.as_ref());
+        let creation =
+            directory.find_shard(&saved.shard.descriptor.owner, key).and_then(|shard| shard.creation.clone());
         let creation = creation.filter(|_| self.rng.random());
-        let certified =
-            creation.map_or(saved.get_certified_head(), |creation| &creation.certificate.certified).clone();
+        let certified = creation
+            .as_ref()
+            .map_or(saved.get_certified_head(), |creation| &creation.certificate.certified)
+            .clone();
         let Some(shard) = directory.get_shard(&certified.head.shard) else { return Ok(()) };
         for receipt in &certified.receipts {
             let member =

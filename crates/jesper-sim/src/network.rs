@@ -20,6 +20,7 @@ use crate::{
 };
 
 const MAX_FAILURE_DETECTION_TIME: u64 = 2 * SECOND;
+const SITE_LINK_SPEEDUP: u64 = 30;
 const MAX_REORDERING_DELAY: u64 = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +94,7 @@ impl Simulation {
             let delay = self.rng.random_range(0..MAX_FAILURE_DETECTION_TIME);
             return self.report_lost_packet(packet, delay, false);
         }
-        let mut arrival = self.scheduler.now + self.sample_latency();
+        let mut arrival = self.scheduler.now + self.sample_latency() / self.get_link_speedup(link);
         if is_duplicated && matches!(packet.payload, Payload::Peer(_)) {
             let delay = self.rng.random_range(0..MAX_REORDERING_DELAY);
             self.scheduler.schedule_at(arrival + delay, Event::Deliver(Box::new(packet.clone())));
@@ -127,6 +128,19 @@ impl Simulation {
 
     pub fn sample_latency(&mut self) -> u64 {
         self.rng.random_range(self.config.network_latency / 2..=self.config.network_latency * 2)
+    }
+
+    fn get_link_speedup(&self, link: (Endpoint, Endpoint)) -> u64 {
+        let ((Endpoint::Node(source), Endpoint::Node(destination)), Some(site_count)) =
+            (link, self.config.site_count)
+        else {
+            return 1;
+        };
+        if self.nodes[source].lab % site_count == self.nodes[destination].lab % site_count {
+            SITE_LINK_SPEEDUP
+        } else {
+            1
+        }
     }
 
     pub fn list_endpoints(&self) -> Vec<Endpoint> {

@@ -123,7 +123,17 @@ impl Simulation {
             && self.membership.generation() != self.pool.membership.generation();
         let membership =
             if is_outdated { Arc::new(self.pool.membership.clone()) } else { self.membership.clone() };
-        let core = Core::new(node.id, node.key.clone(), membership, ledger, self.rng.random(), now);
+        // Spill files are real files, so most runs avoid their system calls.
+        let spill_directory = (self.config.seed % 8 == 1).then(std::env::temp_dir);
+        let core = Core::new(
+            node.id,
+            node.key.clone(),
+            membership,
+            ledger,
+            spill_directory.as_deref(),
+            self.rng.random(),
+            now,
+        );
         let process = Process {
             core,
             inbox: Vec::new(),

@@ -18,6 +18,8 @@ pub struct StoreConfig {
     pub checkpoint_interval_bytes: u64,
     /// Less garbage than this triggers no checkpoint, and only cheap compactions.
     pub tolerated_garbage_bytes: u64,
+    /// A garbage extent of this size becomes a hole in its file, and then causes no compaction.
+    pub min_hole_bytes: u64,
     /// Above this log growth, checkpoints are rarer and only cheap compactions run, unless space is short.
     pub busy_bytes_per_second: u64,
     /// The least time from a purge or another release of space to the checkpoint that reclaims it.
@@ -42,6 +44,7 @@ impl Default for StoreConfig {
             prewrite_bytes: 128 << 10,
             checkpoint_interval_bytes: 192 << 20,
             tolerated_garbage_bytes: 64 << 20,
+            min_hole_bytes: 64 << 10,
             busy_bytes_per_second: 256 << 10,
             reclaim_delay: Duration::from_secs(2),
             step_bytes: 512 << 10,
@@ -63,6 +66,7 @@ impl StoreConfig {
             prewrite_bytes: 4 << 10,
             checkpoint_interval_bytes: 16 << 10,
             tolerated_garbage_bytes: 1 << 10,
+            min_hole_bytes: 4 << 10,
             busy_bytes_per_second: 64 << 10,
             reclaim_delay: Duration::from_millis(500),
             step_bytes: 4 << 10,

@@ -70,6 +70,12 @@ pub enum Request {
         range: KeyRange,
         limit: u32,
     },
+    /// To any member: asks for the path of the head at `sequence` in the log of the head at `later_sequence`.
+    LogPath {
+        shard: ShardId,
+        sequence: u64,
+        later_sequence: u64,
+    },
 }
 
 /// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.
@@ -151,6 +157,7 @@ pub enum Response {
     Status(Box<NodeStatus>),
     Service(Bytes),
     Refused(Refusal),
+    LogPath(Vec<Hash>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -128,6 +128,6 @@ impl ProofVerifier {
         for succession in lineage {
             directory.add_succession(succession, &self.membership, &self.verifier)?;
         }
-        directory.get_shard(&shard).cloned().ok_or(VerifyError::UnknownShard(shard))
+        directory.get_shard(&shard).ok_or(VerifyError::UnknownShard(shard))
     }
 }

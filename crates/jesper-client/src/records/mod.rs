@@ -35,7 +35,9 @@ use std::{
     time::Duration,
 };
 
-use jesper_types::{ClientConfig, Key, LabId, Membership, Shard, ShardId, Succession, Timestamp, Verifier};
+use jesper_types::{
+    ClientConfig, Directory, Key, LabId, Membership, Shard, ShardId, Succession, Timestamp, Verifier,
+};
 
 pub use changes::ChangeCursor;
 pub use control::Location;
@@ -112,6 +114,12 @@ impl<E: Environment> RecordClient<E> {
         Ok(Self { watermarks: Arc::new(Watermarks::Durable(Arc::new(directory))), ..self })
     }
 
+    /// Returns a client that has forgotten all lineages, and keeps new ones in a temporary file in `path`.
+    pub fn with_spill_directory(self, path: &Path) -> Self {
+        self.view().replace_directory(Directory::with_spill_file(&self.get_membership(), path));
+        self
+    }
+
     /// Returns the lab that owns the records that this client writes.
     pub fn lab(&self) -> LabId {
         self.shared.lab
@@ -136,7 +144,7 @@ impl<E: Environment> RecordClient<E> {
 
     /// Returns the newest shard for `key` that this client knows, without a request.
     pub fn find_known_shard(&self, owner: LabId, key: &Key) -> Option<Arc<Shard>> {
-        self.view().read_directory(|directory| directory.find_shard(&owner, key.as_bytes()).cloned())
+        self.view().read_directory(|directory| directory.find_shard(&owner, key.as_bytes()))
     }
 
     /// Returns the successions from the owner's first shard to `shard`.

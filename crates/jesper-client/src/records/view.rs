@@ -100,12 +100,16 @@ impl PoolView {
         true
     }
 
+    pub fn replace_directory(&self, directory: Directory) {
+        *self.topology.directory.write() = directory;
+    }
+
     pub fn read_directory<T>(&self, read: impl FnOnce(&Directory) -> T) -> T {
         read(&self.topology.directory.read())
     }
 
     pub fn get_shard(&self, id: &ShardId) -> Option<Arc<Shard>> {
-        self.read_directory(|directory| directory.get_shard(id).cloned())
+        self.read_directory(|directory| directory.get_shard(id))
     }
 
     pub fn get_health(&self, node: NodeId) -> Arc<NodeHealth> {
@@ -114,7 +118,7 @@ impl PoolView {
     }
 
     pub fn is_sealed(&self, shard: &ShardId) -> bool {
-        self.read_directory(|directory| directory.get_succession(shard).is_some())
+        self.read_directory(|directory| directory.is_sealed(shard))
     }
 
     /// Verifies and adds `successions`, parents first, up to the first invalid one.
@@ -136,9 +140,9 @@ impl PoolView {
     /// Returns the route to the newest known shard of `owner` that holds `key`.
     pub fn find_route(&self, owner: &LabId, key: &[u8]) -> Option<Arc<Route>> {
         let directory = self.topology.directory.read();
-        let shard = directory.find_shard(owner, key)?;
-        let known = self.routes.read().by_shard.get(&shard.id).cloned();
-        Some(known.unwrap_or_else(|| self.routes.write().create_route(shard.clone(), &directory)))
+        let id = directory.find_shard_id(owner, key)?;
+        let known = self.routes.read().by_shard.get(&id).cloned();
+        known.or_else(|| Some(self.routes.write().create_route(directory.get_shard(&id)?, &directory)))
     }
 
     fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {
@@ -166,8 +170,7 @@ impl Route {
 
 impl Routes {
     fn create_route(&mut self, shard: Arc<Shard>, directory: &Directory) -> Arc<Route> {
-        let get_parent = |id: &ShardId| Some(directory.get_shard(id)?.descriptor.origin?.parent);
-        let lineage_ids: Vec<_> = std::iter::successors(Some(shard.id), get_parent).collect();
+        let lineage_ids: Vec<_> = directory.list_lineage_ids(shard.id).collect();
         let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
         let route = Route {
             write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),

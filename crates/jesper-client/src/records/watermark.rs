@@ -10,12 +10,21 @@ use foldhash::HashMap;
 use jesper_types::{
     CertifiedHead, Head, Query, ShardId, Succession, Timestamp,
     sabotage::{Rule, is_enforced},
-    wire::Content,
+    wire::{Content, Request, Response},
 };
 use parking_lot::Mutex;
 
-use super::{Environment, RecordClient, fetch::PageRequest, state_directory::StateDirectory, view::Route};
+use super::{
+    Environment, RecordClient,
+    exchange::{Event, Exchange},
+    fetch::PageRequest,
+    state_directory::StateDirectory,
+    view::Route,
+};
 use crate::{Result, Violation};
+
+/// After this long without a log path from a head's signer, a replica is asked.
+const SIGNER_TIMEOUT_US: u64 = 250_000;
 
 /// A saved head. Its receipts are unused and can be missing.
 pub(super) type Watermark = Arc<CertifiedHead>;
@@ -101,6 +110,9 @@ impl<E: Environment> RecordClient<E> {
             self.check_for_fork(route, [&older.head, &newer.head]).await?;
             return Err(Violation::DivergentHead { sequence: older.head.counter.sequence }.into());
         }
+        if self.link_heads_at_signer(route, &older.head, &newer.head, deadline).await {
+            return Ok(());
+        }
         let query = Query::point(key);
         loop {
             let route = self.find_route(route.shard.descriptor.owner, key).await?;
@@ -120,6 +132,26 @@ impl<E: Environment> RecordClient<E> {
                 None => {}
             }
         }
+    }
+
+    /// Returns whether the signer of `newer` is a node of this lab and proves that it extends `older`. After a write,
+    /// that node is connected and usually near, while a replica can be four wide-area round trips away.
+    async fn link_heads_at_signer(
+        &self,
+        route: &Route,
+        older: &Head,
+        newer: &Head,
+        deadline: Timestamp,
+    ) -> bool {
+        if newer.signer.node.lab != self.lab() {
+            return false;
+        }
+        let (shard, sequence, later_sequence) =
+            (route.shard.id, older.counter.sequence, newer.counter.sequence);
+        let mut exchange = Exchange::new(self, route, &route.shard.descriptor.range.start, deadline);
+        exchange.send_request(newer.signer.node, Request::LogPath { shard, sequence, later_sequence }, ());
+        let event = exchange.wait_for_event(exchange.now + SIGNER_TIMEOUT_US).await;
+        matches!(event, Event::Reply(_, Ok(Response::LogPath(path))) if newer.verify_ancestor(older, &path).is_ok())
     }
 }
 

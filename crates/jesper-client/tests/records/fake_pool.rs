@@ -170,6 +170,16 @@ impl FakePool {
             | Request::Read(ReadRequest { shard, .. })
             | Request::PageFreshness { shard, .. }
             | Request::Freshness { shard, .. } => *shard,
+            Request::LogPath { sequence, later_sequence, .. } => {
+                let log = MerkleLog::from_iter(self.shards[0].head_hashes.clone());
+                let is_held =
+                    sequence < later_sequence && *later_sequence <= self.shards[0].head_hashes.len() as u64;
+                return Response::LogPath(if is_held {
+                    log.prove_inclusion(*sequence, *later_sequence)
+                } else {
+                    Vec::new()
+                });
+            }
             Request::Routes { .. } => {
                 return Response::Routes(
                     self.shards.iter().filter_map(|shard| shard.succession.clone()).collect(),

@@ -347,3 +347,22 @@ fn a_new_identity_shares_lineages_and_only_within_its_lab_heads() {
         run_operation(&other, other.get(client.lab(), &key, ReadOptions::default()), react).unwrap();
     }
 }
+
+#[test]
+fn second_page_comes_from_the_distant_replica_that_reported_the_commit() {
+    let mut stale = FakePool::new();
+    let mut current = stale.clone();
+    current.put("a", "new");
+    let (client, mut recipients) = (create_client(&stale), Vec::new());
+    // Each read has expired estimates and so a random order, and together they measure every replica.
+    for _ in 0..10 {
+        client.environment().set_time(client.environment().get_time() + 20_000_000);
+        read_value(&client, "a", ReadOptions::default(), |_, request| stale.respond(request)).unwrap();
+    }
+    let value = read_value(&client, "a", ReadOptions::default(), |node, request| {
+        recipients.push(node);
+        if recipients.len() >= QUORUM_SIZE { &mut current } else { &mut stale }.respond(request)
+    });
+    assert_eq!(value.unwrap().unwrap(), "new");
+    assert_eq!(recipients[QUORUM_SIZE..], [recipients[QUORUM_SIZE - 1]]);
+}

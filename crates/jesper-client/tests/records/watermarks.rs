@@ -1,7 +1,7 @@
 //! A session's counters never decrease, even if all five replicas lie.
 
 use jesper_client::*;
-use jesper_types::wire::Request;
+use jesper_types::wire::{Request, Response};
 
 use crate::{driver::*, fake_pool::*};
 
@@ -109,4 +109,24 @@ fn concurrent_processes_keep_the_highest_watermark() {
         extract_violation(read_in_new_process(FakePool::new())),
         Violation::StaleHead { served: 3, required: 11 }
     );
+}
+
+#[test]
+fn write_in_a_new_term_asks_a_replica_only_without_a_valid_log_path_from_the_writer() {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    read_value(&client, "a", ALLOW_STALE, |_, request| pool.respond(request)).unwrap();
+    for (answer, expected_read_count) in [("valid", 0), ("invalid", 1), ("none", 1)] {
+        pool.start_term();
+        let mut read_count = 0;
+        let result = run_operation(&client, client.put(create_key("a"), "new"), |_, request| {
+            read_count += usize::from(matches!(request, Request::Read(_)));
+            match (request, answer) {
+                (Request::LogPath { .. }, "invalid") => Response::LogPath(vec![[0; 32]; 3]).into(),
+                (Request::LogPath { .. }, "none") => Reaction::Ignore,
+                _ => pool.respond(request).into(),
+            }
+        });
+        assert_eq!((result.is_ok(), read_count), (true, expected_read_count), "{answer}");
+    }
 }

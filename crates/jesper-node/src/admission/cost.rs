@@ -64,7 +64,12 @@ fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
         PeerMessage::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { page, .. }, .. }) => {
             (Class::Replication, IMPORTED_RECORD_US * page.items.len() as u64, false)
         }
-        PeerMessage::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::RequestCertificate { .. })
+        PeerMessage::Shard(
+            _,
+            ShardMessage::Receipt { .. }
+            | ShardMessage::Forwarded(_)
+            | ShardMessage::RequestCertificate { .. },
+        )
         | PeerMessage::Gossip(_)
         | PeerMessage::Ping
         | PeerMessage::Pong(_)

@@ -204,7 +204,7 @@ impl Core {
         let context = &self.context;
         let Some(shard) = context.directory.get_shard(id) else { return BTreeSet::new() };
         let current =
-            self.list_related_ids(id).first().map(|id| &self.shards[id].shard).or_else(|| {
+            self.list_related_ids(id).first().map(|id| self.shards[id].shard.clone()).or_else(|| {
                 context.directory.find_shard(&shard.descriptor.owner, &shard.descriptor.range.start)
             });
         let replicas = current.into_iter().chain([shard]).flat_map(|shard| shard.descriptor.replicas);

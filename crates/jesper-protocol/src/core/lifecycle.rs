@@ -11,7 +11,7 @@ use jesper_types::{
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Core;
-use crate::{MILLISECOND, SECOND, message::PeerMessage, shard::LocalShard};
+use crate::{MILLISECOND, SECOND, liveness::Urgency, message::PeerMessage, shard::LocalShard};
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
 const MAX_LINEAGE_REQUESTS: usize = 1024;
@@ -37,7 +37,7 @@ impl Core {
 
     pub(super) fn open_stored_shards(&mut self) {
         for id in self.context.ledger.list_shards() {
-            if let Some(shard) = self.context.directory.get_shard(&id).cloned() {
+            if let Some(shard) = self.context.directory.get_shard(&id) {
                 self.open_shard(&shard);
             }
         }
@@ -65,7 +65,7 @@ impl Core {
             self.lifecycle.has_new_forced_seal |= succession.seal.forced.is_some()
                 && succession.seal.successors[0].owner == self.context.me.node.lab;
             let get_shard =
-                |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id()).cloned();
+                |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id());
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();
             if let Some(parent) = self.shards.remove(&succession.parent()) {
                 self.replace_parent(parent, &succession, &successors);
@@ -104,7 +104,7 @@ impl Core {
                 context
                     .membership
                     .list_first_descriptors()
-                    .filter_map(|first| context.directory.get_shard(&first.compute_id()).cloned()),
+                    .filter_map(|first| context.directory.get_shard(&first.compute_id())),
             );
         }
         if has_new_membership
@@ -128,7 +128,7 @@ impl Core {
     /// Opens `shard` if this node is one of its replicas or its preferred writer.
     fn assign_roles(&mut self, shard: &Arc<Shard>) {
         let me = self.context.me.node;
-        if self.context.directory.get_succession(&shard.id).is_some() {
+        if self.context.directory.is_sealed(&shard.id) {
             return;
         }
         let is_preferred = shard.descriptor.owner == me.lab
@@ -201,9 +201,9 @@ impl Core {
             .values()
             .choose(&mut context.rng)
             .map_or_else(Vec::new, |local| local.list_peers(context));
-        for nodes in [lab_nodes, replicas] {
+        for (nodes, urgency) in [(lab_nodes, Urgency::Background), (replicas, Urgency::Awaited)] {
             if let Some(&node) = nodes.choose(&mut context.rng) {
-                context.probe(node);
+                context.probe_with_urgency(node, urgency);
             }
         }
     }

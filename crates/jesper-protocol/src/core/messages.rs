@@ -4,7 +4,6 @@ use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
 
 use super::Core;
 use crate::{
-    balancer::measure_load,
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
     shard::LocalShard,
@@ -35,7 +34,7 @@ impl Core {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
             PeerMessage::Ping if context.is_stopping => context.send(from, PeerMessage::Leaving),
-            PeerMessage::Ping => context.send(from, PeerMessage::Pong(measure_load(context, &self.shards))),
+            PeerMessage::Ping => context.send(from, PeerMessage::Pong(self.balancer.get_load(context))),
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(id) => {
@@ -73,16 +72,16 @@ impl Core {
 
     fn process_shard_message(&mut self, from: NodeId, id: ShardId, message: ShardMessage) {
         if matches!(message, ShardMessage::RequestWitness)
-            && self.context.directory.get_succession(&id).is_none()
-            && let Some(shard) = self.context.directory.get_shard(&id).cloned()
+            && !self.context.directory.is_sealed(&id)
+            && let Some(shard) = self.context.directory.get_shard(&id)
         {
             return LocalShard::send_witness(&mut self.context, from, &shard);
         }
         if !self.shards.contains_key(&id) {
-            let Some(shard) = self.context.directory.get_shard(&id).cloned() else {
+            let Some(shard) = self.context.directory.get_shard(&id) else {
                 return self.request_lineage(from, id);
             };
-            if self.context.directory.get_succession(&id).is_some() {
+            if self.context.directory.is_sealed(&id) {
                 return self.answer_for_sealed_shard(from, &shard, &message);
             }
             let (descriptor, me) = (&shard.descriptor, self.context.me.node);

@@ -8,6 +8,7 @@ mod requests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::Path,
     sync::Arc,
 };
 
@@ -59,16 +60,22 @@ pub struct Core {
 }
 
 impl Core {
-    /// `seed` must be fresh for each process: it makes the process's terms unique.
+    /// `seed` must be fresh for each process: it makes the process's terms unique. With a `spill_directory`,
+    /// lineages and certified sizes are kept in temporary files there instead of memory.
     pub fn new(
         node: NodeId,
         key: SecretKey,
         membership: Arc<Membership>,
         ledger: Ledger,
+        spill_directory: Option<&Path>,
         seed: [u8; 32],
         now: Timestamp,
     ) -> Self {
         let mut context = Context::new(node, key, membership, ledger, seed, now);
+        if let Some(path) = spill_directory {
+            context.directory = Directory::with_spill_file(&context.membership, path);
+            context.spill_directory = Some(path.into());
+        }
         let gossip = Gossip::new(&mut context);
         context.load_successions();
         let mut core = Self {

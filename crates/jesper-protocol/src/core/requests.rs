@@ -60,6 +60,10 @@ impl Core {
                 let (local, context, _) = self.find_shard(&shard, &range)?;
                 Some(Response::Freshness(local.get_saved_freshness(context, &range)?))
             }
+            Request::LogPath { shard, sequence, later_sequence } => {
+                self.shards.get(&shard).ok_or(Refusal::UnknownShard)?;
+                Some(Response::LogPath(self.context.ledger.prove_head(&shard, sequence, later_sequence)))
+            }
             Request::Routes { shard, range } => Some(Response::Routes(
                 self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
             )),
@@ -128,14 +132,16 @@ impl Core {
         id: &ShardId,
         key: Option<&Key>,
     ) -> Result<(&mut LocalShard, &mut Context, &mut Gossip), Refusal> {
-        let shard = self.context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.clone();
+        let open_shard = self.shards.get(id).map(|local| local.shard.clone());
+        let shard =
+            open_shard.or_else(|| self.context.directory.get_shard(id)).ok_or(Refusal::UnknownShard)?;
         if shard.descriptor.owner != principal.lab() {
             return Err(deny_permission("only the owner's lab can change a shard"));
         }
         if shard.descriptor.owner != self.context.me.node.lab {
             return Err(Refusal::NotWriter { hint: None });
         }
-        if self.context.directory.get_succession(id).is_none() {
+        if !self.context.directory.is_sealed(id) {
             self.open_shard(&shard);
         } else if let Some(key) = key {
             return self.find_shard(id, &KeyRange::point(key.as_bytes()));

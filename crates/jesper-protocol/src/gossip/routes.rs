@@ -25,8 +25,8 @@ impl Gossip {
     /// Asks `from` for the successions and sizes of `owner` that this node lacks, at a limited rate.
     pub(crate) fn request_routes(&mut self, context: &mut Context, from: NodeId, owner: LabId) {
         if self.admit_request(from, RequestKind::Routes(owner)) {
-            let shards = context.directory.list_shards(&owner, &KeyRange::full());
-            let shards = shards.iter().map(|shard| (shard.id, self.sizes.get_counter(&shard.id))).collect();
+            let shards = context.directory.list_shard_ids(&owner);
+            let shards = shards.map(|id| (id, self.sizes.get_counter(&id))).collect();
             send_message(context, from, GossipMessage::DirectoryRequest(shards));
         }
     }
@@ -142,7 +142,7 @@ impl Gossip {
         }
         // The certificate of a copy that is not new has not been verified, unless it equals the stored one.
         let is_first_copy = !self.recent_successions.contains(&parent)
-            && context.directory.get_succession(&parent) == Some(succession);
+            && context.directory.get_succession(&parent).as_ref() == Some(succession);
         self.recent_successions.extend(is_first_copy.then_some(parent));
         is_first_copy
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_types::{Counter, Hash, LabId, Query, ShardId, VerifyError, decode, encode};
+use jesper_types::{Counter, Hash, LabId, Query, ShardId, SpillFile, Spillable, VerifyError, decode, encode};
 
 use super::message::{ShardSize, compute_checksum};
 use crate::context::Context;
@@ -18,11 +18,13 @@ pub(super) struct SizeTable {
     owners: BTreeMap<LabId, OwnerTotal>,
     /// The shards whose entries differ from the ledger's copy.
     unsaved_ids: BTreeSet<ShardId>,
+    spill_file: SpillFile,
 }
 
 impl SizeTable {
     pub fn load(context: &Context) -> Self {
-        let mut table = Self::default();
+        let spill_file = context.spill_directory.as_deref().map(SpillFile::new).unwrap_or_default();
+        let mut table = Self { spill_file, ..Self::default() };
         for (_, value) in context.ledger.list_metadata(METADATA_PREFIX) {
             let (id, entry) = decode(&value).expect("the ledger returns the metadata that was stored");
             table.add_entry(id, entry);
@@ -53,12 +55,11 @@ impl SizeTable {
         let shard = context.directory.get_shard(&size.shard).ok_or(VerifyError::UnknownShard(size.shard))?;
         let root = shard.verify_head(&size.head, &context.membership, &context.verifier)?;
         let byte_count = size.verify_byte_count(&root)?;
-        let get_parent =
-            |id: &ShardId| context.directory.get_shard(id)?.descriptor.origin.map(|origin| origin.parent);
-        let replaced = std::iter::successors(Some(size.shard), get_parent)
-            .find_map(|id| Some((id, self.remove_entry(&id)?)));
+        let replaced =
+            context.directory.list_lineage_ids(size.shard).find_map(|id| Some((id, self.remove_entry(&id)?)));
         let (owner, counter) = (shard.descriptor.owner, size.head.head.counter);
-        self.add_entry(size.shard, SizeEntry { owner, counter, byte_count, size: Some(size.clone()) });
+        let stored = Some(self.spill_file.store_value(size));
+        self.add_entry(size.shard, SizeEntry { owner, counter, byte_count, size: stored });
         let Some((replaced_id, replaced)) = replaced else {
             self.unsaved_ids.insert(size.shard);
             return Ok(true);
@@ -67,7 +68,9 @@ impl SizeTable {
         if has_changed {
             self.unsaved_ids.extend([replaced_id, size.shard]);
         }
-        Ok(has_changed || replaced.size.is_none())
+        let Some(replaced_size) = replaced.size else { return Ok(true) };
+        self.spill_file.free_value(replaced_size);
+        Ok(has_changed)
     }
 
     /// Verifies the signatures of the newer `sizes` in one batch, so that [`Self::insert`] finds them cached.
@@ -89,7 +92,8 @@ impl SizeTable {
     }
 
     pub fn find_newer_size(&self, shard: &ShardId, counter: Option<Counter>) -> Option<Arc<ShardSize>> {
-        self.entries.get(shard).filter(|entry| Some(entry.counter) > counter)?.size.clone()
+        let entry = self.entries.get(shard).filter(|entry| Some(entry.counter) > counter)?;
+        entry.size.as_ref().map(|size| self.spill_file.load_value(size))
     }
 
     pub fn get_checksum(&self, owner: &LabId) -> u64 {
@@ -101,7 +105,7 @@ impl SizeTable {
     }
 
     fn is_newer_size(&self, context: &Context, size: &ShardSize) -> bool {
-        context.directory.get_succession(&size.shard).is_none()
+        !context.directory.is_sealed(&size.shard)
             && self
                 .entries
                 .get(&size.shard)
@@ -115,7 +119,7 @@ impl SizeTable {
     fn add_entry(&mut self, shard: ShardId, entry: SizeEntry) {
         let total = self.owners.entry(entry.owner).or_default();
         total.byte_count = total.byte_count.wrapping_add(entry.byte_count);
-        total.checksum ^= entry.compute_checksum();
+        total.checksum ^= entry.compute_checksum(&shard);
         self.entries.insert(shard, entry);
     }
 
@@ -123,7 +127,7 @@ impl SizeTable {
         let entry = self.entries.remove(shard)?;
         let total = self.owners.entry(entry.owner).or_default();
         total.byte_count = total.byte_count.wrapping_sub(entry.byte_count);
-        total.checksum ^= entry.compute_checksum();
+        total.checksum ^= entry.compute_checksum(shard);
         Some(entry)
     }
 }
@@ -151,7 +155,7 @@ struct SizeEntry {
     byte_count: u64,
     /// `None` after a restart. Checksums omit such an entry, so that other nodes send its proof.
     #[borsh(skip)]
-    size: Option<Arc<ShardSize>>,
+    size: Option<Spillable<ShardSize>>,
 }
 
 #[derive(Default)]
@@ -161,7 +165,7 @@ struct OwnerTotal {
 }
 
 impl SizeEntry {
-    fn compute_checksum(&self) -> u64 {
-        self.size.as_ref().map_or(0, |size| compute_checksum(&(size.shard, self.byte_count)))
+    fn compute_checksum(&self, shard: &ShardId) -> u64 {
+        self.size.as_ref().map_or(0, |_| compute_checksum(&(shard, self.byte_count)))
     }
 }

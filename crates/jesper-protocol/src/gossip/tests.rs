@@ -41,6 +41,7 @@ impl Network {
         let (key, membership) =
             (self.pool.get_node_key(&node).clone(), Arc::new(self.pool.membership.clone()));
         let mut context = Context::new(node, key, membership, ledger, [0; 32], 0);
+        context.spill_directory = Some(std::env::temp_dir());
         let gossip = Gossip::new(&mut context);
         context.load_successions();
         self.nodes.insert(node, (gossip, context));
@@ -240,6 +241,48 @@ fn successions_reach_exactly_the_owner_and_directory_nodes() {
     network.isolated.clear();
     network.run_for(15 * SECOND);
     assert_eq!(network.count_nodes(knows_all), 6 + 7 * DIRECTORY_NODE_COUNT);
+}
+
+#[test]
+fn directory_node_forwards_the_successions_of_one_tick_together() {
+    let mut network = Network::new(&[1; 8]);
+    let first = network.create_split(&network.get_first_descriptor(), 1, 100);
+    let second = network.create_split(&first.seal.successors[1], 2, 200);
+    network.run_for(SECOND);
+    [first, second]
+        .into_iter()
+        .for_each(|split| network.inject_message(GossipMessage::Successions(vec![split])));
+    let (gossip, context) = network.nodes.get_mut(&network.pool.labs[0].get_node(0)).unwrap();
+    gossip.handle_tick(context);
+    let batch_lengths = context.outputs.iter().filter_map(|output| match output {
+        Output::Send(_, PeerMessage::Gossip(GossipMessage::Successions(batch))) => Some(batch.len()),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(batch_lengths), [2].into());
+}
+
+#[test]
+fn directory_with_a_spill_file_holds_no_succession_and_gives_the_same_answers() {
+    let network = Network::new(&[1; 6]);
+    let (membership, owner) = (&network.pool.membership, network.pool.labs[0].id);
+    let first = network.create_split(&network.get_first_descriptor(), 1, 100);
+    let splits = [first.clone(), network.create_split(&first.seal.successors[1], 2, 200)];
+    let expected = [&first.seal.successors[0], &splits[1].seal.successors[0]];
+    let spilling = Directory::with_spill_file(membership, &std::env::temp_dir());
+    for (mut directory, is_spilling) in [(spilling, true), (Directory::new(membership), false)] {
+        splits.iter().for_each(|split| directory.add_trusted_succession(split));
+        assert_eq!(Arc::strong_count(&splits[1]) == 1, is_spilling);
+        let shards = directory.list_shards(&owner, &KeyRange { start: vec![50], end: Some(vec![200]) });
+        assert!(
+            shards
+                .iter()
+                .map(|shard| (shard.id, &shard.descriptor))
+                .eq(expected.map(|half| (half.compute_id(), half)))
+        );
+        assert_eq!(directory.get_lineage(&shards[1].id), splits);
+        assert_eq!(directory.list_descendants(&first.parent(), &KeyRange::full(), 9), splits);
+        assert_eq!(directory.list_descendants(&first.parent(), &KeyRange::point([50]), 9), splits[..1]);
+    }
 }
 
 #[test]

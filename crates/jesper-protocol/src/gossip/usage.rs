@@ -182,7 +182,7 @@ impl Gossip {
     }
 
     pub(super) fn run_usage_round(&mut self, context: &mut Context) {
-        self.reports.shards.retain(|shard, _| context.directory.get_succession(shard).is_none());
+        self.reports.shards.retain(|shard, _| !context.directory.is_sealed(shard));
         self.refill.is_finished |= self.round > self.refill.last_round;
         self.reports.release_small_reports(self.overlay.node_count());
         self.retry_early_sizes(context);
@@ -222,8 +222,7 @@ impl Gossip {
     fn retry_early_sizes(&mut self, context: &mut Context) {
         const MAX_WAIT_ROUNDS: usize = 30;
         self.early_sizes.retain(|(round, _)| self.round < round + MAX_WAIT_ROUNDS);
-        let ready =
-            self.early_sizes.extract_if(.., |(_, size)| context.directory.get_shard(&size.shard).is_some());
+        let ready = self.early_sizes.extract_if(.., |(_, size)| context.directory.has_shard(&size.shard));
         let sizes = ready.map(|(_, size)| size).collect();
         self.handle_sizes(context, sizes);
     }

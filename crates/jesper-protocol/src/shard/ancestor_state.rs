@@ -69,14 +69,14 @@ impl LocalShard {
         context: &Context,
         TransferTarget { certified, split_proofs }: &TransferTarget,
     ) -> Result<Hash, VerifyError> {
-        let (mut shard, mut splits, mut precedes_seal) = (&self.shard, Vec::new(), false);
+        let (mut shard, mut splits, mut precedes_seal) = (self.shard.clone(), Vec::new(), false);
         while shard.id != certified.head.shard && shard.base() != Some(&certified.head) {
             let creation = shard.creation.as_ref().ok_or(VerifyError::WrongShard)?;
             if creation.seal.may_abandon(certified.head.counter) {
                 return Err(VerifyError::InvalidSeal("a forced seal has abandoned the head"));
             }
             if let [_, right] = creation.seal.successors.as_slice() {
-                splits.push((&right.range.start, usize::from(shard.descriptor == *right)));
+                splits.push((right.range.start.clone(), usize::from(shard.descriptor == *right)));
             }
             precedes_seal = certified.head.precedes_in_term(creation.certificate.head());
             shard = context.directory.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
@@ -107,7 +107,7 @@ impl LocalShard {
     /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
     pub(super) fn is_ancestor_head(&self, context: &Context, head: &Signed<Head>) -> bool {
         self.is_below_base(Some(head.counter))
-            && context.directory.get_lineage(&self.shard.id).iter().any(|link| link.parent() == head.shard)
+            && context.directory.list_lineage_ids(self.shard.id).skip(1).any(|id| id == head.shard)
             && head.verify_signer(self.descriptor(), &context.membership, &context.verifier).is_ok()
     }
 

@@ -197,7 +197,7 @@ pub(crate) fn compare_with_unlogged_heads(
     head: &Signed<Head>,
 ) -> Option<Evidence> {
     let find_descriptor = |head: &Head| {
-        let descriptor = &context.directory.get_shard(&head.shard)?.descriptor;
+        let descriptor = context.directory.get_shard(&head.shard)?.descriptor.clone();
         let signer = head.signer.node;
         (signer.lab == descriptor.owner && context.membership.is_known_node(&signer)).then_some(descriptor)
     };
@@ -210,7 +210,7 @@ pub(crate) fn compare_with_unlogged_heads(
         (is_fork && is_enforced(Rule::CompareHeads)).then_some((other, first))
     })?;
     // One item per pair of heads would displace the evidence of other terms from the bounded evidence set.
-    if let Some(known) = gossip.find_fork(descriptor, head.counter.term) {
+    if let Some(known) = gossip.find_fork(&descriptor, head.counter.term) {
         return Some(known.clone());
     }
     publish_fork(context, gossip, [other.clone(), head.clone()], Conflict::SameCounter)

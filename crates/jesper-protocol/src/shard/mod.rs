@@ -18,6 +18,7 @@ mod placement;
 mod quota;
 mod reads;
 mod reconfiguration;
+mod relay;
 mod replica;
 mod replica_certificate;
 mod resumption;
@@ -45,7 +46,7 @@ use self::{
     reads::WaitingRead, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
     writer::Writer,
 };
-pub(crate) use self::{forks::compare_with_unlogged_heads, sources::ImportCredit};
+pub(crate) use self::{forks::compare_with_unlogged_heads, relay::ForwardingBudget, sources::ImportCredit};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
@@ -55,6 +56,7 @@ pub(crate) struct LocalShard {
     opened_at: Timestamp,
     vote: Vote,
     tail: Tail,
+    relaying: relay::Relaying,
     comparison: Comparison,
     catch_up: CatchUp,
     disk_space: full_disk::DiskSpace,
@@ -88,6 +90,7 @@ impl LocalShard {
             opened_at: context.now,
             vote: Vote::load(context, &shard),
             tail: Tail::default(),
+            relaying: Default::default(),
             comparison: Comparison::new(context.now),
             catch_up: CatchUp::default(),
             disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
@@ -120,7 +123,10 @@ impl LocalShard {
     ) {
         let is_from_owner = from.lab == self.descriptor().owner;
         match message {
-            ShardMessage::Append { commit, certificate } if is_from_owner => {
+            ShardMessage::Append { commit, certificate }
+                if is_from_owner || self.descriptor().has_replica_node(&from) =>
+            {
+                let counter = commit.head.counter;
                 if let Some(notice) = certificate {
                     self.handle_certificate_notice(context, from, &notice);
                 }
@@ -128,10 +134,19 @@ impl LocalShard {
                     tracing::debug!(shard = ?self.shard.id, %error, "rejected a commit");
                     context.counters.rejected_commits += 1;
                     self.send_report(context, from);
+                } else if !is_from_owner {
+                    self.add_return_path(context, counter, from);
                 }
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, &notice),
-            ShardMessage::Receipt { counter, receipt } => self.handle_receipt(from, counter, receipt),
+            ShardMessage::Receipt { counter, receipt } => {
+                self.observe_receipt(context, from, counter, &receipt);
+                self.handle_receipt(from, counter, receipt);
+            }
+            ShardMessage::Forward { counter, cpu_percent } if is_from_owner => {
+                self.handle_forward(context, from, counter, cpu_percent);
+            }
+            ShardMessage::Forwarded(notice) => self.handle_forwarded(context, from, &notice),
             ShardMessage::RequestCertificate { sequence } => {
                 self.handle_certificate_request(context, from, sequence)
             }
@@ -182,6 +197,7 @@ impl LocalShard {
         self.tick_resume_requests(context);
         self.tick_candidate(context);
         self.tick_writer(context);
+        self.tick_relay(context);
         self.tick_write_load(context);
         self.tick_delegation(context);
     }

@@ -21,15 +21,15 @@ impl LocalShard {
     }
 
     pub(super) fn compute_move_delay(&self, context: &Context, lab: &LabId) -> u64 {
-        let (mut descriptor, mut move_count) = (self.descriptor(), 0);
+        let (mut shard, mut move_count) = (self.shard.clone(), 0);
         while let Some(parent) =
-            descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
-            && parent.descriptor.slot.id == descriptor.slot.id
+            shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
+            && parent.descriptor.slot.id == shard.descriptor.slot.id
         {
-            let member = descriptor.replicas.iter().find(|member| member.node.lab == *lab);
+            let member = shard.descriptor.replicas.iter().find(|member| member.node.lab == *lab);
             move_count +=
                 usize::from(member.is_some_and(|member| !parent.descriptor.replicas.contains(member)));
-            descriptor = &parent.descriptor;
+            shard = parent;
         }
         let doubling_count = move_count.checked_sub(UNDELAYED_MOVE_COUNT);
         doubling_count.map_or(0, |count| MIN_MOVE_DELAY << count.min(MAX_DOUBLING_COUNT))

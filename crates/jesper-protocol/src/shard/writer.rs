@@ -185,7 +185,7 @@ impl LocalShard {
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
         writer.pipeline.push_back(PendingCommit {
-            commit,
+            commit: commit.clone(),
             head_hash,
             batch,
             tokens,
@@ -196,7 +196,7 @@ impl LocalShard {
         });
         context.pending_write_bytes += byte_count;
         context.counters.signed_commits += 1;
-        self.send_to_peers(context, &message);
+        self.send_commit(context, commit, &message);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
             self.send(context, learner, message.clone());
         }

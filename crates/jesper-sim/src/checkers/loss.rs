@@ -16,7 +16,7 @@ impl Simulation {
         {
             let shard =
                 directory.get_shard(&succession.parent()).expect("a directory holds each sealed shard");
-            abandoned.extend(self.check_forced_seal(directory, shard, succession)?);
+            abandoned.extend(self.check_forced_seal(directory, &shard, succession)?);
         }
         for index in abandoned {
             self.statistics.add_count(
@@ -76,7 +76,7 @@ impl Simulation {
 
     /// If `directory` lacks shard `id`, returns the nearest ancestor that it holds.
     fn find_resealed_ancestor(&self, directory: &Directory, id: ShardId) -> Option<ShardId> {
-        if directory.get_shard(&id).is_some() {
+        if directory.has_shard(&id) {
             return None;
         }
         let seal = self.statements.commits.values().find(|commit| {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{KeyRange, Shard, Term, status::ShardRole, wire::Request};
+use jesper_types::{KeyRange, Operation, Shard, Term, status::ShardRole, wire::Request};
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
+    client::{Action, Write},
+    config::Config,
     network::{Endpoint, Packet, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -25,7 +27,9 @@ pub fn delegate_writers(simulation: &mut Simulation, Roles { writers, .. }: Role
     let count_writers = |simulation: &Simulation, index| count_shards(simulation, index, ShardRole::Writer);
     let busy_index = writers.into_iter().max_by_key(|&index| count_writers(simulation, index)).unwrap_or(0);
     let initial_count = count_writers(simulation, busy_index);
-    simulation.nodes[busy_index].process.as_mut().expect("the node runs").core.set_cpu_percent(100);
+    simulation.set_cpu_percent(busy_index, 100);
+    // Delegation follows the mean utilization, which first has to rise.
+    simulation.run_for(15 * SECOND)?;
     simulation.config.mean_call_interval = 2 * MILLISECOND;
     (0..4).try_for_each(|_| simulation.run_fault_phase())?;
     let count = count_writers(simulation, busy_index);
@@ -73,6 +77,29 @@ pub fn move_replicas_to_new_node(
         let [old_count, new_count] = [replicas[0], simulation.nodes.len() - 1]
             .map(|index| count_shards(simulation, index, ShardRole::Replica));
         Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
+    })?;
+    simulation.finish_run()
+}
+
+pub fn set_small_shard_size(config: &mut Config) {
+    config.limits.split_byte_count = 1 << 20;
+}
+
+/// One replica is larger than all others together, so one of its lab's two nodes holds nothing else.
+pub fn balance_replicas_by_bytes(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    let operation = Operation::Put { value: vec![1; 200_000].into(), metadata: Vec::new() };
+    let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
+    let saved = simulation.run_call(0, simulation.pool.labs[0].id, action)?.get_saved_write();
+    let replica = saved.expect("the put is saved").shard.descriptor.replicas[0].node;
+    let old_index = simulation.node_indexes[&replica];
+    simulation.grow_lab(simulation.nodes[old_index].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.run_for(30 * SECOND)?;
+    simulation.wait_until(SECOND, 200 * SECOND, |simulation| {
+        let counts = [old_index, simulation.nodes.len() - 1]
+            .map(|index| count_shards(simulation, index, ShardRole::Replica));
+        Ok((counts.iter().min() != Some(&1)).then(|| format!("the nodes hold {counts:?} replicas")))
     })?;
     simulation.finish_run()
 }
@@ -184,7 +211,7 @@ pub fn request_moves_repeatedly(
     simulation.finish_run()
 }
 
-fn split_at_every_key(simulation: &mut Simulation, writers: &[usize]) -> CheckResult {
+pub fn split_at_every_key(simulation: &mut Simulation, writers: &[usize]) -> CheckResult {
     simulation.config.key_count = SHARD_COUNT;
     let mut keys = Vec::from_iter((0..SHARD_COUNT).map(|index| create_key(index).as_bytes().to_vec()));
     keys.sort();

@@ -178,7 +178,7 @@ pub fn seal_old_shard_again(simulation: &mut Simulation, roles: Roles) -> CheckR
         simulation.run_for(10 * SECOND)?;
     }
     let directory = simulation.merge_directories()?;
-    let mut forged = Succession::clone(directory.get_succession(&old_id).expect("the shard has moved"));
+    let mut forged = Succession::clone(&directory.get_succession(&old_id).expect("the shard has moved"));
     forged.seal.forced = Some(ForcedStart::default());
     forged.seal.successors[0].origin.iter_mut().for_each(|origin| origin.tree_root = [1; 32]);
     let head = Head { batch_root: forged.seal.compute_hash(), ..**forged.certificate.head() };

@@ -17,16 +17,21 @@ mod overload;
 mod quorums;
 mod quotas;
 mod ranges;
+mod relays;
 mod repair_limits;
 mod resumptions;
 mod seals;
+mod stability;
 mod transfers;
 mod unlogged_heads;
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use jesper_client::ReadOptions;
-use jesper_protocol::PeerMessage;
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
     Key, NodeState, REPLICA_COUNT,
     wire::{Request, Response},
@@ -112,6 +117,15 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     balancing::hand_over_under_load,
     balancing::finish_commit_before_promise,
     balancing::move_replicas_to_new_node,
+    balancing::balance_replicas_by_bytes after set_small_shard_size,
+    relays::send_commits_through_relay,
+    relays::bypass_silent_relay,
+    relays::forge_receipts_as_relay,
+    stability::keep_writers_without_lasting_imbalance,
+    stability::keep_writer_with_late_pongs,
+    stability::align_commits_of_near_shards,
+    stability::limit_probes_of_replaced_replica,
+    stability::limit_probes_of_former_learner,
     transfers::drain_replica_under_load,
     transfers::delay_large_commits,
     overload::delay_probes_on_busy_machine,
@@ -236,6 +250,41 @@ impl Simulation {
         self.run_for(2 * SECOND)?;
         self.network.diversion = None;
         Ok(response.take())
+    }
+
+    /// Returns the simulated duration of a saved put by a client that keeps its state.
+    fn measure_put(&mut self) -> CheckResult<u64> {
+        let (started_at, action) = (self.scheduler.now, self.create_put_action(create_key(0)));
+        let is_saved = self.run_call(0, self.pool.labs[0].id, action)?.get_saved_write().is_some();
+        ensure!(is_saved, Robustness, "the put was refused");
+        Ok(self.scheduler.now - started_at)
+    }
+
+    fn set_cpu_percent(&mut self, index: usize, cpu_percent: u8) {
+        self.nodes[index].process.as_mut().expect("the node runs").core.set_cpu_percent(cpu_percent);
+    }
+
+    /// Replaces the packet filter by a counter, which ignores the current shards of other labs than lab 0.
+    /// `is_counted` gets the source's and the destination's node indexes.
+    fn count_shard_messages(
+        &mut self,
+        is_counted: impl Fn([usize; 2], &ShardMessage) -> bool + 'static,
+    ) -> Rc<Cell<usize>> {
+        let count = Rc::new(Cell::new(0));
+        let counter = count.clone();
+        let directory = self.merge_directories().expect("the nodes agree on every seal");
+        let ignored_ids =
+            Vec::from_iter(self.pool.labs[1..].iter().flat_map(|lab| directory.list_shard_ids(&lab.id)));
+        self.network.filter = Some(Box::new(move |packet| {
+            if let (Endpoint::Node(source), Endpoint::Node(destination)) = (packet.source, packet.destination)
+                && let Payload::Peer(PeerMessage::Shard(id, message)) = &packet.payload
+                && !ignored_ids.contains(id)
+            {
+                counter.set(counter.get() + usize::from(is_counted([source, destination], message)));
+            }
+            false
+        }));
+        count
     }
 
     /// Isolates every node except `connected`.

@@ -7,6 +7,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::FallocateFlags;
+
 use super::{Disk, DiskFile, FileInfo};
 use crate::StoreError;
 
@@ -109,7 +111,13 @@ impl DiskFile for File {
 
     fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
         let length = offsets.end - offsets.start;
-        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), offsets.start, length)?)
+        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), offsets.start, length)?)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(self, flags, offsets.start, offsets.end - offsets.start)?)
     }
 
     #[cfg(target_os = "linux")]

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Disk, DiskFile, FileInfo, SECTOR_BYTES};
+use crate::log::normalize_extents;
 
 /// Clones are handles to the same disk; [`MemoryDisk::copy_disk`] makes an independent one.
 #[derive(Clone)]
@@ -181,7 +182,7 @@ impl DiskState {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.files.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+        self.files.values().map(|inode| inode.lock().count_allocated_bytes()).sum()
     }
 
     fn change_directory(&mut self, change: DirectoryChange) -> io::Result<()> {
@@ -218,11 +219,22 @@ struct Inode {
     synced_length: usize,
     /// The synced contents of each sector that has changed since, by file offset.
     synced_sectors: BTreeMap<usize, Vec<u8>>,
+    /// Sorted and disjoint. A crash allocates them again.
+    holes: Vec<Range<u64>>,
 }
 
 impl Inode {
     fn new_shared(bytes: Vec<u8>) -> SharedInode {
-        Arc::new(Mutex::new(Self { synced_length: bytes.len(), bytes, synced_sectors: BTreeMap::new() }))
+        Arc::new(Mutex::new(Self {
+            synced_length: bytes.len(),
+            bytes,
+            synced_sectors: BTreeMap::new(),
+            holes: Vec::new(),
+        }))
+    }
+
+    fn count_allocated_bytes(&self) -> u64 {
+        self.bytes.len() as u64 - self.holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()
     }
 
     fn count_data_bits(&self) -> usize {
@@ -311,6 +323,16 @@ impl DiskFile for MemoryFile {
             return Err(ErrorKind::StorageFull.into());
         }
         bytes.resize(bytes.len().max(offsets.end as usize), 0);
+        Ok(())
+    }
+
+    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
+        self.disk.0.lock().count_operation()?;
+        let (mut inode, indexes) = (self.inode.lock(), offsets.start as usize..offsets.end as usize);
+        inode.save_sectors(indexes.clone());
+        inode.bytes[indexes].fill(0);
+        inode.holes.push(offsets);
+        normalize_extents(&mut inode.holes);
         Ok(())
     }
 

@@ -41,6 +41,10 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Allocates the missing blocks of `offsets`, which read as zeros. Not every file system supports it.
     fn preallocate(&self, offsets: Range<u64>) -> io::Result<()>;
+    /// Frees the blocks of `offsets`, which then read as zeros. Not every file system supports it.
+    fn punch_hole(&self, _offsets: Range<u64>) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
     /// Writes the dirty pages to the device, which shortens a later `sync`. Nothing becomes durable.
     fn write_back(&self) -> io::Result<()> {
         Ok(())

@@ -9,7 +9,7 @@ use jesper_types::Timestamp;
 
 use super::Ledger;
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
-use crate::log::{Compaction, FileOperation, OperationStatus};
+use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus};
 use crate::{StoreError, WriteBatch, WriteResult};
 
 /// The period of logging settled heads and of measuring the free space.
@@ -72,6 +72,7 @@ pub(super) struct Background {
 enum Task {
     Checkpoint(CheckpointWriter),
     Compaction(Compaction),
+    HolePunch(HolePunch),
 }
 
 impl Background {
@@ -139,7 +140,7 @@ impl Ledger {
         StoreStatistics {
             running_task: self.background.task.as_ref().map(|task| match task {
                 Task::Checkpoint(_) => "checkpoint",
-                Task::Compaction(_) => "compaction",
+                Task::Compaction(_) | Task::HolePunch(_) => "compaction",
             }),
             replay_bytes: self.appended_position() - self.background.last_checkpoint.position,
             index_bytes: self.forest.get_used_bytes() as u64,
@@ -171,6 +172,9 @@ impl Ledger {
 
     /// Compaction goes first: its work is finite until the next checkpoint, and it frees space for that.
     fn start_task(&mut self) -> Option<Task> {
+        if let Some(punch) = self.log.start_hole_punch() {
+            return Some(Task::HolePunch(punch));
+        }
         if let Some(compaction) = self.log.start_compaction(self.is_busy()) {
             return Some(Task::Compaction(compaction));
         }
@@ -192,6 +196,10 @@ impl Ledger {
                 let compaction = self.log.continue_compaction(compaction);
                 self.background.statistics.compaction_count += u64::from(compaction.is_none());
                 return compaction.map(Task::Compaction);
+            }
+            (Task::HolePunch(punch), status) => {
+                self.log.finish_hole_punch(punch, status == OperationStatus::Succeeded);
+                return None;
             }
             (Task::Checkpoint(writer), _) => {
                 self.background.has_removed_values = true;

@@ -64,13 +64,14 @@ impl SegmentLog {
 
     fn select_sources(&mut self, is_busy: bool) -> Option<Range<usize>> {
         let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
-        let garbage_bytes: u64 = self.segments.iter().map(|segment| segment.garbage_bytes).sum();
+        let garbage_bytes: u64 = self.segments.iter().map(Segment::get_reclaimable_bytes).sum();
         let is_tolerated = is_busy || garbage_bytes < self.config.tolerated_garbage_bytes;
         let max_ratio =
             if is_tolerated { CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE } else { MAX_LIVE_BYTES_PER_GARBAGE_BYTE };
         let needs_compaction = |segment: &Segment| {
-            let threshold = negligible_bytes.max(segment.get_live_bytes() / max_ratio);
-            segment.purged_location.is_some() || segment.garbage_bytes > threshold
+            let is_worthwhile = segment.garbage_bytes > negligible_bytes
+                && segment.get_reclaimable_bytes() >= segment.get_live_bytes() / max_ratio;
+            segment.purged_location.is_some() || is_worthwhile
         };
         if self.segments.last().is_some_and(needs_compaction) {
             self.seal_active_segment();
@@ -123,7 +124,7 @@ impl SegmentLog {
         self.segment_file_bytes += compaction.output.file_length;
         let mut names = Vec::new();
         for source in self.segments.splice(compaction.source_indexes, [compaction.output]) {
-            self.segment_file_bytes -= source.file_length;
+            self.segment_file_bytes -= source.file_length - source.hole_bytes;
             // Closing before the unlink leaves the slow release of the blocks to the background thread.
             self.open_files.get_mut().close_file(source.name);
             names.push(source.name.to_string());

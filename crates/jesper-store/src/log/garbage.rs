@@ -94,6 +94,7 @@ impl SegmentLog {
             let end = extents.partition_point(|extent| extent.start < segment.end);
             if start < end {
                 segment.add_garbage(&extents[start..end]);
+                self.unpunched_starts.insert(segment.name.get_start());
             }
         }
         for location in purged_locations {

@@ -9,6 +9,7 @@ mod batch;
 mod compaction;
 pub(crate) mod frame;
 mod garbage;
+mod holes;
 pub(crate) mod identity;
 mod operation;
 mod read;
@@ -18,18 +19,20 @@ mod space;
 mod torn_tail;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use batch::{WriteBatch, WriteResult};
 pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::{Garbage, PendingGarbage};
+pub use holes::HolePunch;
 pub use identity::{FORMAT_VERSION, format_disk};
 pub(crate) use operation::FileOperation;
 pub(crate) use read::describe_corrupt_entry;
 pub use recovery::ReplayCursor;
 pub use segment::Extent;
-pub(crate) use segment::subtract_extents;
+pub(crate) use segment::{normalize_extents, subtract_extents};
 
 use crate::{Disk, StoreConfig};
 
@@ -46,6 +49,9 @@ pub struct SegmentLog {
     is_seal_requested: bool,
     /// The `is_busy` of a search that found no segment to compact, until more garbage is released.
     last_empty_search: Option<bool>,
+    /// The first positions of the segments whose garbage has grown since their holes were punched.
+    unpunched_starts: BTreeSet<u64>,
+    can_punch_holes: bool,
     open_files: RefCell<read::FileCache>,
     durable_position: u64,
     /// The bytes from `durable_position` on that a batch is writing.

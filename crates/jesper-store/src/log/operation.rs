@@ -26,6 +26,10 @@ pub(crate) enum FileOperation {
     /// Makes the temporary file durable under this name.
     PublishTemporary(String),
     Remove(Vec<String>),
+    PunchHoles {
+        name: String,
+        holes: Vec<Range<u64>>,
+    },
     /// Makes every later `open` fail with `Damaged`.
     MarkDamaged,
 }
@@ -33,6 +37,8 @@ pub(crate) enum FileOperation {
 pub(super) enum OperationError {
     Read(StoreError),
     Write(io::Error),
+    /// Only garbage can have changed, so the node continues.
+    HolePunch(io::Error),
 }
 
 impl From<io::Error> for OperationError {
@@ -45,7 +51,7 @@ impl From<OperationError> for StoreError {
     fn from(error: OperationError) -> Self {
         match error {
             OperationError::Read(error) => error,
-            OperationError::Write(error) => error.into(),
+            OperationError::Write(error) | OperationError::HolePunch(error) => error.into(),
         }
     }
 }
@@ -69,6 +75,11 @@ impl FileOperation {
                     .map_err(|error| OperationError::Read(describe_read_error(&source, error)))?;
                 write_temporary(disk, &bytes, offset)?;
                 return Ok(());
+            }
+            Self::PunchHoles { name, holes } => {
+                let punch_holes =
+                    |file: Arc<dyn DiskFile>| holes.into_iter().try_for_each(|hole| file.punch_hole(hole));
+                return disk.open_file(&name).and_then(punch_holes).map_err(OperationError::HolePunch);
             }
             Self::PublishTemporary(name) => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;

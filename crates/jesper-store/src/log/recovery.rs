@@ -30,6 +30,8 @@ impl SegmentLog {
             active_file: None,
             is_seal_requested: false,
             last_empty_search: None,
+            unpunched_starts: Default::default(),
+            can_punch_holes: true,
             open_files: Default::default(),
             durable_position: 0,
             writing: Arc::default(),

@@ -62,6 +62,8 @@ pub(super) struct Segment {
     /// Stored extents that the durable checkpoint does not need, sorted and disjoint.
     pub garbage: Vec<Extent>,
     pub garbage_bytes: u64,
+    /// The part of `garbage_bytes` that occupies no blocks.
+    pub hole_bytes: u64,
     /// The location of a purged value in `garbage`. It forces compaction, however little that frees.
     pub purged_location: Option<u64>,
 }
@@ -75,6 +77,7 @@ impl Segment {
             extent_map: Vec::new(),
             garbage: Vec::new(),
             garbage_bytes: 0,
+            hole_bytes: 0,
             purged_location: None,
         }
     }
@@ -132,6 +135,10 @@ impl Segment {
         }
     }
 
+    pub fn get_reclaimable_bytes(&self) -> u64 {
+        self.garbage_bytes - self.hole_bytes
+    }
+
     /// Adds the stored parts of `freed` (sorted and disjoint) to the garbage. Repeating it is harmless.
     pub fn add_garbage(&mut self, freed: &[Extent]) {
         let live = subtract_extents(&self.list_live_extents(), freed);
@@ -154,7 +161,7 @@ impl Segment {
 }
 
 /// Sorts `extents` and merges those that overlap or touch.
-pub(super) fn normalize_extents(extents: &mut Vec<Extent>) {
+pub(crate) fn normalize_extents(extents: &mut Vec<Extent>) {
     extents.sort_by_key(|extent| extent.start);
     extents.dedup_by(|next, previous| {
         let is_joined = next.start <= previous.end;

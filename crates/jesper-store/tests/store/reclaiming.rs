@@ -1,5 +1,9 @@
 //! Purged, expired and settled values leave the disk.
 
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use jesper_store::{FileDisk, Ledger, StoreConfig};
 use jesper_types::Operation;
 
 use crate::commits::create_expiry;
@@ -65,6 +69,36 @@ fn a_writer_keeps_only_its_index_in_few_files_and_then_goes_idle() {
     node.disk.fail_after(0);
     node.run_for_seconds(10);
     assert_eq!(node.verify_contents()[&shard_id].chains.len(), 200);
+}
+
+#[test]
+fn a_writers_values_between_replicated_ones_become_holes_without_a_compaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let config =
+        StoreConfig { segment_bytes: 2 << 20, tolerated_garbage_bytes: 1 << 20, ..StoreConfig::default() };
+    let open_disk = || Arc::new(FileDisk::open(directory.path()).unwrap());
+    let mut node =
+        TestNode { ledger: Ledger::format(open_disk(), config.clone(), 0).unwrap(), ..TestNode::new(0) };
+    let shard_ids = [node.create_shard(0, false), node.create_shard(1, true)];
+    for index in 0..40 {
+        node.commit(
+            &shard_ids[index % 2],
+            vec![create_put(&index.to_string(), generate_value(index as u64, 256 << 10))],
+        );
+        node.flush();
+    }
+    let expected = node.verify_contents();
+    // A restart finds the same holes.
+    for _ in 0..2 {
+        node.run_for_seconds(15);
+        assert_eq!(node.ledger.get_statistics().compaction_count, 0);
+        assert!(node.ledger.disk_bytes() < 6 << 20, "{} bytes", node.ledger.disk_bytes());
+        assert_eq!(node.verify_contents(), expected);
+        drop(node);
+        node = TestNode { ledger: Ledger::open(open_disk(), config.clone()).unwrap(), ..TestNode::new(0) };
+    }
+    let files = std::fs::read_dir(&directory).unwrap().flatten().filter(|file| file.file_name() != "reserve");
+    assert!(files.map(|file| file.metadata().unwrap().blocks() * 512).sum::<u64>() < 6 << 20);
 }
 
 #[test]

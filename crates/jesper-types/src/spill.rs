@@ -1,0 +1,118 @@
+//! Keeps rarely used values in an unnamed temporary file instead of memory. Nothing in it survives the process.
+
+use std::{collections::BTreeMap, fs::File, hash::BuildHasher, os::unix::fs::FileExt, path::Path, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{decode, encode};
+
+/// Values occupy whole blocks, so that a freed extent fits later values of a similar size.
+const BLOCK_BYTES: u32 = 256;
+
+/// The default has no file, and keeps every value in memory.
+#[derive(Default)]
+pub struct SpillFile {
+    file: Option<File>,
+    block_count: u32,
+    /// The first blocks of the freed extents, by their block count.
+    free_extents: BTreeMap<u32, Vec<u32>>,
+}
+
+/// A value that one [`SpillFile`] has stored.
+pub enum Spillable<T> {
+    Resident(Arc<T>),
+    Spilled { first_block: u32, byte_count: u32, checksum: u32 },
+}
+
+impl SpillFile {
+    /// If no file can be created in `directory`, values stay in memory.
+    pub fn new(directory: &Path) -> Self {
+        Self { file: tempfile::tempfile_in(directory).ok(), ..Self::default() }
+    }
+
+    /// On a full disk, `value` stays in memory.
+    pub fn store_value<T: BorshSerialize>(&mut self, value: &Arc<T>) -> Spillable<T> {
+        self.write_value(&**value).unwrap_or_else(|| Spillable::Resident(value.clone()))
+    }
+
+    /// # Panics
+    /// If the file no longer holds the value. It was verified only once, so the process must not continue.
+    pub fn load_value<T: BorshDeserialize>(&self, stored: &Spillable<T>) -> Arc<T> {
+        match *stored {
+            Spillable::Resident(ref value) => value.clone(),
+            Spillable::Spilled { first_block, byte_count, checksum } => {
+                let mut bytes = vec![0; byte_count as usize];
+                let file = self.file.as_ref().expect("a spilled value has a file");
+                file.read_exact_at(&mut bytes, compute_offset(first_block))
+                    .expect("cannot read the spill file");
+                assert_eq!(compute_checksum(&bytes), checksum, "the spill file is corrupt");
+                Arc::new(decode(&bytes).expect("the spill file holds the encoded value"))
+            }
+        }
+    }
+
+    pub fn free_value<T>(&mut self, stored: Spillable<T>) {
+        if let Spillable::Spilled { first_block, byte_count, .. } = stored {
+            self.free_extents.entry(byte_count.div_ceil(BLOCK_BYTES)).or_default().push(first_block);
+        }
+    }
+
+    fn write_value<T: BorshSerialize>(&mut self, value: &T) -> Option<Spillable<T>> {
+        let file = self.file.as_ref()?;
+        let bytes = encode(value);
+        let byte_count = u32::try_from(bytes.len()).ok()?;
+        let block_count = byte_count.div_ceil(BLOCK_BYTES);
+        let first_block =
+            self.free_extents.get_mut(&block_count).and_then(Vec::pop).unwrap_or(self.block_count);
+        let end_block = first_block.checked_add(block_count)?;
+        file.write_all_at(&bytes, compute_offset(first_block)).ok()?;
+        self.block_count = self.block_count.max(end_block);
+        Some(Spillable::Spilled { first_block, byte_count, checksum: compute_checksum(&bytes) })
+    }
+}
+
+fn compute_offset(block: u32) -> u64 {
+    u64::from(block) * u64::from(BLOCK_BYTES)
+}
+
+fn compute_checksum(bytes: &[u8]) -> u32 {
+    foldhash::quality::FixedState::default().hash_one(bytes) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_values_reuse_their_blocks() {
+        let mut spill_file = SpillFile::new(&std::env::temp_dir());
+        let kept = spill_file.store_value(&Arc::new(vec![7u8; 300]));
+        for index in 0..100u8 {
+            let value = Arc::new(vec![index; 300 + usize::from(index)]);
+            let stored = spill_file.store_value(&value);
+            assert_eq!((Arc::strong_count(&value), spill_file.load_value(&stored)), (1, value));
+            spill_file.free_value(stored);
+        }
+        assert_eq!((spill_file.block_count, &*spill_file.load_value(&kept)), (4, &vec![7; 300]));
+    }
+
+    #[test]
+    fn value_stays_in_memory_if_the_file_is_missing_or_not_writable() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let read_only = SpillFile { file: File::open(&path).ok(), ..SpillFile::default() };
+        for mut spill_file in [SpillFile::new(path.path()), read_only] {
+            let stored = spill_file.store_value(&Arc::new(7u32));
+            assert!(matches!(stored, Spillable::Resident(_)));
+            assert_eq!(*spill_file.load_value(&stored), 7);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the spill file is corrupt")]
+    fn corrupt_value_is_not_returned() {
+        let mut spill_file = SpillFile::new(&std::env::temp_dir());
+        let stored = spill_file.store_value(&Arc::new(7u32));
+        spill_file.file.as_ref().unwrap().write_all_at(&[8], 0).unwrap();
+        spill_file.load_value(&stored);
+    }
+}
