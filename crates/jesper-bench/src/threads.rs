@@ -24,7 +24,7 @@ const TOLERATED_IMBALANCE: f64 = 0.25;
 /// per reply. The delay counts towards the measured latencies.
 const MIN_PACED_RATE: f64 = 1000.0;
 /// The poll interval is this fraction of the operations' mean latency, within the bounds.
-const POLLS_PER_LATENCY: u64 = 6;
+const POLLS_PER_LATENCY: u64 = 12;
 const MIN_POLL_INTERVAL_US: u64 = 1000;
 const MAX_POLL_INTERVAL_US: u64 = 24_000;
 /// The mean latency follows about this many recent operations.

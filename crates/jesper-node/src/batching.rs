@@ -17,15 +17,14 @@ const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
-const INTERVAL_OFFSET: Duration = Duration::from_millis(1);
+const INTERVAL_OFFSET: Duration = Duration::from_micros(300);
 /// The interval that a slight CPU contention causes. Longer ones need more, because they add to every latency.
-pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(25);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(45);
+pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(14);
 /// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
 const WAIT_SHARE_EXPONENT: i32 = 3;
-/// A commit costs ten messages whatever its size, and only writes wait for it.
-const ROUNDS_PER_COMMIT: u32 = 4;
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// Applies from [`CONTENDED_ROUND_INTERVAL`] on. A write waits for up to one epoch and takes most of another.
+const MAX_EPOCH_DURATION: Duration = Duration::from_millis(120);
 /// The allowed interval rises from zero to its maximum between these event rates per second.
 const EVENT_RATES: [f64; 2] = [300.0, 1920.0];
 /// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
@@ -100,9 +99,13 @@ impl BatchPacer {
     }
 }
 
-/// Returns the least time between two rounds that commit. Half a round less than the target selects the nearest round.
-pub fn compute_commit_interval(round_interval: Duration) -> Duration {
-    (round_interval * ROUNDS_PER_COMMIT).min(MAX_COMMIT_INTERVAL) - round_interval / 2
+/// Returns the length of a commit epoch. Each length divides the longer ones, so nodes that differ stay in step.
+pub fn compute_epoch_duration(round_interval: Duration) -> Duration {
+    let is_reached = |divisor: &u32| round_interval >= CONTENDED_ROUND_INTERVAL / *divisor;
+    [1, 2, 4, 8, 16]
+        .into_iter()
+        .find(is_reached)
+        .map_or(Duration::ZERO, |divisor| MAX_EPOCH_DURATION / divisor)
 }
 
 /// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
@@ -146,6 +149,12 @@ mod tests {
             assert_eq!(run_windows(1000, 50, 100, 20, 90), MAX_ROUND_INTERVAL);
             assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
-        assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 33);
+        assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 10);
+    }
+
+    #[test]
+    fn epochs_double_with_the_round_interval() {
+        let compute_ms = |interval_us| compute_epoch_duration(Duration::from_micros(interval_us)).as_millis();
+        assert_eq!([0, 400, 1000, 7999, 8000, 14_000].map(compute_ms), [0, 0, 15, 60, 120, 120]);
     }
 }

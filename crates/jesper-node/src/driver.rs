@@ -12,7 +12,7 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
-use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_commit_interval, read_cpu_wait};
+use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_epoch_duration, read_cpu_wait};
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
 use crate::inbox::{Event, Inbox};
@@ -23,8 +23,6 @@ use crate::{Interceptor, NodeError};
 
 /// Bounds the wait for a timeout that the core set before the system clock jumped backwards.
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
-/// A round holds its output for at most this fraction of the round interval while the log is synced.
-const MAX_SYNC_WAIT_FRACTION: f64 = 0.25;
 /// A stopping node keeps redirecting clients and sending its last replies for at least this time.
 const MIN_HANDOVER_DURATION: Duration = Duration::from_millis(200);
 const MAX_HANDOVER_DURATION: Duration = Duration::from_secs(5);
@@ -95,13 +93,12 @@ impl<I: Interceptor> Driver<I> {
             let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
-            self.core.set_commit_interval(compute_commit_interval(round_interval));
+            self.core.set_epoch_duration(compute_epoch_duration(round_interval));
             self.admission.set_contention(round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).min(1.0));
             // The receipts then leave with this round's other messages, and not a whole interval later.
             if !round_interval.is_zero()
                 && self.core.ledger().is_writing()
-                && let Some(event) =
-                    self.inbox.wait_for_disk_write(round_interval.mul_f64(MAX_SYNC_WAIT_FRACTION))
+                && let Some(event) = self.inbox.wait_for_disk_write(round_interval)
             {
                 self.run_round([event].into_iter())?;
             }
@@ -140,11 +137,13 @@ impl<I: Interceptor> Driver<I> {
             self.handle_event(now, event)?;
         }
         self.core.flush(now);
-        self.disk_threads.submit_batches(self.core.ledger_mut());
-        // A full disk has no write to wait for, and the core rejects the commits.
-        let ledger = self.core.ledger();
-        let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
-        self.admission.record_log_positions(ledger.appended_position(), durable_position);
+        if !self.core.is_gathering_commits() {
+            self.disk_threads.submit_batches(self.core.ledger_mut());
+            // A full disk has no write to wait for, and the core rejects the commits.
+            let ledger = self.core.ledger();
+            let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
+            self.admission.record_log_positions(ledger.appended_position(), durable_position);
+        }
         if self.core.take_possible_loss() {
             self.services.handle_possible_loss();
         }

@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    epochs::Epochs,
     liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
@@ -26,7 +27,7 @@ use crate::{
 };
 
 const TIERS_KEY: &[u8] = b"tiers";
-const COMMIT_INTERVALS_PER_TIMEOUT: u64 = 8;
+const EPOCHS_PER_TIMEOUT: u64 = 8;
 
 /// An effect that the driver performs.
 #[derive(Debug)]
@@ -85,9 +86,7 @@ pub(crate) struct Context {
     pub pending_write_bytes: usize,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
-    /// The least time between two flushes that commit writes, so that all shards share one signature and one sync.
-    pub commit_interval: u64,
-    pub committed_at: Timestamp,
+    pub epochs: Epochs,
     pub is_stopping: bool,
 }
 
@@ -132,8 +131,7 @@ impl Context {
             exported_item_count: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,
-            commit_interval: 0,
-            committed_at: 0,
+            epochs: Epochs::default(),
             is_stopping: false,
         }
     }
@@ -155,7 +153,7 @@ impl Context {
     /// Lengthens a timeout for a peer's answer while the machine is busy. Answers are then late, not lost, and the
     /// probes that follow a timeout would add to the load.
     pub fn extend_timeout(&self, timeout: u64) -> u64 {
-        timeout + COMMIT_INTERVALS_PER_TIMEOUT * self.commit_interval
+        timeout + EPOCHS_PER_TIMEOUT * self.epochs.duration
     }
 
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {

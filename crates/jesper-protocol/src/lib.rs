@@ -5,6 +5,7 @@ mod audit;
 mod balancer;
 mod context;
 mod core;
+mod epochs;
 pub mod gossip;
 mod liveness;
 pub mod message;

@@ -215,6 +215,22 @@ impl Signable for LogPosition {
 }
 
 impl PeerMessage {
+    /// Returns whether the message can be processed before its sender's earlier commits.
+    pub fn may_overtake_commits(&self) -> bool {
+        matches!(
+            self,
+            Self::Shard(
+                _,
+                ShardMessage::Receipt { .. }
+                    | ShardMessage::Forwarded(_)
+                    | ShardMessage::RequestCertificate { .. }
+            ) | Self::Gossip(_)
+                | Self::Ping
+                | Self::Pong(_)
+                | Self::Leaving
+        )
+    }
+
     /// Returns whether the message may be large, so that it must not delay small ones.
     pub fn is_bulk(&self) -> bool {
         match self {

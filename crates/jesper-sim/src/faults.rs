@@ -239,7 +239,7 @@ impl Simulation {
         let index = self.choose_node(|lab| lab == 0);
         let Some(process) = &mut self.nodes[index].process else { return };
         process.core.set_cpu_percent(choose_value(&mut self.rng, [0, 0, 100]));
-        process.core.set_commit_interval(Duration::from_millis(choose_value(&mut self.rng, [0, 0, 10, 100])));
+        process.core.set_epoch_duration(Duration::from_millis(choose_value(&mut self.rng, [0, 0, 10, 100])));
     }
 
     fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {

@@ -20,6 +20,7 @@ pub(crate) mod page;
 mod pool_window;
 mod quorum;
 mod read;
+mod read_batching;
 mod state_directory;
 mod submit;
 mod view;

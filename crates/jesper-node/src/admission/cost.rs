@@ -64,16 +64,7 @@ fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
         PeerMessage::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { page, .. }, .. }) => {
             (Class::Replication, IMPORTED_RECORD_US * page.items.len() as u64, false)
         }
-        PeerMessage::Shard(
-            _,
-            ShardMessage::Receipt { .. }
-            | ShardMessage::Forwarded(_)
-            | ShardMessage::RequestCertificate { .. },
-        )
-        | PeerMessage::Gossip(_)
-        | PeerMessage::Ping
-        | PeerMessage::Pong(_)
-        | PeerMessage::Leaving => (Class::Control, 0, false),
+        _ if message.may_overtake_commits() => (Class::Control, 0, false),
         _ => (Class::Replication, 0, false),
     }
 }

@@ -12,7 +12,10 @@ use crate::{
 
 impl Core {
     pub(super) fn process_inbox(&mut self) {
-        let mut inbox = std::mem::take(&mut self.inbox);
+        let mut inbox = match self.is_gathering_commits() {
+            true => self.inbox.extract_if(.., |(_, message)| message.may_overtake_commits()).collect(),
+            false => std::mem::take(&mut self.inbox),
+        };
         let verifier = &self.context.verifier;
         let mut claims = Vec::with_capacity(inbox.len());
         for (_, message) in &inbox {
@@ -25,7 +28,9 @@ impl Core {
             self.process_message(from, message);
             self.activate_successions();
         }
-        self.inbox = inbox;
+        if self.inbox.is_empty() {
+            self.inbox = inbox;
+        }
     }
 
     fn process_message(&mut self, from: NodeId, message: PeerMessage) {

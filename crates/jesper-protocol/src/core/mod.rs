@@ -113,6 +113,7 @@ impl Core {
     /// Processes all input, timers and finished writes. Call it before polling for output.
     pub fn flush(&mut self, now: Timestamp) {
         (self.context.now, self.context.exported_item_count) = (now, 0);
+        self.context.epochs.start_flush(now);
         self.process_inbox();
         if !self.dirty.is_empty() {
             self.active_at = now;
@@ -164,6 +165,7 @@ impl Core {
         deadline
             .into_iter()
             .chain(self.shard_deadline)
+            .chain(self.context.epochs.get_gathering_end())
             .chain(self.get_forwarding_deadline())
             .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
@@ -202,9 +204,14 @@ impl Core {
         self.context.cpu_percent = cpu_percent;
     }
 
-    /// Sets the least time between two flushes that commit writes. A long queue does not wait.
-    pub fn set_commit_interval(&mut self, interval: std::time::Duration) {
-        self.context.commit_interval = interval.as_micros() as u64;
+    /// Sets the length of a commit epoch, at whose start all queued writes are committed. A long queue does not wait.
+    pub fn set_epoch_duration(&mut self, duration: std::time::Duration) {
+        self.context.epochs.duration = duration.as_micros() as u64;
+    }
+
+    /// Returns whether more commits are about to be appended, so that a sync should wait for them.
+    pub fn is_gathering_commits(&self) -> bool {
+        self.context.epochs.get_gathering_end().is_some()
     }
 
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
@@ -337,9 +344,6 @@ impl Core {
         let mut commits = Vec::new();
         self.for_each_dirty(|local, context| commits.extend(local.stage_commit(context)));
         let context = &mut self.context;
-        if !commits.is_empty() && context.has_elapsed(context.committed_at, context.commit_interval) {
-            context.committed_at = context.now;
-        }
         digests.extend(commits.iter().map(|commit| commit.staged.head.compute_digest(&pool)));
         let mut signatures = context.verifier.sign_digests(&context.key, &digests).into_iter();
         for ((shard, counter, member_index), signature) in receipts.into_iter().zip(&mut signatures) {

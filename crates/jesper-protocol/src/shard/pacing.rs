@@ -12,12 +12,12 @@ const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
 const COMMITS_IN_FLIGHT: std::ops::RangeInclusive<u64> = 3..=12;
 const MAX_INTERVAL: u64 = 90 * MILLISECOND;
 /// At this CPU utilization, a single write waits for one certification latency.
-const REFERENCE_CPU_PERCENT: f64 = 65.0;
+const REFERENCE_CPU_PERCENT: f64 = 75.0;
 /// The interval doubles with each step of this size in CPU utilization.
-const DOUBLING_CPU_PERCENT: f64 = 7.0;
-/// This many writes outweigh a commit's fixed costs, so they do not wait for the node's other shards.
-const EFFICIENT_QUEUE_LENGTH: usize = 32;
-/// A shard whose every commit takes this long has distant replicas, and does not wait for the node's other shards.
+const DOUBLING_CPU_PERCENT: f64 = 5.0;
+/// This many writes outweigh a commit's fixed costs, so they do not wait for the next epoch.
+const EFFICIENT_QUEUE_LENGTH: usize = 128;
+/// A shard whose every commit takes this long has distant replicas, and does not wait for the next epoch.
 const DISTANT_LATENCY: u64 = 60 * MILLISECOND;
 
 /// The time from a commit to its certificate.
@@ -28,8 +28,10 @@ pub(super) struct CertificationLatency {
 }
 
 impl CertificationLatency {
-    pub fn record_sample(&mut self, latency: u64) {
+    pub fn record_sample(&mut self, latency: u64, epoch_duration: u64) {
         self.mean = (3 * self.mean + latency.min(SECOND)) / 4;
+        // Near replicas that gather commits are slow too.
+        let latency = latency.saturating_sub(epoch_duration.saturating_sub(DISTANT_LATENCY));
         self.minimum = Some(self.minimum.map_or(latency, |minimum| minimum.min(latency)));
     }
 }
@@ -43,15 +45,14 @@ pub(super) fn compute_commit_deadline(
     queue_length: usize,
 ) -> Timestamp {
     let is_aligned = queue_length < EFFICIENT_QUEUE_LENGTH && latency.minimum < Some(DISTANT_LATENCY);
-    let node_interval = if is_aligned { context.commit_interval } else { 0 };
-    // The shard joins the nearest of the node's commits, not the next one.
-    let shard_interval = compute_commit_interval(latency.mean, context.cpu_percent, queue_length)
-        .saturating_sub(node_interval / 2);
-    let pauses =
-        [pending_since.map(|start| (start, shard_interval)), Some((context.committed_at, node_interval))];
-    let pauses =
-        pauses.into_iter().flatten().filter(|&(start, duration)| !context.has_elapsed(start, duration));
-    pauses.map(|(start, duration)| start + duration).fold(context.now, u64::max)
+    let interval = compute_commit_interval(latency.mean, context.cpu_percent, queue_length);
+    // An aligned shard joins the nearest epoch, not the next one.
+    let (interval, earliest) = match is_aligned {
+        true => (interval.saturating_sub(context.epochs.duration / 2), context.epochs.get_commit_time()),
+        false => (interval, context.now),
+    };
+    let pending_since = pending_since.filter(|&start| !context.has_elapsed(start, interval));
+    pending_since.map_or(earliest, |start| earliest.max(start + interval))
 }
 
 /// Returns the least time between two commits of one shard that are in flight together.
@@ -68,7 +69,7 @@ mod tests {
 
     #[test]
     fn interval_grows_with_cpu_utilization_and_shrinks_with_the_queue() {
-        let cases = [(3, 0, 1, 1), (84, 0, 1, 10), (84, 58, 1, 42), (84, 79, 1, 90), (84, 79, 16, 21)];
+        let cases = [(3, 0, 1, 1), (84, 0, 1, 10), (84, 70, 1, 42), (84, 85, 1, 90), (84, 85, 16, 21)];
         for (latency_ms, cpu_percent, queue_length, expected_ms) in cases {
             let interval = compute_commit_interval(latency_ms * MILLISECOND, cpu_percent, queue_length);
             assert_eq!(interval, expected_ms * MILLISECOND);

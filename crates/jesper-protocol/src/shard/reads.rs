@@ -89,6 +89,7 @@ impl LocalShard {
             counter,
             promised_term: self.vote.term(),
             is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
+            epoch_ms: (context.epochs.duration / MILLISECOND).try_into().unwrap_or(u8::MAX),
         })
     }
 

@@ -23,7 +23,7 @@ pub fn delay_probes_on_busy_machine(
         simulation.require_put()?;
         simulation.run_for(10 * SECOND)?;
         let core = &mut simulation.nodes[writers[0]].process.as_mut().expect("the writer runs").core;
-        core.set_commit_interval(Duration::from_millis(interval_ms));
+        core.set_epoch_duration(Duration::from_millis(interval_ms));
         let probe_count = Rc::new(Cell::new(0));
         let counter = probe_count.clone();
         simulation.network.filter = Some(Box::new(move |packet| {
@@ -41,7 +41,7 @@ pub fn delay_probes_on_busy_machine(
         ensure!(
             (count >= REPLICA_COUNT) == (interval_ms == 0),
             Robustness,
-            "the writer sent {count} probes with a commit interval of {interval_ms} ms"
+            "the writer sent {count} probes with epochs of {interval_ms} ms"
         );
         ensure!(
             simulation.wait_for_call(index)?.get_saved_write().is_some(),

@@ -45,6 +45,10 @@ impl<E: Environment> RecordClient<E> {
         if request.needs_quorum {
             route.read_breaker.record_result(&result);
         }
+        if request.needs_quorum && result.is_ok() {
+            let votes = fetch.voters.iter().filter_map(|voter| voter.vote);
+            self.view().read_batcher.record_epochs(votes.map(|vote| vote.epoch_ms));
+        }
         fetch.record_unanswered_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
             Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
