@@ -33,6 +33,8 @@ pub struct ServiceContext {
     pub protected_paths: Vec<PathBuf>,
     /// Receives all earned tiers at the start and after each change. It must not block.
     pub on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+    /// Runs the tally's scans, whose pages would delay leases.
+    pub scan_runtime: tokio::runtime::Handle,
 }
 
 #[derive(Clone)]
@@ -47,14 +49,22 @@ pub struct JobService {
 
 impl JobService {
     pub fn new(context: ServiceContext) -> io::Result<Self> {
-        let ServiceContext { client, key, state_directory, settings, protected_paths, on_tiers } = context;
+        let ServiceContext {
+            client,
+            key,
+            state_directory,
+            settings,
+            protected_paths,
+            on_tiers,
+            scan_runtime,
+        } = context;
         let scratch_directory = std::path::absolute(state_directory.join("scratch"))?;
         if scratch_directory.exists() {
             fs::remove_dir_all(&scratch_directory)?;
         }
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory)?;
         let node = NodeId { lab: client.lab(), key: key.public_key() };
-        let tally = TallyService::new(client.records(), node, state_directory, on_tiers);
+        let tally = TallyService::new(client.records(), node, state_directory, on_tiers, scan_runtime);
         let executor = Arc::new(Executor::new(
             client.clone(),
             settings.clone(),

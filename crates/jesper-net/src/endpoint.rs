@@ -1,5 +1,6 @@
 //! The table of links: dials on first use, backs off after failures, and adopts accepted connections.
 
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -31,9 +32,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// A remote node: the id that it must present, and the `host:port` that is dialed if there is no link to it.
 #[derive(Clone, Copy, Debug)]
-pub struct Target<'a> {
+pub struct Target<A> {
     pub peer: PeerId,
-    pub address: &'a str,
+    /// It is formatted only for a dial.
+    pub address: A,
 }
 
 /// One identity's links. Its methods need a tokio runtime. Dropping it closes the links.
@@ -55,7 +57,7 @@ impl Endpoint {
     /// Queues a one-way message. A later loss is reported through [`Handler::handle_link_down`].
     pub fn send_message(
         &self,
-        target: Target<'_>,
+        target: Target<impl Display>,
         lane: Lane,
         message: &impl BorshSerialize,
     ) -> Result<(), NetError> {
@@ -65,7 +67,7 @@ impl Endpoint {
     /// Queues a request at once. The response returns on the same lane.
     pub fn send_request(
         &self,
-        target: Target<'_>,
+        target: Target<impl Display>,
         lane: Lane,
         request: &impl BorshSerialize,
     ) -> PendingResponse {
@@ -111,7 +113,7 @@ impl Endpoint {
         Self { shared: Arc::new(Shared { identity, handler, counters, instance_id: rand::random(), slots }) }
     }
 
-    fn get_or_dial_link(&self, target: Target<'_>, lane: Lane) -> Result<Arc<Link>, NetError> {
+    fn get_or_dial_link(&self, target: Target<impl Display>, lane: Lane) -> Result<Arc<Link>, NetError> {
         let slot_key = (target.peer, lane);
         if let Some(result) = self.shared.slots.read().get(&slot_key).and_then(Slot::get_link) {
             return result;
@@ -135,7 +137,7 @@ impl Endpoint {
             peer: target.peer,
             lane: Some(lane),
         };
-        tokio::spawn(run_dialer(guard, target.address.to_owned()));
+        tokio::spawn(run_dialer(guard, target.address.to_string()));
         Ok(link)
     }
 }

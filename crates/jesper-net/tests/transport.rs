@@ -71,7 +71,7 @@ impl TestNode {
         Self { endpoint, events, key, address, acceptor }
     }
 
-    fn get_target(&self) -> Target<'_> {
+    fn get_target(&self) -> Target<&str> {
         Target { peer: PeerId { lab: LAB, key: self.key }, address: &self.address }
     }
 
@@ -239,7 +239,7 @@ async fn an_accepted_connection_replaces_a_stalled_dial() {
     let (mut left, mut right) = (TestNode::start(1).await, TestNode::start(2).await);
     let stalled_listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
     let target =
-        Target { address: &stalled_listener.local_addr().unwrap().to_string(), ..right.get_target() };
+        Target { address: &*stalled_listener.local_addr().unwrap().to_string(), ..right.get_target() };
     left.endpoint.send_message(target, Lane::Control, &1u8).unwrap();
     let response = left.endpoint.send_request(target, Lane::Control, &2u8);
     right.endpoint.send_message(left.get_target(), Lane::Control, &3u8).unwrap();

@@ -212,7 +212,9 @@ impl<I: Interceptor> Driver<I> {
 
     fn send_message(&mut self, node: NodeId, message: PeerMessage) {
         let Some(message) = self.interceptor.intercept_outgoing_message(node, message) else { return };
-        let address = self.core.membership().get_node_address(&node).unwrap_or_default();
+        let address = std::fmt::from_fn(|formatter| {
+            formatter.write_str(self.core.membership().get_node_address(&node).unwrap_or_default())
+        });
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
         match self.endpoint.send_message(
             Target { peer: PeerId { lab: node.lab.0, key: node.key.0 }, address },

@@ -1,4 +1,4 @@
-//! Runs jobs and maintenance on a runtime of their own, whose threads have a lower priority than the core's.
+//! Runs jobs, and tallies with maintenance, on two runtimes of their own, whose threads have a lower priority than the core's.
 //! They reach the pool like any client, with the node's key.
 
 use std::collections::BTreeMap;
@@ -26,8 +26,9 @@ const BYTES_PER_PERMIT: usize = 4096;
 const OVERLOAD_RETRY_MS: u32 = 100;
 /// The time that a stopping node waits for tasks on blocking threads.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
-/// Added to the node's nice value. On a contended core, such a thread gets a tenth of the core thread's time.
-const NICE_INCREMENT: i32 = 10;
+/// Added to the node's nice value. On a contended core, such threads get a half and a tenth of the core thread's time.
+const JOBS_NICE_INCREMENT: i32 = 3;
+const SCANS_NICE_INCREMENT: i32 = 10;
 
 #[derive(Clone)]
 pub struct Services {
@@ -50,8 +51,9 @@ impl Services {
         node_directory: PathBuf,
         core: &Core,
         inbox: Arc<Inbox>,
-    ) -> io::Result<(Self, ServicesRuntime)> {
-        let runtime = ServicesRuntime::start()?;
+    ) -> io::Result<(Self, [ServicesRuntime; 2])> {
+        let runtime = ServicesRuntime::start(JOBS_NICE_INCREMENT)?;
+        let scan_runtime = ServicesRuntime::start(SCANS_NICE_INCREMENT)?;
         let handle = runtime.handle.clone();
         let _context = handle.enter();
         let membership = Membership::clone(core.membership());
@@ -67,11 +69,12 @@ impl Services {
             settings: config.jobs.clone(),
             protected_paths: vec![node_directory, config.data_directory.clone()],
             on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),
+            scan_runtime: scan_runtime.handle.clone(),
         })?;
         handle.spawn(jobs.clone().run());
-        handle.spawn(run_maintenance_service(client, config.get_node_id()));
+        scan_runtime.handle.spawn(run_maintenance_service(client, config.get_node_id()));
         let services = Self { runtime: handle.clone(), client: records, jobs, call_permits: Arc::default() };
-        Ok((services, runtime))
+        Ok((services, [runtime, scan_runtime]))
     }
 
     /// Answers a request that arrived on the service lane.
@@ -114,7 +117,7 @@ impl Services {
 }
 
 impl ServicesRuntime {
-    fn start() -> io::Result<Self> {
+    fn start(nice_increment: i32) -> io::Result<Self> {
         // This scheduler runs tasks in FIFO order, so the requests of a batch leave in one system call.
         let runtime = tokio::runtime::Builder::new_current_thread()
             .thread_name("services-pool")
@@ -124,7 +127,7 @@ impl ServicesRuntime {
         let thread = thread::Builder::new().name("services".into()).spawn(move || {
             // On Linux the value belongs to this thread. The blocking threads and child processes inherit it.
             // SAFETY: `nice` accesses no memory. Lowering a priority needs no privilege.
-            unsafe { libc::nice(NICE_INCREMENT) };
+            unsafe { libc::nice(nice_increment) };
             let _ = runtime.block_on(stop_receiver);
             runtime.shutdown_timeout(STOP_TIMEOUT);
         })?;

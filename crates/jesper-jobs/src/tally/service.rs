@@ -15,7 +15,7 @@ use futures::{FutureExt, future::select};
 use jesper_client::RecordClient;
 use jesper_types::{FileMode, Hash, LabId, NodeId, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{runtime::Handle, sync::Notify};
 
 use super::{
     TallyReport, Tiers, check_job_size,
@@ -43,6 +43,7 @@ pub(crate) struct TallyService {
     node: NodeId,
     state_directory: PathBuf,
     scanner: Scanner,
+    scan_runtime: Handle,
     /// Ends a spread scan, so that a full-speed one can start.
     report_requested: Arc<Notify>,
     /// Held during a scan.
@@ -59,6 +60,7 @@ impl TallyService {
         node: NodeId,
         state_directory: PathBuf,
         on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+        scan_runtime: Handle,
     ) -> Arc<Self> {
         let earned_tiers: Tiers = load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default();
         on_tiers(earned_tiers.clone());
@@ -66,6 +68,7 @@ impl TallyService {
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
             scanner: Scanner::new(client.new_session(), state),
+            scan_runtime,
             report_requested: Arc::default(),
             client,
             node,
@@ -98,7 +101,7 @@ impl TallyService {
     /// Returns the result of a scan that started after this call. Concurrent calls share one scan.
     pub async fn create_current_report(self: &Arc<Self>) -> Result<TallyReport> {
         let (requested_at, service) = (Instant::now(), self.clone());
-        let scan = tokio::spawn(async move {
+        let scan = self.scan_runtime.spawn(async move {
             service.report_requested.notify_waiters();
             let mut last_scan_start = service.last_scan_start.lock().await;
             if *last_scan_start < requested_at {
@@ -147,7 +150,7 @@ impl TallyService {
         {
             *last_scan_start = Instant::now();
             let (service, report_requested) = (self.clone(), self.report_requested.clone().notified_owned());
-            tokio::spawn(async move {
+            self.scan_runtime.spawn(async move {
                 let pass = service.scanner.scan_pool(service.compute_scan_interval());
                 service.scan_receipts(select(pin!(pass), pin!(report_requested)).map(drop)).await;
                 drop(last_scan_start);

@@ -34,6 +34,8 @@ const TICK_INTERVAL: u64 = 100 * MILLISECOND;
 /// After this long without a write or message for any shard, the shards' timers run only once per [`IDLE_TICK_INTERVAL`].
 const IDLE_TIMEOUT: u64 = 10 * SECOND;
 const IDLE_TICK_INTERVAL: u64 = SECOND;
+/// On a contended machine, the shards' timers run at most once per this many commit epochs.
+const EPOCHS_PER_SHARD_TICK: u64 = 2;
 /// The tails that become due within this time share one batch verification.
 const SETTLE_ROUND_INTERVAL: u64 = SECOND;
 
@@ -283,9 +285,11 @@ impl Core {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
         }
-        if context.has_elapsed(self.active_at, IDLE_TIMEOUT)
-            && !context.poll_interval(&mut self.shards_ticked_at, IDLE_TICK_INTERVAL)
-        {
+        let interval = match context.has_elapsed(self.active_at, IDLE_TIMEOUT) {
+            true => IDLE_TICK_INTERVAL,
+            false => EPOCHS_PER_SHARD_TICK * context.epochs.duration,
+        };
+        if !context.poll_interval(&mut self.shards_ticked_at, interval) {
             return self.review_shards();
         }
         // The shards with the fewest reachable copies use the transfer budget first.

@@ -128,7 +128,7 @@ impl LocalShard {
             {
                 let counter = commit.head.counter;
                 if let Some(notice) = certificate {
-                    self.handle_certificate_notice(context, from, &notice);
+                    self.handle_certificate_notice(context, from, notice);
                 }
                 if let Err(error) = self.handle_commit(context, gossip, from.lab, commit) {
                     tracing::debug!(shard = ?self.shard.id, %error, "rejected a commit");
@@ -138,7 +138,7 @@ impl LocalShard {
                     self.add_return_path(context, counter, from);
                 }
             }
-            ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, &notice),
+            ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, notice),
             ShardMessage::Receipt { counter, receipt } => {
                 self.observe_receipt(context, from, counter, &receipt);
                 self.handle_receipt(from, counter, receipt);

@@ -231,7 +231,7 @@ impl LocalShard {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        notice: &CertificateNotice,
+        notice: CertificateNotice,
     ) {
         if from.lab == self.descriptor().owner && notice.counter.term >= self.vote.term() {
             self.note_gap(context, notice.counter);
@@ -244,7 +244,8 @@ impl LocalShard {
         {
             return;
         }
-        let certified = Arc::new(CertifiedHead { head: head.clone(), receipts: notice.receipts.to_vec() });
+        let certified =
+            Arc::new(CertifiedHead { head: head.clone(), receipts: Arc::unwrap_or_clone(notice.receipts) });
         if head.is_sealed() || is_forwarded {
             return self.accept_certificate(context, &certified);
         }

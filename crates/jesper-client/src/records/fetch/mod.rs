@@ -112,7 +112,11 @@ impl<'a, E: Environment> Fetch<'a, E> {
         request.needs_quorum &= is_enforced(Rule::ReadQuorum);
         request.min_counter =
             request.min_counter.max(request.watermark.map(|head| head.counter).unwrap_or_default());
-        let random = exchange.client.environment().generate_random();
+        let random = match request.query.changed_since {
+            // Every lab's tally then prefers the same replica, which has the new records in its cache.
+            Some(_) => !(0xff << (8 * (usize::from(route.shard.id.0[8]) % REPLICA_COUNT))),
+            None => exchange.client.environment().generate_random(),
+        };
         let order = order_replicas(&route.replica_health, request.is_chunk(), exchange.now, random);
         let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
         // A client that never asks for votes measures whole page latencies.
