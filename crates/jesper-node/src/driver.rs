@@ -98,7 +98,7 @@ impl<I: Interceptor> Driver<I> {
             // The receipts then leave with this round's other messages, and not a whole interval later.
             if !round_interval.is_zero()
                 && self.core.ledger().is_writing()
-                && let Some(event) = self.inbox.wait_for_disk_write(round_interval)
+                && let Some(event) = self.inbox.wait_for_disk_write(round_interval.saturating_sub(round_started_at.elapsed()))
             {
                 self.run_round([event].into_iter())?;
             }
