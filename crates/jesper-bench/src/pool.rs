@@ -32,7 +32,7 @@ pub struct PoolOptions {
     /// The time after which an operation is refused
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
-    /// Threads that run the clients [default: two fifths of the cores, or two per core in a fast open loop]
+    /// Threads that run the clients [default: two fifths of the cores, or about one per lab in a fast open loop]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroU8>,
 }

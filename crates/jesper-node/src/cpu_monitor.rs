@@ -1,6 +1,8 @@
-//! Measures the CPU utilization of the whole machine, which other nodes and programs may share.
+//! Measures the CPU utilization of the cores that this process may use, which other nodes and programs may share.
 
 use std::time::{Duration, Instant};
+
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 const MEASUREMENT_WINDOW: Duration = Duration::from_secs(1);
 /// `/proc/stat` counts in units of `1 / USER_HZ` seconds.
@@ -21,7 +23,10 @@ impl CpuMonitor {
     pub fn measure_cpu_percent(&mut self, now: Instant) -> u8 {
         let elapsed = now - self.window_started_at;
         if elapsed >= MEASUREMENT_WINDOW {
-            let idle_seconds = parse_idle_seconds(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
+            let cores = sched_getaffinity(None).ok();
+            let is_usable = |index| cores.is_some_and(|cores| index < CpuSet::MAX_CPU && cores.is_set(index));
+            let idle_seconds =
+                parse_idle_seconds(&std::fs::read_to_string("/proc/stat").unwrap_or_default(), is_usable);
             if let Some((first, last)) = self.idle_seconds.zip(idle_seconds) {
                 let utilization = (1.0 - (last - first) / elapsed.as_secs_f64()).clamp(0.0, 1.0);
                 self.utilization = self.utilization.midpoint(utilization);
@@ -32,19 +37,29 @@ impl CpuMonitor {
     }
 }
 
-/// Returns the mean idle and I/O wait time of the cores in `text`, the contents of `/proc/stat`.
-fn parse_idle_seconds(text: &str) -> Option<f64> {
-    let mut lines = text.lines().take_while(|line| line.starts_with("cpu"));
-    let fields = lines.next()?.split_whitespace().skip(4).take(2);
-    let tick_count: f64 = fields.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-    Some(tick_count / USER_HZ / lines.count().max(1) as f64)
+/// Returns the mean idle and I/O wait time of the usable cores in `text`, the contents of `/proc/stat`.
+fn parse_idle_seconds(text: &str, is_usable: impl Fn(usize) -> bool) -> Option<f64> {
+    let (mut tick_count, mut core_count) = (0.0, 0.0);
+    for line in text.lines().skip(1).map_while(|line| line.strip_prefix("cpu")) {
+        let mut fields = line.split_whitespace();
+        if is_usable(fields.next()?.parse().ok()?) {
+            tick_count +=
+                fields.skip(3).take(2).map(|field| field.parse::<f64>().ok()).sum::<Option<f64>>()?;
+            core_count += 1.0;
+        }
+    }
+    (core_count > 0.0).then(|| tick_count / USER_HZ / core_count)
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn idle_time_includes_io_wait_and_is_per_core() {
-        let text = "cpu  9 9 9 500 100 9\ncpu0 4 4 4 250 50 4\ncpu1 5 5 5 250 50 5\nintr 7\n";
-        assert_eq!([text, ""].map(super::parse_idle_seconds), [Some(3.0), None]);
+    fn idle_time_includes_io_wait_and_is_per_usable_core() {
+        let text =
+            "cpu  9 9 9 500 100 9\ncpu0 4 4 4 250 50 4\ncpu1 5 5 5 250 50 5\ncpu2 0 0 0 900 0 0\nintr 7\n";
+        assert_eq!(
+            [text, ""].map(|text| super::parse_idle_seconds(text, |index| index < 2)),
+            [Some(3.0), None]
+        );
     }
 }

@@ -93,12 +93,15 @@ impl<I: Interceptor> Driver<I> {
             let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
-            self.core.set_epoch_duration(compute_epoch_duration(round_interval));
+            let epoch_duration = compute_epoch_duration(round_interval);
+            self.core.set_epoch_duration(epoch_duration);
+            self.metrics.commit_epoch_seconds.set(epoch_duration.as_secs_f64());
             self.admission.set_contention(round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).min(1.0));
             // The receipts then leave with this round's other messages, and not a whole interval later.
             if !round_interval.is_zero()
                 && self.core.ledger().is_writing()
-                && let Some(event) = self.inbox.wait_for_disk_write(round_interval.saturating_sub(round_started_at.elapsed()))
+                && let Some(event) =
+                    self.inbox.wait_for_disk_write(round_interval.saturating_sub(round_started_at.elapsed()))
             {
                 self.run_round([event].into_iter())?;
             }

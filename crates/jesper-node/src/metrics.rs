@@ -33,6 +33,7 @@ pub struct Metrics {
     pub dropped_messages: Counter,
     pub admission_rejections: Counter,
     pub admission_queue_length: Gauge,
+    pub commit_epoch_seconds: Gauge<f64, AtomicU64>,
     save_seconds: Histogram,
     read_seconds: Histogram,
     rounds: Counter,
@@ -47,6 +48,7 @@ impl Metrics {
             dropped_messages: Counter::default(),
             admission_rejections: Counter::default(),
             admission_queue_length: Gauge::default(),
+            commit_epoch_seconds: Gauge::default(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
             rounds: Counter::default(),
@@ -95,6 +97,11 @@ impl Metrics {
             "admission_queue_length",
             "Requests and messages that wait for their lab's share",
             own.admission_queue_length,
+        );
+        registry.register(
+            "commit_epoch_seconds",
+            "The longest time that a write waits to be committed",
+            own.commit_epoch_seconds,
         );
         registry.register("core_rounds", "Rounds of the event loop", own.rounds);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);

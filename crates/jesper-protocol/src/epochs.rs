@@ -30,7 +30,11 @@ impl Epochs {
 
     /// Returns the time until which commits are held back, unless it has passed.
     pub fn get_gathering_end(&self) -> Option<Timestamp> {
-        Some(self.get_start() + self.duration / GATHERING_DIVISOR).filter(|&end| end > self.flushed_at)
+        Some(self.get_start() + self.get_gathering_time()).filter(|&end| end > self.flushed_at)
+    }
+
+    pub fn get_gathering_time(&self) -> u64 {
+        self.duration / GATHERING_DIVISOR
     }
 
     fn get_start(&self) -> Timestamp {

@@ -3,8 +3,9 @@
 //! A packet costs a node more than the votes in it. Reads therefore wait for up to one of the members' commit
 //! epochs, as writes do (journal/main-job-performance.md).
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
+use futures::future::select;
 use jesper_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -34,7 +35,7 @@ struct State {
 
 enum Role {
     Leader(BarrierGuard, u64),
-    Follower(Arc<Semaphore>),
+    Follower(Arc<Semaphore>, Timestamp),
 }
 
 /// Starts the batch when it is dropped, so also if the leading read is cancelled.
@@ -58,7 +59,11 @@ impl ReadBatcher {
         let role = self.0.lock().add_read(environment.get_time(), count_nodes);
         match role {
             None => {}
-            Some(Role::Follower(barrier)) => drop(barrier.acquire().await),
+            Some(Role::Follower(barrier, deadline)) => {
+                // The caller of the leading read may have stopped polling it.
+                select(pin!(barrier.acquire()), environment.sleep_until(deadline)).await;
+                barrier.close();
+            }
             Some(Role::Leader(_guard, epoch_us)) => {
                 let lead_us = epoch_us / 2 * u64::from(phase) / 256;
                 let start_at =
@@ -87,7 +92,7 @@ impl State {
         }
         (self.read_count, self.joined_at) = (self.read_count + 1, now);
         self.is_batching.then(|| match &self.barrier {
-            Some(barrier) if !barrier.is_closed() => Role::Follower(barrier.clone()),
+            Some(barrier) if !barrier.is_closed() => Role::Follower(barrier.clone(), now + self.epoch_us),
             _ => Role::Leader(
                 BarrierGuard(self.barrier.insert(Semaphore::new(0).into()).clone()),
                 self.epoch_us,
@@ -145,13 +150,19 @@ mod tests {
     }
 
     #[test]
-    fn cancelling_the_leading_read_starts_the_batch() {
-        let (batcher, environment) = (ReadBatcher::default(), ManualEnvironment::new(1, 0));
-        *batcher.0.lock() = State { epoch_us: 120_000, is_batching: true, ..State::default() };
-        let [mut leader, mut follower] =
-            [0; 2].map(|_| batcher.wait_for_batch(&environment, 0, || 1).boxed());
-        assert!((&mut leader).now_or_never().is_none() && (&mut follower).now_or_never().is_none());
-        drop(leader);
-        assert!(follower.now_or_never().is_some());
+    fn a_batch_starts_although_its_leading_read_is_cancelled_or_not_polled() {
+        for is_cancelled in [true, false] {
+            let (batcher, environment) = (ReadBatcher::default(), ManualEnvironment::new(1, 0));
+            *batcher.0.lock() = State { epoch_us: 120_000, is_batching: true, ..State::default() };
+            let [mut leader, mut follower] =
+                [0; 2].map(|_| batcher.wait_for_batch(&environment, 0, || 1).boxed());
+            assert!((&mut leader).now_or_never().is_none() && (&mut follower).now_or_never().is_none());
+            if is_cancelled {
+                drop(leader)
+            } else {
+                environment.set_time(120_000)
+            }
+            assert!(follower.now_or_never().is_some());
+        }
     }
 }

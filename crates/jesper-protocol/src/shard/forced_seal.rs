@@ -124,9 +124,9 @@ impl LocalShard {
                 || self.find_settled_head(report).is_some_and(|head| !self.has_head(context, head))
         };
         let mut remaining = self.list_remaining_replicas(context).peekable();
-        self.may_have_lost_values(context)
-            && remaining.peek().is_some()
+        remaining.peek().is_some()
             && remaining.all(|member| self.get_report(&member).is_some_and(cannot_replay))
+            && self.may_have_lost_values(context)
     }
 
     /// Returns whether `commit` is a valid forced seal that supersedes this log and starts before its settled head.

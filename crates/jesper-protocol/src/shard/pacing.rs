@@ -28,10 +28,10 @@ pub(super) struct CertificationLatency {
 }
 
 impl CertificationLatency {
-    pub fn record_sample(&mut self, latency: u64, epoch_duration: u64) {
+    pub fn record_sample(&mut self, latency: u64, gathering_time: u64) {
         self.mean = (3 * self.mean + latency.min(SECOND)) / 4;
         // Near replicas that gather commits are slow too.
-        let latency = latency.saturating_sub(epoch_duration.saturating_sub(DISTANT_LATENCY));
+        let latency = latency.saturating_sub(gathering_time);
         self.minimum = Some(self.minimum.map_or(latency, |minimum| minimum.min(latency)));
     }
 }

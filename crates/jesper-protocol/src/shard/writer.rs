@@ -374,7 +374,10 @@ impl LocalShard {
         writer.update_count += update_count;
         context.counters.saved_updates += update_count;
         if let Some(last) = completed.last() {
-            writer.latency.record_sample(context.now.saturating_sub(last.signed_at), context.epochs.duration);
+            writer.latency.record_sample(
+                context.now.saturating_sub(last.signed_at),
+                context.epochs.get_gathering_time(),
+            );
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {
             context.pending_write_bytes -= byte_count;

@@ -62,7 +62,7 @@ pub fn align_commits_of_near_shards(
         simulation.restart_immediately(writers[0])?;
         simulation.run_for(5 * SECOND)?;
         let core = &mut simulation.nodes[writers[0]].process.as_mut().expect("the writer runs").core;
-        core.set_commit_interval(Duration::from_secs(2));
+        core.set_epoch_duration(Duration::from_secs(2));
         simulation.require_put()?;
         let duration = simulation.measure_put()?;
         ensure!(
