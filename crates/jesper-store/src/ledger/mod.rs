@@ -111,7 +111,9 @@ impl Ledger {
         self.log.get_used_bytes() + self.background.last_checkpoint.byte_count
     }
 
-    pub fn put_metadata(&mut self, key: &[u8], value: Vec<u8>) {
+    pub fn put_metadata(&mut self, key: &[u8], mut value: Vec<u8>) {
+        // `encode` reserves 1 KiB, and the value stays in memory.
+        value.shrink_to_fit();
         self.record_event(Event::PutMetadata { key: key.to_vec(), value });
     }
 
