@@ -77,6 +77,18 @@ def test_another_node_replaces_the_writer(start_pool, fault):
     assert_promises_kept(pool)
 
 
+def test_operations_wait_out_a_restart_of_all_nodes(start_pool):
+    pool = start_pool()
+    nodes = pool.get_process_ids()
+    with pool.run_background_load(duration_seconds=6):
+        pool.kill_nodes(*nodes)
+        time.sleep(3)
+        pool.start_nodes(*nodes)
+    for refusal in (row for row in pool.history if row["status"] == "refused" and row["op"] in ("put", "get")):
+        assert refusal["finished_us"] - refusal["started_us"] > 3_000_000, refusal
+    assert_promises_kept(pool)
+
+
 def test_others_read_while_the_owner_is_offline(start_pool):
     pool = start_pool()
     with pool.run_background_load(duration_seconds=2):

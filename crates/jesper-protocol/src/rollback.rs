@@ -69,20 +69,20 @@ impl RollbackDetector {
         }
     }
 
-    /// Returns whether the position that `from` remembers proves that this node started from an old disk.
+    /// If the position that `from` remembers proves that this node started from an old disk, returns its incarnation.
     pub fn check_own_position(
         &self,
         context: &mut Context,
         from: NodeId,
         remembered: Option<&Signed<LogPosition>>,
-    ) -> bool {
+    ) -> Option<u64> {
         context.compared_peers.insert(from);
-        remembered.is_some_and(|position| {
-            position.member == context.me
-                && self.own.is_rollback_of(position)
-                && context.verifier.verify(&context.me.node.key, position).is_ok()
-                && sabotage::is_enforced(sabotage::Rule::DetectRollback)
-        })
+        let position = remembered.filter(|position| position.member.node == context.me.node)?;
+        let is_proof = (position.member > context.me
+            || position.member == context.me && self.own.is_rollback_of(position))
+            && context.verifier.verify(&context.me.node.key, position).is_ok()
+            && sabotage::is_enforced(sabotage::Rule::DetectRollback);
+        is_proof.then_some(position.member.incarnation)
     }
 
     /// Returns whether this process may take another incarnation.

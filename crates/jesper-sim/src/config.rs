@@ -41,6 +41,8 @@ pub struct Config {
     pub has_mass_loss: bool,
     /// The probability that a lying node falsifies a message.
     pub lie_probability: f64,
+    /// Whether a lying lab also passes off honest nodes' statements as its own state.
+    pub replays_statements: bool,
     pub client_reset_probability: f64,
     /// Labs are assigned to this many sites in turn. Within a site, links between nodes are 30 times as fast.
     pub site_count: Option<usize>,
@@ -66,6 +68,7 @@ impl Config {
             faults: Vec::new(),
             has_mass_loss: false,
             lie_probability: 0.0,
+            replays_statements: false,
             client_reset_probability: 0.0,
             site_count: None,
             network_latency: MILLISECOND,
@@ -125,6 +128,7 @@ impl Config {
             mean_fault_interval: choose_value(rng, [150, 400, 1000]) * MILLISECOND,
             fault_phase_duration,
             site_count: choose_value(rng, [None, Some(3)]),
+            replays_statements: matches!(threat, Threat::LyingLab(_)) && rng.random(),
         }
     }
 }

@@ -66,6 +66,9 @@ impl Simulation {
         if !self.config.faults.is_empty() {
             self.vary_node_load();
         }
+        if self.config.replays_statements {
+            self.deliver_old_commit();
+        }
         match self.config.threat {
             Threat::OldDisks(lab) if self.rng.random_bool(0.4) => {
                 let index = self.choose_node(|node_lab| node_lab == lab);

@@ -104,6 +104,12 @@ impl Simulation {
         let is_own = |id| directory.get_shard(id).is_some_and(|shard| shard.descriptor.owner == node.id.lab);
         Some(match payload {
             Payload::Peer(PeerMessage::Shard(ref id, _)) if is_own(id) => payload,
+            Payload::Peer(PeerMessage::Shard(id, mut message))
+                if self.config.replays_statements && self.rng.random_bool(liar.lie_probability) =>
+            {
+                self.substitute_statements(id, &mut message);
+                Payload::Peer(PeerMessage::Shard(id, message))
+            }
             Payload::Peer(message) if liar.lies_to_peers => {
                 Payload::Peer(liar.falsify_message(&mut self.rng, message)?)
             }
@@ -126,7 +132,7 @@ impl Simulation {
         }
     }
 
-    fn create_false_vote(&self, index: usize, packet: &Packet) -> Option<PeerMessage> {
+    fn create_false_vote(&mut self, index: usize, packet: &Packet) -> Option<PeerMessage> {
         let node = &self.nodes[index];
         let liar = node.liar.as_ref().filter(|liar| liar.lies_to_peers)?;
         let (Endpoint::Node(sender), Payload::Peer(PeerMessage::Shard(id, message))) =
@@ -151,7 +157,7 @@ impl Simulation {
             }
             ShardMessage::Prepare { term, incarnation } => {
                 let candidate = Member { node: self.nodes[sender].id, incarnation };
-                let promise = Promise {
+                let mut promise = Promise {
                     shard: *id,
                     term,
                     candidate,
@@ -160,7 +166,10 @@ impl Simulation {
                     earlier_terms: Vec::new(),
                     branch: vec![[0; 32]; liar.promised_branch_length],
                 };
-                ShardMessage::Promise(Box::new(node.key.sign(pool_id, promise)))
+                if self.config.replays_statements && self.rng.random() {
+                    self.exaggerate_promise(&mut promise);
+                }
+                ShardMessage::Promise(Box::new(self.nodes[index].key.sign(self.verifier.pool(), promise)))
             }
             _ => return None,
         };

@@ -11,6 +11,7 @@ mod liar;
 mod mutation;
 mod network;
 mod node;
+mod replayed_statements;
 mod scale;
 mod scenarios;
 mod scheduler;
@@ -47,6 +48,7 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Statistics, Violation> {
         if options.has_mass_loss { Config::from_mass_loss_seed(seed) } else { Config::from_seed(seed) };
     run_simulation(config, options, |simulation| {
         simulation.run_fault_phase()?;
+        simulation.check_minimal_quorums()?;
         simulation.finish_run()
     })
 }

@@ -158,6 +158,17 @@ impl Simulation {
         }
     }
 
+    /// Isolates every node except `connected`.
+    pub fn connect_only(&mut self, connected: &[usize]) {
+        self.heal_network();
+        let isolated = Vec::from_iter(
+            (0..self.nodes.len()).filter(|index| !connected.contains(index)).map(Endpoint::Node),
+        );
+        let endpoints = self.list_endpoints();
+        self.block_links(&isolated, &endpoints);
+        self.block_links(&endpoints, &isolated);
+    }
+
     pub fn heal_network(&mut self) {
         self.trace_event(|| "heal the network".into());
         self.network.blocked_links.clear();

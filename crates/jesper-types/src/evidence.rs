@@ -113,7 +113,7 @@ impl Fork {
         self.branches[0].head.counter.term
     }
 
-    /// Returns whether this fork stops the shard of `descriptor` from `term` on, until the end of that epoch.
+    /// Returns whether this fork stops the shard of `descriptor` from `term` on, until the end of that era.
     pub fn stops_shard(&self, descriptor: &Descriptor, term: Term) -> bool {
         (term, descriptor.owner) == (self.term(), self.branches[0].descriptor.owner)
             && self.compute_stopped_range().overlaps(&descriptor.range)

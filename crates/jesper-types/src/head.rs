@@ -75,12 +75,12 @@ pub struct BatchedRecord {
 }
 
 impl Term {
-    /// The number of term numbers in one epoch.
-    pub const EPOCH_LENGTH: u64 = 1_000_000_000;
+    /// The number of term numbers in one era.
+    pub const ERA_LENGTH: u64 = 1_000_000_000;
 
-    /// A fork stops a shard for the rest of its epoch. Only the owner's request to resume starts the next one.
-    pub fn epoch(self) -> u64 {
-        self.number / Self::EPOCH_LENGTH
+    /// A fork stops a shard for the rest of its era. Only the owner's request to resume starts the next one.
+    pub fn era(self) -> u64 {
+        self.number / Self::ERA_LENGTH
     }
 }
 

@@ -160,7 +160,7 @@ impl<E: Environment> RecordClient<E> {
         self.call_owner(shard, Request::Split { shard: shard.id, key: key.map(<[u8]>::to_vec) }).await
     }
 
-    /// Lets the forked `shard` of this client's lab, or its successors, accept writes again, in a new epoch.
+    /// Lets the forked `shard` of this client's lab, or its successors, accept writes again, in a new era.
     /// It also succeeds, and changes nothing, if three replicas report that no fork stops the shard.
     pub async fn resume_shard(&self, shard: &Shard) -> Result<()> {
         self.resume_with_successors(shard, ResumePolicy::Lossless).await

@@ -137,7 +137,14 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             {
                 self.request_membership(node);
             }
-            Answer::Unreachable(_) | Answer::Refused(Refusal::UnknownShard) => self.start_discovery(),
+            // Members that a partition cuts off do not know that the shard has moved or has another writer.
+            Answer::Unreachable(_)
+            | Answer::Refused(
+                Refusal::UnknownShard
+                | Refusal::Unavailable(_)
+                | Refusal::OutcomeUnknown(_)
+                | Refusal::CatchingUp,
+            ) => self.start_discovery(),
             _ => {}
         }
     }

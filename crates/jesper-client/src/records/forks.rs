@@ -56,10 +56,10 @@ impl<E: Environment> RecordClient<E> {
 }
 
 impl Route {
-    /// Returns false if a certified head of a later epoch shows that the owner resumed after `evidence`.
+    /// Returns false if a certified head of a later era shows that the owner resumed after `evidence`.
     pub fn is_stopped_by(&self, evidence: &Evidence) -> bool {
         evidence.as_fork().is_some_and(|fork| {
-            self.heads.get_latest().is_none_or(|head| head.counter.term.epoch() <= fork.term().epoch())
+            self.heads.get_latest().is_none_or(|head| head.counter.term.era() <= fork.term().era())
         })
     }
 }

@@ -34,6 +34,8 @@ const RESEND_BYTES_PER_US: u64 = 4;
 /// A write follows this many redirects without a backoff: to the lab's first node, to its delegate, and back to a
 /// writer that is still handing over.
 const MAX_IMMEDIATE_REDIRECTS: u32 = 3;
+/// A conflict is unconfirmed while its commit is in flight. After this many retries, the writer may be a deposed one.
+const MAX_CONFLICT_RETRIES: u32 = 4;
 
 /// What is known about a write's attempts, across shards.
 pub(super) struct Attempts {
@@ -356,7 +358,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             }
             // A late failure of an earlier attempt does not end the current one.
             _ if self.target != Some(node) => {}
-            Answer::UnconfirmedConflict => {}
+            Answer::UnconfirmedConflict if count < MAX_CONFLICT_RETRIES => {}
             _ if hint.is_some() => self.target = hint,
             // A writer is usually deposed by the first node in rendezvous order, or by that node's delegate.
             Answer::Refused(Refusal::OutcomeUnknown(_))

@@ -90,6 +90,21 @@ fn false_claims_of_a_writer_are_not_believed() {
 }
 
 #[test]
+fn a_deposed_writer_that_answers_from_its_old_index_is_replaced() {
+    for response in [Response::Conflict { version: 7 }, Response::AlreadyApplied { version: 2 }] {
+        let mut pool = FakePool::new();
+        let (client, mut deposed) = (create_client(&pool), None);
+        let options = WriteOptions { condition: Condition::Version(1), ..WriteOptions::default() };
+        let write = client.write(create_key("a"), create_put("mine"), options);
+        let saved = run_operation(&client, write, |node, request| match request {
+            Request::Write(_) if *deposed.get_or_insert(node) == node => response.clone(),
+            _ => pool.respond(request),
+        });
+        assert_eq!(saved.unwrap().header.version, 2);
+    }
+}
+
+#[test]
 fn conflict_is_reported_only_if_no_attempt_can_still_apply() {
     for (condition, is_unsent, is_conflict) in [
         (Condition::Version(0), false, true),

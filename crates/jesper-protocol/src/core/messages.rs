@@ -60,8 +60,10 @@ impl Core {
             PeerMessage::ConfirmHeads(keys) => self.handle_confirmed_heads(from, &keys),
             PeerMessage::Position { own, remembered } => {
                 self.rollback.remember_position(context, from, own);
-                if self.rollback.check_own_position(context, from, remembered.as_deref()) {
-                    self.take_new_incarnation();
+                if let Some(incarnation) =
+                    self.rollback.check_own_position(context, from, remembered.as_deref())
+                {
+                    self.take_new_incarnation(incarnation);
                 }
             }
             PeerMessage::Audit(id, message) => {
@@ -109,7 +111,7 @@ impl Core {
         local.handle_message(&mut self.context, &mut self.gossip, from, message);
         self.dirty.insert(id);
         if local.take_rollback_proof() {
-            self.take_new_incarnation();
+            self.take_new_incarnation(0);
         }
     }
 
@@ -133,13 +135,14 @@ impl Core {
     }
 
     /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
-    pub(super) fn take_new_incarnation(&mut self) {
+    pub(super) fn take_new_incarnation(&mut self, lower_bound: u64) {
         if !self.rollback.admit_new_incarnation() || !sabotage::is_enforced(sabotage::Rule::NewIncarnation) {
             return;
         }
         let context = &mut self.context;
         let announced = context.membership.get_member(&context.me.node).incarnation;
-        context.me.incarnation = context.ledger.raise_incarnation(context.now.max(announced));
+        context.me.incarnation =
+            context.ledger.raise_incarnation(context.now.max(announced).max(lower_bound));
         tracing::warn!(
             incarnation = context.me.incarnation,
             "the data directory is older than this node's own statements; rejoining as a learner"

@@ -265,7 +265,7 @@ impl Core {
     fn handle_tick(&mut self) {
         // An old disk, or one that was formatted under a slow clock, has a lower incarnation than the announced one.
         if self.context.membership.get_member(&self.context.me.node) > self.context.me {
-            self.take_new_incarnation();
+            self.take_new_incarnation(0);
         }
         let context = &mut self.context;
         for node in context.liveness.handle_tick(context.now) {

@@ -32,6 +32,8 @@ pub(super) struct Candidate {
     fetched_at: Timestamp,
     /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
     fetched_after: Option<Counter>,
+    /// The highest counter that two replicas had reported as certified when the pre-vote first had a quorum.
+    index_target: Option<Counter>,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
     pub ignores_owner_heads: bool,
 }
@@ -47,6 +49,7 @@ impl Candidate {
             sent_at: now,
             fetched_at: 0,
             fetched_after: None,
+            index_target: None,
             ignores_owner_heads: false,
         }
     }
@@ -193,10 +196,13 @@ impl LocalShard {
         if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
             return;
         }
+        if self.awaits_index(context) {
+            return;
+        }
         let mut numbers = Vec::from_iter(self.list_promised_terms().map(|(_, term)| term.number));
         numbers.sort_unstable();
         let highest = numbers.pop().unwrap_or(0);
-        let credible = self.skip_forked_epochs(numbers.pop().unwrap_or(0).max(self.vote.term().number));
+        let credible = self.skip_forked_eras(numbers.pop().unwrap_or(0).max(self.vote.term().number));
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
         // If every member of a quorum may be gone, nobody reports its terms, but clients may have seen them.
         let step = if self.may_have_lost_values(context) { MAX_TERM_STEP } else { 1 };
@@ -208,6 +214,25 @@ impl LocalShard {
         self.handle_prepare(context, context.me, term);
         let nodes = self.list_peers(context).into_iter().chain(signer.map(|member| member.node)).collect();
         self.send_prepares(context, nodes);
+    }
+
+    /// Returns whether a failed fetch has left this candidate without the index while the writer may still be serving.
+    /// A `Prepare` would then stop all writes for the whole transfer.
+    fn awaits_index(&mut self, context: &Context) -> bool {
+        let reports = self.descriptor().replicas.iter().filter_map(|replica| self.get_report(replica));
+        let mut heads = Vec::from_iter(reports.filter_map(|report| Some(&report.certified.as_ref()?.head)));
+        heads.sort_unstable_by_key(|head| head.counter);
+        let Some(&&Signed { payload: Head { counter, signer, .. }, .. }) = heads.iter().nth_back(1) else {
+            return false;
+        };
+        let (last_counter, may_have_lost_values) =
+            (self.get_last_counter(context), self.may_have_lost_values(context));
+        self.candidate
+            .as_mut()
+            .is_some_and(|candidate| Some(*candidate.index_target.get_or_insert(counter)) > last_counter)
+            && context.liveness.has_answered(&signer.node)
+            && self.resume_requests.is_empty()
+            && !may_have_lost_values
     }
 
     fn send_prepares(&mut self, context: &mut Context, mut nodes: Vec<NodeId>) {

@@ -130,13 +130,13 @@ impl LocalShard {
         self.find_stopping_fork_since(context, self.get_voting_head(context).map(|head| head.counter.term))
     }
 
-    /// Returns the evidence of a reached fork in the epoch of `first_term` or in a later one.
+    /// Returns the evidence of a reached fork in the era of `first_term` or in a later one.
     pub(super) fn find_stopping_fork_since(
         &self,
         context: &Context,
         first_term: Option<Term>,
     ) -> Option<&Evidence> {
-        self.find_reached_fork(context, |term| Some(term.epoch()) >= first_term.map(Term::epoch))
+        self.find_reached_fork(context, |term| Some(term.era()) >= first_term.map(Term::era))
     }
 
     /// Returns the evidence of a fork in a selected term up to the promised one. No resumption may ever pass a later

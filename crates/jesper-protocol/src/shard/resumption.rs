@@ -77,9 +77,8 @@ impl LocalShard {
                 .is_some_and(|(report, time)| *time > received_at && !report.is_forked)
         };
         // This node's last head may start a later term that no quorum ever accepted.
-        let epoch = self.get_certified_counter(context).map_or(0, |counter| counter.term.epoch());
-        let may_be_stopped =
-            self.writer.is_none() && self.list_forked_terms().any(|term| term.epoch() >= epoch);
+        let era = self.get_certified_counter(context).map_or(0, |counter| counter.term.era());
+        let may_be_stopped = self.writer.is_none() && self.list_forked_terms().any(|term| term.era() >= era);
         if may_be_stopped || self.may_have_lost_values(context) {
             self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
         } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
@@ -89,19 +88,19 @@ impl LocalShard {
         }
     }
 
-    /// Returns `number`, or during a resumption the first term number from `number` on whose epoch has no fork.
-    pub(super) fn skip_forked_epochs(&self, mut number: u64) -> u64 {
+    /// Returns `number`, or during a resumption the first term number from `number` on whose era has no fork.
+    pub(super) fn skip_forked_eras(&self, mut number: u64) -> u64 {
         while !self.resume_requests.is_empty()
-            && let epoch = (Term { number, nonce: 0 }).epoch()
-            && self.list_forked_terms().any(|term| term.epoch() == epoch)
-            && let Some(next) = (epoch + 1).checked_mul(Term::EPOCH_LENGTH)
+            && let era = (Term { number, nonce: 0 }).era()
+            && self.list_forked_terms().any(|term| term.era() == era)
+            && let Some(next) = (era + 1).checked_mul(Term::ERA_LENGTH)
         {
             number = next;
         }
         number
     }
 
-    /// Answers the requests on a shard that closes. The successors of a seal in a forked epoch are still stopped.
+    /// Answers the requests on a shard that closes. The successors of a seal in a forked era are still stopped.
     pub(super) fn close_resume_requests(&mut self, context: &mut Context, refusal: &Refusal) {
         let seal_term = context
             .directory

@@ -165,31 +165,31 @@ impl Simulation {
         }
     }
 
-    fn write_to_each_shard(&mut self, lab: usize, directory: &Directory) -> CheckResult {
+    pub(super) fn write_to_each_shard(&mut self, lab: usize, directory: &Directory) -> CheckResult {
         let (client, owner) = (self.add_client(lab), self.pool.labs[lab].id);
         let mut keys = Vec::from_iter((0..self.config.key_count).map(create_key));
         keys.dedup_by_key(|key| directory.find_shard(&owner, key.as_bytes()).map(|shard| shard.id));
         self.retry_calls(client, owner, &keys, Self::create_put_action).map(drop)
     }
 
-    /// Reads the history of every key that a client tried to write, through a client without state.
     fn read_final_chains(&mut self) -> CheckResult<Chains> {
-        let mut written_keys: BTreeMap<LabId, BTreeSet<Key>> = BTreeMap::new();
-        for call in &self.history {
-            written_keys
-                .entry(call.owner)
-                .or_default()
-                .extend(call.get_write().map(|write| write.key.clone()));
+        let mut chains = Chains::new();
+        for owner in BTreeSet::from_iter(self.history.iter().map(|call| call.owner)) {
+            chains.extend(self.read_chains(owner)?);
         }
+        Ok(chains)
+    }
+
+    /// Reads the history of every key of `owner` that a client tried to write, through a client without state.
+    pub(super) fn read_chains(&mut self, owner: LabId) -> CheckResult<Chains> {
+        let calls = self.history.iter().filter(|call| call.owner == owner);
+        let keys = BTreeSet::from_iter(calls.filter_map(|call| Some(call.get_write()?.key.clone())));
         let client = self.add_client(self.pool.labs.len() - 1);
         let create_read = |_: &mut Self, key| Action::Read(Read::History(key), ReadOptions::default());
         let mut chains = Chains::new();
-        for (owner, keys) in written_keys {
-            for (key, index) in self.retry_calls(client, owner, &Vec::from_iter(keys), create_read)? {
-                let records = &self.history[index].get_page().expect("the read succeeded").records;
-                chains
-                    .insert((owner, key), records.iter().rev().map(|record| record.header.clone()).collect());
-            }
+        for (key, index) in self.retry_calls(client, owner, &Vec::from_iter(keys), create_read)? {
+            let records = &self.history[index].get_page().expect("the read succeeded").records;
+            chains.insert((owner, key), records.iter().rev().map(|record| record.header.clone()).collect());
         }
         Ok(chains)
     }

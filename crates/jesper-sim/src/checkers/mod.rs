@@ -1,5 +1,6 @@
 //! One checker per promise. A run stops at its first violation.
 
+mod availability;
 mod convergence;
 mod durability;
 mod evidence;

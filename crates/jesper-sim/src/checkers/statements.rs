@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
 use jesper_types::{Commit, Counter, Head, Member, ShardId, Term};
 
 use super::{CheckResult, ensure};
@@ -12,6 +12,7 @@ use crate::simulation::Simulation;
 pub struct Statements {
     /// Every commit that a writer has sent.
     pub commits: BTreeMap<(Counter, ShardId), Arc<Commit>>,
+    pub fetch_replies: BTreeMap<ShardId, Vec<FetchReply>>,
     /// The heads that the simulator itself has signed.
     pub injected_heads: Vec<Head>,
     promised_terms: BTreeMap<(ShardId, Member), Term>,
@@ -24,7 +25,8 @@ impl Simulation {
         };
         let member = Member { node: self.nodes[index].id, incarnation: core.ledger().incarnation() };
         let term = match message {
-            ShardMessage::Append { commit, .. } => {
+            // A relay can forward a head that the simulator has forged.
+            ShardMessage::Append { commit, .. } if commit.head.signer.node == member.node => {
                 let counter = commit.head.counter;
                 let first =
                     self.statements.commits.entry((counter, *shard)).or_insert_with(|| commit.clone());
@@ -33,6 +35,10 @@ impl Simulation {
                     NoFalseConviction,
                     "Node({index}) signed a second head for {counter:?}"
                 );
+                return Ok(());
+            }
+            ShardMessage::Fetched { reply, .. } if self.config.replays_statements => {
+                self.statements.fetch_replies.entry(*shard).or_default().push(reply.clone());
                 return Ok(());
             }
             ShardMessage::Receipt { counter, .. } => counter.term,

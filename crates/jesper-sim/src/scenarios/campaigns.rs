@@ -1,14 +1,15 @@
-//! Scenarios in which slow disks or false reports could keep every campaign from starting a term.
+//! Scenarios in which slow disks, false reports or outdated nodes could leave a shard without a usable writer.
 
 use std::sync::Arc;
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::Report};
 use jesper_types::*;
 
-use super::Roles;
+use super::{Roles, obstruction::has_writer};
 use crate::{
     checkers::{CheckResult, ensure},
     faults::Fault,
+    liar::is_fetch_reply,
     network::Endpoint,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -19,7 +20,8 @@ pub fn restart_pool_on_slow_disks(simulation: &mut Simulation, _: Roles) -> Chec
     let term = get_certified_term(simulation);
     simulation.config.fsync_latency = 6 * SECOND;
     simulation.inject_fault(Fault::PoolPowerLoss, 0, SECOND)?;
-    wait_for_later_term(simulation, term, 60 * SECOND, &[])
+    // Three campaigns can time out, in 35 s. The promises and the term start then take up to two fsyncs each.
+    wait_for_later_term(simulation, term, 90 * SECOND, &[])
 }
 
 /// Every campaign and commit looks stalled, while one replica claims a higher promise and casts no vote.
@@ -50,6 +52,34 @@ pub fn exhaust_terms_with_replaced_replica(
     let number = get_certified_term(simulation).number;
     ensure!(number < 10_000, Convergence, "one lab raised the term number to {number}");
     Ok(())
+}
+
+/// A delegate whose source sends nothing must not depose the writer, because writes would wait for the whole index.
+pub fn delegate_to_node_without_source(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let shard = simulation.list_targets()[0].shard;
+    simulation.drop_messages_to(&writers[1..2], is_fetch_reply);
+    let message = PeerMessage::Shard(shard, ShardMessage::Delegate(simulation.nodes[writers[1]].id));
+    simulation.send_peer_message(writers[0], writers[1], message.clone());
+    simulation.send_peer_message(writers[1], writers[0], message);
+    simulation.run_for(4 * SECOND)?;
+    ensure!(has_writer(simulation), Convergence, "a node without the index has deposed the writer");
+    simulation.finish_run()
+}
+
+/// The only nodes of the owner that a new client knows reach it, but no replica. A node that joined later is the writer.
+pub fn write_through_unknown_node(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    simulation.grow_lab(0)?;
+    simulation.run_for(5 * SECOND)?;
+    let (writers, nodes) =
+        (writers.map(Endpoint::Node), Vec::from_iter((0..simulation.nodes.len()).map(Endpoint::Node)));
+    simulation.block_links(&writers, &nodes);
+    simulation.block_links(&nodes, &writers);
+    (0..writers.len()).try_for_each(|index| simulation.restart_immediately(index))?;
+    simulation.require_put()?;
+    simulation.finish_run()
 }
 
 /// Requires a certified term above `term` while `liars` keep reporting the highest term number to lab 0.

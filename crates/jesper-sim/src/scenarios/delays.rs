@@ -64,11 +64,13 @@ pub fn send_index_slowly_after_pause(
 pub fn send_unsaved_commits_slowly(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (liar, candidate) = (Endpoint::Node(roles.replicas[0]), Endpoint::Node(roles.writers[1]));
     create_standby(simulation, roles.writers)?;
-    simulation.connect_only(&[roles.writers[0], roles.writers[1], roles.replicas[0]]);
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        packet.destination != liar
+            && matches!(&packet.payload, Payload::Peer(message) if carries_commits(message))
+    }));
     for _ in 0..8 {
         simulation.try_put()?;
     }
-    simulation.heal_network();
     let replies = PacketQueue::default();
     let captured = replies.clone();
     simulation.network.diversion = Some(Box::new(move |packet| {

@@ -1,6 +1,7 @@
 //! Scenarios for members that return with an intact, old or empty disk, and for full disks.
 
 use jesper_protocol::PeerMessage;
+use jesper_store::MemoryDisk;
 
 use super::Roles;
 use crate::{
@@ -51,8 +52,11 @@ pub fn read_from_old_disk_and_liar(
                 if packet.destination != Endpoint::Node(replicas[4]) || !carries_commits(message))
     }));
     simulation.require_put()?;
+    // Further false receipts would make the liar's own core take a new incarnation. Its read votes stay false.
+    simulation.nodes[replicas[4]].liar = Some(Default::default());
     simulation.run_for(30 * SECOND)?;
     simulation.connect_only(&replicas[1..]);
+    let backup = simulation.nodes[replicas[1]].backup.as_ref().map(MemoryDisk::copy_disk);
     simulation.restore_or_create_backup(replicas[1]);
     let filters: [fn(&PeerMessage) -> bool; 3] =
         [|_| true, |message| matches!(message, PeerMessage::Position { .. }), |_| false];
@@ -61,6 +65,12 @@ pub fn read_from_old_disk_and_liar(
         simulation.run_for(5 * SECOND)?;
         simulation.try_get()?;
     }
+    // The same backup also lacks the incarnation that the replica has since taken.
+    simulation.nodes[replicas[1]].backup = backup;
+    simulation.restore_or_create_backup(replicas[1]);
+    simulation.drop_messages_to(&replicas[1..2], |message| matches!(message, PeerMessage::Gossip(_)));
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
     simulation.finish_run()
 }
 

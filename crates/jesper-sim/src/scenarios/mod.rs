@@ -179,6 +179,8 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     campaigns::restart_pool_on_slow_disks,
     campaigns::claim_promise_on_slow_disks,
     campaigns::exhaust_terms_with_replaced_replica,
+    campaigns::delegate_to_node_without_source,
+    campaigns::write_through_unknown_node,
     evidence::fork_after_filling_evidence,
     evidence::fork_with_retired_key,
     evidence::fork_unreachable_term,
@@ -285,17 +287,6 @@ impl Simulation {
             false
         }));
         count
-    }
-
-    /// Isolates every node except `connected`.
-    fn connect_only(&mut self, connected: &[usize]) {
-        self.heal_network();
-        let isolated = Vec::from_iter(
-            (0..self.nodes.len()).filter(|index| !connected.contains(index)).map(Endpoint::Node),
-        );
-        let endpoints = self.list_endpoints();
-        self.block_links(&isolated, &endpoints);
-        self.block_links(&endpoints, &isolated);
     }
 
     fn drop_messages_to(&mut self, nodes: &[usize], is_dropped: fn(&PeerMessage) -> bool) {
