@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use jesper_types::{NodeId, ShardId, Timestamp};
-use rand::seq::IndexedRandom;
+use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
     SECOND,
@@ -23,6 +23,8 @@ const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 /// Fewer updates per second are a small part of a busy machine's load, so a handover would only delay them.
 const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
+/// Every directory node verifies a move, so a node that lacks CPU time offers replicas in only one of this many rounds.
+const CONTENDED_ROUNDS_PER_MOVE: u32 = 8;
 const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
@@ -58,6 +60,9 @@ impl Balancer {
             return;
         }
         self.select_offers(context, shards);
+        if context.epochs.duration > 0 && !context.rng.random_ratio(1, CONTENDED_ROUNDS_PER_MOVE) {
+            self.offers.clear();
+        }
         self.may_delegate_writer = self.select_delegated_shard(context, shards, 0).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
         if self.may_delegate_writer {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crate::{
     CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate,
     NodeId, Operation, Proof, Query, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
 
@@ -140,7 +141,9 @@ pub enum Content {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     Done,
-    Saved(Box<SavedRecord>),
+    Saved(
+        #[borsh(serialize_with = "serialize_saved", deserialize_with = "deserialize_saved")] Box<SavedRecord>,
+    ),
     /// An earlier attempt wrote `version`. The client confirms that with a proved read.
     AlreadyApplied {
         version: u64,

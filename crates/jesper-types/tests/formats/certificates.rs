@@ -35,6 +35,23 @@ fn verify_edited_receipts(edit: impl FnOnce(&mut Vec<Receipt>)) -> Result<(), Ve
 }
 
 #[test]
+fn consecutive_responses_share_only_equal_certificates() {
+    let fixture = Fixture::new();
+    let (head, record) = fixture.create_write(&[], "value");
+    let expected = [QUORUM, QUORUM, [0, 1, 2, 3]].map(|indexes| SavedRecord {
+        record: record.clone(),
+        certificate: fixture.certify(&head, &indexes).into(),
+    });
+    let encodings = expected.clone().map(|saved| encode(&wire::Response::Saved(saved.into())));
+    let actual = encodings.map(|bytes| match decode(&bytes).unwrap() {
+        wire::Response::Saved(saved) => *saved,
+        other => panic!("decoded {other:?}"),
+    });
+    assert_eq!(actual, expected);
+    assert!(std::sync::Arc::ptr_eq(&actual[0].certificate, &actual[1].certificate));
+}
+
+#[test]
 fn head_needs_the_signature_of_a_listed_node_of_the_owner() {
     let result = verify_edited(|_, certificate, _| certificate.certified.head.payload.tree_root[0] = 1);
     assert_eq!(result, Err(VerifyError::InvalidSignature(Head::DOMAIN)));
