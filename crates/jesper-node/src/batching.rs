@@ -17,10 +17,10 @@ const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
-const INTERVAL_OFFSET: Duration = Duration::from_micros(300);
+const INTERVAL_OFFSET: Duration = Duration::from_micros(500);
 /// The interval that a slight CPU contention causes. Longer ones need more, because they add to every latency.
-pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(8);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(14);
+pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(12);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 /// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
 const WAIT_SHARE_EXPONENT: i32 = 3;
 /// Applies from [`CONTENDED_ROUND_INTERVAL`] on. A write waits for up to one epoch and takes most of another.
@@ -149,12 +149,12 @@ mod tests {
             assert_eq!(run_windows(1000, 50, 100, 20, 90), MAX_ROUND_INTERVAL);
             assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
-        assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 10);
+        assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 16);
     }
 
     #[test]
     fn epochs_double_with_the_round_interval() {
         let compute_ms = |interval_us| compute_epoch_duration(Duration::from_micros(interval_us)).as_millis();
-        assert_eq!([0, 400, 1000, 7999, 8000, 14_000].map(compute_ms), [0, 0, 15, 60, 120, 120]);
+        assert_eq!([0, 700, 1500, 11_999, 12_000, 20_000].map(compute_ms), [0, 0, 15, 60, 120, 120]);
     }
 }

@@ -7,7 +7,7 @@
 use jesper_types::Timestamp;
 
 /// Commits are gathered during the first of this many equal parts of an epoch.
-const GATHERING_DIVISOR: u64 = 6;
+const GATHERING_DIVISOR: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Epochs {
@@ -50,9 +50,9 @@ mod tests {
     fn only_the_first_flush_of_an_epoch_commits_also_after_the_clock_jumps_back() {
         let mut epochs = Epochs::default();
         for (duration, now, expected) in [
-            (120, 1205, (1205, Some(1220))),
-            (120, 1210, (1320, Some(1220))),
-            (120, 1220, (1320, None)),
+            (120, 1205, (1205, Some(1224))),
+            (120, 1210, (1320, Some(1224))),
+            (120, 1224, (1320, None)),
             (120, 1400, (1400, None)),
             (120, 700, (700, None)),
             (0, 700, (700, None)),

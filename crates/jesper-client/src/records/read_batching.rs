@@ -46,7 +46,13 @@ impl ReadBatcher {
     pub fn record_epochs(&self, epochs_ms: impl Iterator<Item = u8>) {
         let [_, second] =
             epochs_ms.fold([0; 2], |[first, second], epoch| [first.max(epoch), second.max(first.min(epoch))]);
-        self.0.lock().epoch_us = u64::from(second) * 1000;
+        let mut state = self.0.lock();
+        state.epoch_us = u64::from(second) * 1000;
+        state.is_batching &= second > 0;
+    }
+
+    pub fn is_batching(&self) -> bool {
+        self.0.lock().is_batching
     }
 
     /// Returns when a read should start. `phase` selects a time in the second half of each epoch, after its commits.

@@ -18,7 +18,7 @@ const DOUBLING_CPU_PERCENT: f64 = 5.0;
 /// This many writes outweigh a commit's fixed costs, so they do not wait for the next epoch.
 const EFFICIENT_QUEUE_LENGTH: usize = 128;
 /// A shard whose every commit takes this long has distant replicas, and does not wait for the next epoch.
-const DISTANT_LATENCY: u64 = 60 * MILLISECOND;
+const DISTANT_LATENCY: u64 = 50 * MILLISECOND;
 
 /// The time from a commit to its certificate.
 #[derive(Clone, Copy, Default)]

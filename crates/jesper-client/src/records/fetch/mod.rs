@@ -117,7 +117,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
             Some(_) => !(0xff << (8 * (usize::from(route.shard.id.0[8]) % REPLICA_COUNT))),
             None => exchange.client.environment().generate_random(),
         };
-        let order = order_replicas(&route.replica_health, request.is_chunk(), exchange.now, random);
+        let is_batched = exchange.client.view().read_batcher.is_batching();
+        let order =
+            order_replicas(&route.replica_health, request.is_chunk(), is_batched, exchange.now, random);
         let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
         // A client that never asks for votes measures whole page latencies.
         let includes_round_trip = !request.needs_quorum && page_delay.get_upper_bound().is_some();
