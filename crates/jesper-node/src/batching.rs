@@ -14,6 +14,9 @@ const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
 const TOLERATED_WAIT_SHARES: [f64; 2] = [0.25, 0.02];
 /// The machine's CPU utilizations at which the two shares apply.
 const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
+/// Beyond this interval, the first share grows in proportion, so that a brief wait causes no long commit epochs.
+const SHORT_ROUND_INTERVAL: Duration = Duration::from_micros(750);
+const MAX_IDLE_SHARE_FACTOR: f64 = 2.5;
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
@@ -84,8 +87,14 @@ impl BatchPacer {
             && last.network_bytes - first.network_bytes <= self.event_count * MAX_BYTES_PER_EVENT
         {
             let wait_share = last.cpu_wait.saturating_sub(first.cpu_wait).div_duration_f64(elapsed);
+            let [idle_share, busy_share] = TOLERATED_WAIT_SHARES;
+            let idle_share = idle_share
+                * self
+                    .round_interval
+                    .div_duration_f64(SHORT_ROUND_INTERVAL)
+                    .clamp(1.0, MAX_IDLE_SHARE_FACTOR);
             let tolerated_share =
-                interpolate_linearly(cpu_percent.into(), CPU_PERCENTS, TOLERATED_WAIT_SHARES);
+                interpolate_linearly(cpu_percent.into(), CPU_PERCENTS, [idle_share, busy_share]);
             let excess = self.round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).max(1.0);
             let tolerated_share = tolerated_share * excess.powi(WAIT_SHARE_EXPONENT);
             let factor =
@@ -150,6 +159,7 @@ mod tests {
             assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
         assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 16);
+        assert_eq!(run_windows(1000, 50, 100, 25, 65).as_millis(), 1);
     }
 
     #[test]
