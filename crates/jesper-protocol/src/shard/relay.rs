@@ -23,8 +23,9 @@ const MIN_CPU_PERCENT_DIFFERENCE: u8 = 10;
 const MIN_QUORUM_LATENCY: u64 = 30 * MILLISECOND;
 /// A relay's receipts arrive within the quorum latency divided by this.
 const NEAR_LATENCY_DIVISOR: u64 = 4;
-const TIMEOUT_QUORUM_LATENCIES: u64 = 3;
-/// A writer does not use a relay for this long after it refused, and five times as long after it was late.
+/// A relay is late after this percentage of the quorum latency, so a slow one cannot double the latency of puts.
+const TIMEOUT_PERCENT: u64 = 175;
+/// A writer does not use a relay for this long after it refused, and five times as long after it was late or lied.
 const RELAY_BACKOFF: u64 = 6 * SECOND;
 const LATE_RELAY_BACKOFF: u64 = 5 * RELAY_BACKOFF;
 const SAMPLE_INTERVAL: u64 = SECOND;
@@ -96,29 +97,28 @@ impl LocalShard {
         let Some(index) = self.find_node_index(&from) else { return };
         let is_answered =
             |sent: &RelayedCommit| (sent.relay_index, sent.commit.head.counter) == (index, notice.counter);
-        if !self.relaying.relayed_commits.iter().any(is_answered) {
-            return;
-        }
+        let Some(sent) = self.relaying.relayed_commits.iter().find(|sent| is_answered(sent)) else { return };
         if notice.receipts.is_empty() {
-            self.bypass_relay(context, index, false);
-        } else if let Some(writer) = &mut self.writer {
-            // The writer does not verify a receipt with its own index.
-            for receipt in notice.receipts.iter().filter(|receipt| receipt.member_index < WRITER_INDEX) {
-                writer.add_receipt(notice.counter, receipt.clone());
-            }
+            return self.bypass_relay(context, index, self.is_relay_late(context, sent));
+        }
+        // An invalid receipt would take the index of the replica's own.
+        if !self.has_three_valid_receipts(context, &sent.commit.head, &notice.receipts) {
+            return self.bypass_relay(context, index, true);
+        }
+        if self.is_relay_late(context, sent) {
+            self.relaying.backoffs[index] = (context.now, LATE_RELAY_BACKOFF);
+        }
+        if let Some(writer) = &mut self.writer {
+            notice.receipts.iter().for_each(|receipt| writer.add_receipt(notice.counter, receipt.clone()));
         }
     }
 
     pub(super) fn tick_relay(&mut self, context: &mut Context) {
         self.remove_finished_commits(context);
-        let Some(&RelayedCommit { relay_index, sent_at, .. }) = self.relaying.relayed_commits.front() else {
-            return;
-        };
-        let timeout = TIMEOUT_QUORUM_LATENCIES * self.get_quorum_latency().unwrap_or(0);
-        if context.has_elapsed(sent_at, timeout)
-            || context.is_down(&self.descriptor().replicas[relay_index].node)
+        if let Some(sent) = self.relaying.relayed_commits.front()
+            && self.is_relay_late(context, sent)
         {
-            self.bypass_relay(context, relay_index, true);
+            self.bypass_relay(context, sent.relay_index, true);
         }
     }
 
@@ -187,14 +187,13 @@ impl LocalShard {
             return false;
         };
         let is_new = receipts.iter().all(|known| known.member_index != receipt.member_index);
-        let member = self.shard.descriptor.replicas[usize::from(receipt.member_index)];
-        let payload = ReceiptPayload { head_hash: *head_hash, member };
         if is_new
             && receipts.len() < REPLICA_MAJORITY
-            && context.verifier.verify_detached(&member.node.key, &payload, &receipt.signature).is_ok()
+            && is_valid_receipt(context, &self.shard.descriptor, *head_hash, receipt)
         {
             receipts.push(receipt.clone());
             if receipts.len() == REPLICA_MAJORITY {
+                receipts.sort_unstable_by_key(|receipt| receipt.member_index);
                 let notice = CertificateNotice { counter, receipts: Arc::new(receipts.clone()) };
                 if let Some(signer) = self.get_last_signer(context) {
                     self.send(context, signer, ShardMessage::Forwarded(notice));
@@ -202,6 +201,18 @@ impl LocalShard {
             }
         }
         is_new
+    }
+
+    fn is_relay_late(&self, context: &Context, sent: &RelayedCommit) -> bool {
+        context.has_elapsed(sent.sent_at, self.get_quorum_latency().unwrap_or(0) * TIMEOUT_PERCENT / 100)
+            || context.is_down(&self.descriptor().replicas[sent.relay_index].node)
+    }
+
+    fn has_three_valid_receipts(&self, context: &Context, head: &Head, receipts: &[Receipt]) -> bool {
+        let head_hash = head.compute_hash();
+        receipts.len() == REPLICA_MAJORITY
+            && receipts.is_sorted_by(|first, second| first.member_index < second.member_index)
+            && receipts.iter().all(|receipt| is_valid_receipt(context, self.descriptor(), head_hash, receipt))
     }
 
     fn select_relay(&self, context: &Context) -> Option<usize> {
@@ -288,6 +299,13 @@ impl LocalShard {
     fn get_last_signer(&self, context: &Context) -> Option<NodeId> {
         self.get_state(context).last_head().map(|head| head.signer.node)
     }
+}
+
+fn is_valid_receipt(context: &Context, descriptor: &Descriptor, head_hash: Hash, receipt: &Receipt) -> bool {
+    descriptor.replicas.get(usize::from(receipt.member_index)).is_some_and(|&member| {
+        let payload = ReceiptPayload { head_hash, member };
+        context.verifier.verify_detached(&member.node.key, &payload, &receipt.signature).is_ok()
+    })
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

@@ -120,6 +120,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     balancing::balance_replicas_by_bytes after set_small_shard_size,
     relays::send_commits_through_relay,
     relays::bypass_silent_relay,
+    relays::abandon_slow_relay,
     relays::forge_receipts_as_relay,
     stability::keep_writers_without_lasting_imbalance,
     stability::keep_writer_with_late_pongs,

@@ -54,6 +54,28 @@ pub fn bypass_silent_relay(simulation: &mut Simulation, roles: Roles) -> CheckRe
     simulation.finish_run()
 }
 
+/// A relay that takes almost twice as long as a quorum is used for one put only.
+pub fn abandon_slow_relay(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let put_with_delayed_answers = |simulation: &mut Simulation, senders: &[usize], delay_ms: u64| {
+        simulation.run_for(1030 * MILLISECOND)?;
+        for &index in senders {
+            let link = (Endpoint::Node(index), Endpoint::Node(writers[1]));
+            simulation.network.last_arrivals.insert(link, simulation.scheduler.now + delay_ms * MILLISECOND);
+        }
+        simulation.measure_put().map(drop)
+    };
+    simulation.config.network_latency = 100 * MILLISECOND;
+    simulation.crash_node(writers[0], false);
+    simulation.run_for(20 * SECOND)?;
+    simulation.config.network_latency = MILLISECOND;
+    put_with_delayed_answers(simulation, &replicas[1..], 85)?;
+    simulation.set_cpu_percent(writers[1], 70);
+    let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Forward { .. }));
+    (0..PUT_COUNT).try_for_each(|_| put_with_delayed_answers(simulation, &replicas[..1], 155))?;
+    ensure!(count.get() == 1, Robustness, "the writer asked the relay {} times", count.get());
+    simulation.finish_run()
+}
+
 /// Neither the writer nor another replica uses a relay's invalid receipts.
 pub fn forge_receipts_as_relay(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (writer, relay) = create_sites(simulation, roles)?;
@@ -120,6 +142,8 @@ fn create_sites(
         simulation.require_put()?;
     }
     simulation.run_for(SECOND)?;
+    // Latencies vary fourfold, which would make an honest relay late.
+    simulation.config.network_latency = 15 * MILLISECOND;
     Ok((writers[0], relay))
 }
 

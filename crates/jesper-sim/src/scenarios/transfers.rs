@@ -1,13 +1,15 @@
 //! Scenarios in which a node is behind, and a fetch would only waste bandwidth.
 
-use jesper_protocol::ShardMessage;
+use std::{cell::Cell, rc::Rc};
+
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{NodeState, Operation};
 
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
-    network::Endpoint,
+    network::{Endpoint, Payload},
     scheduler::MILLISECOND,
     simulation::Simulation,
     workload::create_key,
@@ -49,9 +51,13 @@ fn require_no_fetch(
     node_index: usize,
     run_steps: impl FnOnce(&mut Simulation) -> CheckResult,
 ) -> CheckResult {
-    let fetch_count = simulation.count_shard_messages(move |[source, _], message| {
-        source == node_index && matches!(message, ShardMessage::Fetch(_))
-    });
+    let fetch_count = Rc::new(Cell::new(0));
+    let counter = fetch_count.clone();
+    simulation.network.filter = Some(Box::new(move |packet| {
+        let is_fetch = matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Fetch(_))));
+        counter.set(counter.get() + usize::from(is_fetch && packet.source == Endpoint::Node(node_index)));
+        false
+    }));
     run_steps(simulation)?;
     let fetch_count = fetch_count.get();
     ensure!(fetch_count == 0, Robustness, "Node({node_index}) sent {fetch_count} fetches");
