@@ -10,9 +10,12 @@ use crate::{MILLISECOND, SECOND, context::Context};
 /// On an idle machine, the interval is the one nearest to this that allows [`COMMITS_IN_FLIGHT`].
 const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
 const COMMITS_IN_FLIGHT: std::ops::RangeInclusive<u64> = 3..=12;
-const MAX_INTERVAL: u64 = 90 * MILLISECOND;
+const MAX_INTERVAL: u64 = 55 * MILLISECOND;
+/// Replaces [`MAX_INTERVAL`] from [`SATURATED_CPU_PERCENT`] on.
+const MAX_SATURATED_INTERVAL: u64 = 90 * MILLISECOND;
+const SATURATED_CPU_PERCENT: u8 = 95;
 /// At this CPU utilization, a single write waits for one certification latency.
-const REFERENCE_CPU_PERCENT: f64 = 75.0;
+const REFERENCE_CPU_PERCENT: f64 = 83.0;
 /// The interval doubles with each step of this size in CPU utilization.
 const DOUBLING_CPU_PERCENT: f64 = 5.0;
 /// This many writes outweigh a commit's fixed costs, so they do not wait for the next epoch.
@@ -60,7 +63,9 @@ fn compute_commit_interval(latency: u64, cpu_percent: u8, queue_length: usize) -
     let min_interval =
         IDLE_INTERVAL.clamp(latency / COMMITS_IN_FLIGHT.end(), latency / COMMITS_IN_FLIGHT.start());
     let factor = 2f64.powf((f64::from(cpu_percent) - REFERENCE_CPU_PERCENT) / DOUBLING_CPU_PERCENT);
-    min_interval.max((latency as f64 * factor) as u64 / queue_length.max(1) as u64).min(MAX_INTERVAL)
+    let max_interval =
+        if cpu_percent < SATURATED_CPU_PERCENT { MAX_INTERVAL } else { MAX_SATURATED_INTERVAL };
+    min_interval.max((latency as f64 * factor) as u64 / queue_length.max(1) as u64).min(max_interval)
 }
 
 #[cfg(test)]
@@ -69,7 +74,14 @@ mod tests {
 
     #[test]
     fn interval_grows_with_cpu_utilization_and_shrinks_with_the_queue() {
-        let cases = [(3, 0, 1, 1), (84, 0, 1, 10), (84, 70, 1, 42), (84, 85, 1, 90), (84, 85, 16, 21)];
+        let cases = [
+            (3, 0, 1, 1),
+            (84, 0, 1, 10),
+            (84, 78, 1, 42),
+            (84, 93, 1, 55),
+            (84, 98, 1, 90),
+            (84, 93, 16, 21),
+        ];
         for (latency_ms, cpu_percent, queue_length, expected_ms) in cases {
             let interval = compute_commit_interval(latency_ms * MILLISECOND, cpu_percent, queue_length);
             assert_eq!(interval, expected_ms * MILLISECOND);
