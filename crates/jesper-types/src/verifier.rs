@@ -13,13 +13,14 @@ use crate::{
 const ROOT_CACHE_SIZE: usize = 1 << 15;
 /// A simulation creates a verifier for every client and every restart of a node.
 const SIMULATED_ROOT_CACHE_SIZE: usize = 1 << 10;
+const CACHE_PAGE_LENGTH: usize = 128;
 const MAX_CACHED_KEYS: usize = 8192;
 
 /// Verifies signatures for one pool. It is shared between threads.
 pub struct Verifier {
     pool: PoolId,
-    /// A direct-mapped cache of the fingerprints of valid claims.
-    verified: Box<[Mutex<Hash>]>,
+    /// A direct-mapped cache of the fingerprints of valid claims, in pages that are empty until their first use.
+    verified: Box<[Mutex<Vec<Hash>>]>,
     points: RwLock<HashMap<PublicKey, KeyPoints>>,
 }
 
@@ -36,7 +37,7 @@ impl Verifier {
     pub fn new(pool: PoolId) -> Self {
         let cache_size =
             if crate::sabotage::is_simulated() { SIMULATED_ROOT_CACHE_SIZE } else { ROOT_CACHE_SIZE };
-        let verified = (0..cache_size).map(|_| Mutex::new([0; 32])).collect();
+        let verified = (0..cache_size / CACHE_PAGE_LENGTH).map(|_| Mutex::default()).collect();
         Self { pool, verified, points: RwLock::default() }
     }
 
@@ -88,7 +89,14 @@ impl Verifier {
 
     /// Returns whether an earlier verification has shown that `claim` holds.
     pub fn is_cached(&self, claim: &Claim) -> bool {
-        *self.get_cache_entry(claim).lock() == claim.fingerprint
+        let (page, index) = self.get_cache_entry(claim);
+        page.lock().get(index) == Some(&claim.fingerprint)
+    }
+
+    /// Frees the memory of both caches.
+    pub fn clear_caches(&self) {
+        self.verified.iter().for_each(|page| *page.lock() = Vec::new());
+        *self.points.write() = HashMap::default();
     }
 
     /// Like [`SecretKey::sign_digests`], and caches the signatures, which peers return in certificates.
@@ -105,12 +113,15 @@ impl Verifier {
     }
 
     fn cache_claim(&self, claim: &Claim) {
-        *self.get_cache_entry(claim).lock() = claim.fingerprint;
+        let (page, index) = self.get_cache_entry(claim);
+        let mut page = page.lock();
+        page.resize(CACHE_PAGE_LENGTH, [0; 32]);
+        page[index] = claim.fingerprint;
     }
 
-    fn get_cache_entry(&self, claim: &Claim) -> &Mutex<Hash> {
-        let index = u16::from_le_bytes([claim.fingerprint[0], claim.fingerprint[1]]);
-        &self.verified[usize::from(index) % self.verified.len()]
+    fn get_cache_entry(&self, claim: &Claim) -> (&Mutex<Vec<Hash>>, usize) {
+        let index = usize::from(u16::from_le_bytes([claim.fingerprint[0], claim.fingerprint[1]]));
+        (&self.verified[index / CACHE_PAGE_LENGTH % self.verified.len()], index % CACHE_PAGE_LENGTH)
     }
 
     fn get_key_points(&self, key: &PublicKey) -> Option<KeyPoints> {
@@ -153,6 +164,18 @@ mod tests {
             assert!(verifier.verify_detached(&key, &300, &signature).is_err());
             signature.bytes[payload as usize % 64] ^= 1;
             assert!(verifier.verify_detached(&key, &payload, &signature).is_err());
+        }
+    }
+
+    #[test]
+    fn cleared_cache_holds_no_memory_and_fills_again() {
+        let (verifier, secret) = (Verifier::new(PoolId([1; 32])), SecretKey::from_seed([2; 32]));
+        let count_pages = || verifier.verified.iter().filter(|page| page.lock().capacity() > 0).count();
+        for _ in 0..2 {
+            verifier.verify(&secret.public_key(), &secret.sign(verifier.pool(), 7u32)).unwrap();
+            assert_eq!(count_pages(), 1);
+            verifier.clear_caches();
+            assert_eq!(count_pages(), 0);
         }
     }
 

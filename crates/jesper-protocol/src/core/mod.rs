@@ -36,6 +36,8 @@ const IDLE_TIMEOUT: u64 = 10 * SECOND;
 const IDLE_TICK_INTERVAL: u64 = SECOND;
 /// On a contended machine, the shards' timers run at most once per this many commit epochs.
 const EPOCHS_PER_SHARD_TICK: u64 = 2;
+/// An idle node frees its caches and buffers this often.
+const MEMORY_RELEASE_INTERVAL: u64 = 20 * SECOND;
 /// The tails that become due within this time share one batch verification.
 const SETTLE_ROUND_INTERVAL: u64 = SECOND;
 
@@ -56,6 +58,7 @@ pub struct Core {
     shards_ticked_at: Timestamp,
     active_at: Timestamp,
     settled_at: Timestamp,
+    memory_released_at: Timestamp,
     /// When the first of the `dirty` shards can commit or export again.
     shard_deadline: Option<Timestamp>,
     has_background_work: bool,
@@ -95,6 +98,7 @@ impl Core {
             shards_ticked_at: 0,
             active_at: now,
             settled_at: 0,
+            memory_released_at: 0,
             shard_deadline: None,
             has_background_work: false,
         };
@@ -285,7 +289,14 @@ impl Core {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
         }
-        let interval = match context.has_elapsed(self.active_at, IDLE_TIMEOUT) {
+        let is_idle = context.has_elapsed(self.active_at, IDLE_TIMEOUT);
+        if is_idle && context.poll_interval(&mut self.memory_released_at, MEMORY_RELEASE_INTERVAL) {
+            self.inbox.shrink_to_fit();
+            context.outputs.shrink_to_fit();
+            context.verifier.clear_caches();
+            context.ledger.shrink_write_buffers();
+        }
+        let interval = match is_idle {
             true => IDLE_TICK_INTERVAL,
             false => EPOCHS_PER_SHARD_TICK * context.epochs.duration,
         };

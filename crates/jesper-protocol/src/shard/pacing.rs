@@ -11,9 +11,9 @@ use crate::{MILLISECOND, SECOND, context::Context};
 const IDLE_INTERVAL: u64 = 10 * MILLISECOND;
 const COMMITS_IN_FLIGHT: std::ops::RangeInclusive<u64> = 3..=12;
 const MAX_INTERVAL: u64 = 55 * MILLISECOND;
-/// Replaces [`MAX_INTERVAL`] from [`SATURATED_CPU_PERCENT`] on.
-const MAX_SATURATED_INTERVAL: u64 = 90 * MILLISECOND;
-const SATURATED_CPU_PERCENT: u8 = 95;
+/// Replaces [`MAX_INTERVAL`] from [`OVERLOAD_CPU_PERCENT`] on.
+const MAX_OVERLOAD_INTERVAL: u64 = 90 * MILLISECOND;
+const OVERLOAD_CPU_PERCENT: u8 = 95;
 /// At this CPU utilization, a single write waits for one certification latency.
 const REFERENCE_CPU_PERCENT: f64 = 83.0;
 /// The interval doubles with each step of this size in CPU utilization.
@@ -63,8 +63,7 @@ fn compute_commit_interval(latency: u64, cpu_percent: u8, queue_length: usize) -
     let min_interval =
         IDLE_INTERVAL.clamp(latency / COMMITS_IN_FLIGHT.end(), latency / COMMITS_IN_FLIGHT.start());
     let factor = 2f64.powf((f64::from(cpu_percent) - REFERENCE_CPU_PERCENT) / DOUBLING_CPU_PERCENT);
-    let max_interval =
-        if cpu_percent < SATURATED_CPU_PERCENT { MAX_INTERVAL } else { MAX_SATURATED_INTERVAL };
+    let max_interval = if cpu_percent < OVERLOAD_CPU_PERCENT { MAX_INTERVAL } else { MAX_OVERLOAD_INTERVAL };
     min_interval.max((latency as f64 * factor) as u64 / queue_length.max(1) as u64).min(max_interval)
 }
 

@@ -189,7 +189,12 @@ impl LocalShard {
         let is_new = receipts.iter().all(|known| known.member_index != receipt.member_index);
         if is_new
             && receipts.len() < REPLICA_MAJORITY
-            && is_valid_receipt(context, &self.shard.descriptor, *head_hash, receipt)
+            && are_replica_receipts(
+                context,
+                &self.shard.descriptor,
+                *head_hash,
+                std::slice::from_ref(receipt),
+            )
         {
             receipts.push(receipt.clone());
             if receipts.len() == REPLICA_MAJORITY {
@@ -209,10 +214,9 @@ impl LocalShard {
     }
 
     fn has_three_valid_receipts(&self, context: &Context, head: &Head, receipts: &[Receipt]) -> bool {
-        let head_hash = head.compute_hash();
         receipts.len() == REPLICA_MAJORITY
             && receipts.is_sorted_by(|first, second| first.member_index < second.member_index)
-            && receipts.iter().all(|receipt| is_valid_receipt(context, self.descriptor(), head_hash, receipt))
+            && are_replica_receipts(context, self.descriptor(), head.compute_hash(), receipts)
     }
 
     fn select_relay(&self, context: &Context) -> Option<usize> {
@@ -301,11 +305,23 @@ impl LocalShard {
     }
 }
 
-fn is_valid_receipt(context: &Context, descriptor: &Descriptor, head_hash: Hash, receipt: &Receipt) -> bool {
-    descriptor.replicas.get(usize::from(receipt.member_index)).is_some_and(|&member| {
+fn are_replica_receipts(
+    context: &Context,
+    descriptor: &Descriptor,
+    head_hash: Hash,
+    receipts: &[Receipt],
+) -> bool {
+    let create_claim = |receipt: &Receipt| {
+        let member = *descriptor.replicas.get(usize::from(receipt.member_index))?;
         let payload = ReceiptPayload { head_hash, member };
-        context.verifier.verify_detached(&member.node.key, &payload, &receipt.signature).is_ok()
-    })
+        (receipt.signature.path.len() <= MAX_SIGNATURE_PATH_LENGTH)
+            .then(|| context.verifier.create_claim(&member.node.key, &payload, &receipt.signature))
+    };
+    receipts
+        .iter()
+        .map(create_claim)
+        .collect::<Option<_>>()
+        .is_some_and(|claims| context.verifier.verify_batch(claims))
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

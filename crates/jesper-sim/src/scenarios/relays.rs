@@ -22,7 +22,7 @@ pub fn send_commits_through_relay(simulation: &mut Simulation, roles: Roles) -> 
     let direct_count = PUT_COUNT * 2 * REPLICA_COUNT;
     // A busy relay refuses once.
     for (cpu_percents, expected) in
-        [([0, 0], direct_count), ([70, 0], PUT_COUNT * 2), ([70, 70], direct_count + 1)]
+        [([70, 0], PUT_COUNT * 2), ([70, 70], direct_count + 1), ([0, 0], direct_count)]
     {
         simulation.set_cpu_percent(writer, cpu_percents[0]);
         simulation.set_cpu_percent(relay, cpu_percents[1]);
@@ -33,8 +33,8 @@ pub fn send_commits_through_relay(simulation: &mut Simulation, roles: Roles) -> 
                     ShardMessage::Append { .. } | ShardMessage::Receipt { .. } | ShardMessage::Forwarded(_)
                 )
         });
-        (0..PUT_COUNT).try_for_each(|_| require_put_within(simulation, 400 * MILLISECOND))?;
-        simulation.run_for(SECOND)?;
+        (0..PUT_COUNT).try_for_each(|_| require_put_within(simulation, 200 * MILLISECOND))?;
+        simulation.run_for(10 * SECOND)?;
         ensure!(count.get() == expected, Robustness, "{} messages at {cpu_percents:?}% CPU", count.get());
     }
     simulation.finish_run()
@@ -48,8 +48,8 @@ pub fn bypass_silent_relay(simulation: &mut Simulation, roles: Roles) -> CheckRe
     simulation.set_cpu_percent(writer, 70);
     simulation.network.diversion = Some(Box::new(is_relay_answer));
     let count = simulation.count_shard_messages(|_, message| matches!(message, ShardMessage::Forward { .. }));
-    require_put_within(simulation, SECOND)?;
-    (0..PUT_COUNT).try_for_each(|_| require_put_within(simulation, 400 * MILLISECOND))?;
+    require_put_within(simulation, 500 * MILLISECOND)?;
+    (0..PUT_COUNT).try_for_each(|_| require_put_within(simulation, 200 * MILLISECOND))?;
     ensure!(count.get() == 1, Robustness, "the writer asked the relay {} times", count.get());
     simulation.finish_run()
 }
@@ -134,8 +134,6 @@ fn create_sites(
         replicas.into_iter().max_by_key(|&index| simulation.nodes[index].lab).expect("there are five");
     simulation.config.site_count = Some(simulation.nodes[relay].lab);
     simulation.config.network_latency = 40 * MILLISECOND;
-    // `Forward` then arrives before the relay's receipt leaves.
-    simulation.config.fsync_latency = 10 * MILLISECOND;
     simulation.restart_immediately(writers[0])?;
     for _ in 0..3 {
         simulation.run_for(2 * SECOND)?;
@@ -143,7 +141,9 @@ fn create_sites(
     }
     simulation.run_for(SECOND)?;
     // Latencies vary fourfold, which would make an honest relay late.
-    simulation.config.network_latency = 15 * MILLISECOND;
+    simulation.config.network_latency = 10 * MILLISECOND;
+    // `Forward` then arrives before the relay's receipt leaves.
+    simulation.config.fsync_latency = 10 * MILLISECOND;
     Ok((writers[0], relay))
 }
 

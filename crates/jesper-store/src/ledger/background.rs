@@ -92,6 +92,11 @@ impl Ledger {
         self.log.is_append_in_flight()
     }
 
+    /// Frees the spare capacity that earlier batches needed.
+    pub fn shrink_write_buffers(&mut self) {
+        self.log.shrink_write_buffers();
+    }
+
     /// Returns the next step of a checkpoint or a compaction, unless the previous one is still in flight.
     /// It may run concurrently with a batch from `take_write_batch`.
     pub fn take_background_batch(&mut self) -> Option<WriteBatch> {

@@ -102,6 +102,13 @@ impl SegmentLog {
         Ok(())
     }
 
+    pub fn shrink_write_buffers(&mut self) {
+        self.buffer.shrink_to_fit();
+        if self.writing.is_empty() {
+            self.writing = Arc::default();
+        }
+    }
+
     /// Returns the operation that was last submitted, once.
     pub(crate) fn take_operation_batch(&mut self) -> Option<WriteBatch> {
         let operation = self.queued_operation.take()?;
