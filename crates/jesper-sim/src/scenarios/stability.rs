@@ -27,7 +27,7 @@ pub fn keep_writers_without_lasting_imbalance(
             for index in writers {
                 simulation.set_cpu_percent(index, if index == writers[position] { 100 } else { 50 });
             }
-            simulation.run_fault_phase()?;
+            run_load_phase(simulation)?;
         }
         ensure!(count.get() == 0, Robustness, "a node delegated at one call per {call_interval_ms} ms");
     }
@@ -107,11 +107,17 @@ pub fn limit_probes_of_former_learner(
 /// Counts the probes of node `index` under load, in the last four seconds of a learner's lease.
 fn require_few_probes(simulation: &mut Simulation, index: usize, max_count: usize) -> CheckResult {
     simulation.config.fault_phase_duration = 2 * SECOND;
-    (0..3).try_for_each(|_| simulation.run_fault_phase())?;
+    (0..3).try_for_each(|_| run_load_phase(simulation))?;
     let count = simulation.count_shard_messages(move |[source, _], message| {
         source == index && matches!(message, ShardMessage::Probe(_))
     });
-    (0..2).try_for_each(|_| simulation.run_fault_phase())?;
+    (0..2).try_for_each(|_| run_load_phase(simulation))?;
     ensure!(count.get() <= max_count, Robustness, "Node({index}) sent {} probes", count.get());
     simulation.finish_run()
+}
+
+/// Runs the workload without the random healing that would remove a counter.
+fn run_load_phase(simulation: &mut Simulation) -> CheckResult {
+    simulation.config.mean_fault_interval = u64::MAX / 4;
+    simulation.run_fault_phase()
 }
