@@ -85,14 +85,23 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
     }
     let headers = futures::stream::iter(ranges)
         .flat_map(|range| client.list_headers(client.lab(), range, u64::MAX, arguments.purge))
-        .try_filter(|header| future::ready(header.is_live || header.retained_bytes > 0));
+        .try_filter(|header| future::ready(header.is_live || header.retained_bytes > 0))
+        .map_err(anyhow::Error::from);
+    let Arguments { dry_run, purge, .. } = *arguments;
+    // Each removal is a task, because listing and printing already occupy this thread.
     let removals = headers.map_ok(|header| async move {
-        let saved = match (arguments.dry_run, arguments.purge) {
-            (true, _) => None,
-            (false, true) => Some(Box::pin(client.purge(&header.key)).await?),
-            (false, false) => Some(Box::pin(client.delete(&header.key)).await?),
-        };
-        Ok((header.key, saved))
+        if dry_run {
+            return Ok((header.key, None));
+        }
+        let (client, key) = (client.clone(), header.key);
+        let task = tokio::spawn(async move {
+            let saved = match purge {
+                true => Box::pin(client.purge(&key)).await?,
+                false => Box::pin(client.delete(&key)).await?,
+            };
+            anyhow::Ok((key, Some(saved)))
+        });
+        task.await?
     });
     let concurrency = if arguments.purge { MAX_PURGES_IN_FLIGHT } else { MAX_DELETES_IN_FLIGHT };
     let mut removals = std::pin::pin!(removals.try_buffered(concurrency));
