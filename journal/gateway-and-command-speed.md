@@ -44,3 +44,7 @@ One run each, with 20,000 files of 4 KiB.
 | `rm -r --purge` | 256 keys in flight | 2,048, with one limit for all their chunk purges | 3.7 s | 2.0 s |
 
 A download of small files is now bound by one `open` and one `rename` per file under the directory's lock.
+
+On a quiet machine the slowest command was then `rm -r`, with 17 s for a million keys. Listing, deleting and printing shared the main
+thread, which was 86% busy. Each delete is now a task on the worker threads. Three alternating runs with 100,000 keys on a shared machine
+took 2.26, 2.71 and 1.97 s before, and 1.23, 1.05 and 1.00 s after, with about 20% more CPU time.

@@ -38,3 +38,24 @@ The codes cost CPU time. In µs at 1 million leaves, run alternately in one proc
 | With the new encoding | 4.3 (4.1) | 5.0 (4.7) | 23.1 (17.2) | 34.4 (24.9) |
 
 On a cached tree of 2,000 leaves, proving 100 keys is slower than at first: 13.3 against 12.2 µs.
+
+## No encoding fits the second tree into 1,200 bytes
+
+468 keys lie 30 levels down, and 8 lie 31 levels down. `cargo run --release --bin proof_entropy` estimates the information in
+the deepest path, for a coder that knows the true distributions:
+
+| Hashes and digest | Leaf counts | Live counts | Byte counts | Sequences | Sum |
+|---|---|---|---|---|---|
+| 1,024 | 27 | 18 | 64 | 68 | 1,201 bytes |
+
+The top summary adds 14 bytes and the split bits a few more, so only committing to less can meet the target. None of these options was built:
+
+| Option | Largest proof, estimated | Cost |
+|---|---|---|
+| Rice codes with better parameters, and fewer flags | 1,235 | Still a miss, and longer proofs for skewed data |
+| That, and no leaf counts in the hashes | 1,199 to 1,206 | No margin, and worse predictions among tombstones |
+| No byte counts in inner hashes | 1,191 | A liar could forge the totals of a split proof's halves |
+| No summaries in subtrees of up to 16 leaves, with better codes | 1,190 | "Changed since" would open about 11 leaves per change |
+| Node hashes of 30 bytes, with better parameters | 1,187 | 120 bits of collision resistance instead of 128 |
+
+We kept the format and the miss. By default a shard splits at 1 million records, so its tree is about five levels shallower than this one.

@@ -1,5 +1,7 @@
 # Faster tree updates
 
+[tree-breadth-first.md](tree-breadth-first.md) later replaced this algorithm and met the target.
+
 ## Problem
 
 On a quiet machine the tree of [tree.md](tree.md) reached 1.5 and 1.4 times QMDB's rate in batches of 100 and 10,000, against a

@@ -9,7 +9,7 @@ A replica must also prove against a certified head while later commits are pendi
 All figures come from a 32-core AMD EPYC VM that other builds shared (load average 12 to 125), with 30 million random 32-byte
 keys. Identical runs differed by up to 2x, so compare only figures within one table. Commands run in `experiments/tree-designs`.
 
-Later entries replace the update algorithm ([tree-updates.md](tree-updates.md)) and the proof encoding
+Later entries replace the update algorithm ([tree-breadth-first.md](tree-breadth-first.md)) and the proof encoding
 ([proof-size.md](proof-size.md)), and with them the figures and missed targets below.
 
 ## Shape: Patricia trie against Merkle B+tree

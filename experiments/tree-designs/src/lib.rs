@@ -13,6 +13,8 @@ use serde_json::json;
 
 pub const BATCH_SIZES: [usize; 3] = [1, 100, 10_000];
 pub const LEAF_BYTE_COUNT: u64 = 2048;
+/// Applies only to the tree with random sizes.
+pub const TOMBSTONE_SHARE: f64 = 0.1;
 
 pub type Key = [u8; 32];
 

@@ -4,10 +4,9 @@
 
 use clap::Parser;
 use jesper_tree::{Forest, Leaf, Query};
-use tree_designs::{JesperTree, Key, LEAF_BYTE_COUNT, Options, list_sorted_keys};
+use tree_designs::{JesperTree, Key, LEAF_BYTE_COUNT, Options, TOMBSTONE_SHARE, list_sorted_keys};
 
 const TARGET_BYTES: usize = 1200;
-const TOMBSTONE_SHARE: f64 = 0.1;
 
 fn main() {
     let options = Options::parse();
