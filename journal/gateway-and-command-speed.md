@@ -48,3 +48,6 @@ A download of small files is now bound by one `open` and one `rename` per file u
 On a quiet machine the slowest command was then `rm -r`, with 17 s for a million keys. Listing, deleting and printing shared the main
 thread, which was 86% busy. Each delete is now a task on the worker threads. Three alternating runs with 100,000 keys on a shared machine
 took 2.26, 2.71 and 1.97 s before, and 1.23, 1.05 and 1.00 s after, with about 20% more CPU time.
+
+In those quiet runs the test job stayed queued, also with `baseline`, while the same suite passed on the shared machine. We suspect, without
+having checked it, that the quiet machine lacked bubblewrap. `scripts/measure` now installs it.

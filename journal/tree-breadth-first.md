@@ -22,7 +22,7 @@ An update in a batch of 100 hashes 22 nodes at 17 ns, and misses on about 25 lin
 ## Design
 
 - One breadth-first list holds the new nodes. Descent, planning, relocation and hashing are separate short loops over independent nodes.
-- Runs of that list fill the SIMD lanes directly, from the back. Narrow levels and prefixes above 21 bytes still use the scheduler.
+- Runs of that list fill the SIMD lanes directly, from the back. Narrow levels and preimages of mixed lengths still use the scheduler.
 - New inner nodes come from one page per size class, so a tree that is built in key order has about 8 pages per path.
 - An update of at least 16 keys postpones its siblings' reference counts. If the old version is released before anything else
   uses either version, and no other version has a replaced node, the counts are never touched.
@@ -54,6 +54,10 @@ commits, or a shard whose snapshot shares a replaced node. Size classes do not h
 
 Small commits on cold shards were at first up to 7% slower. They recovered when a commit of one or two keys hashed its leaves and
 its path in one schedule. Postponing their references too gained nothing measurable.
+
+The lanes first took only prefixes of up to 21 bytes. With a common prefix of 29 bytes, commits of 10 were then 3 to 8% slower than before.
+Lanes for longer preimages left 1 to 3%, and up to 5% for commits of 3. That change followed the quiet runs below, and did not slow the
+large batches: 1.67 / 1.54 → 1.60 / 1.55 µs.
 
 ## Result
 

@@ -69,9 +69,9 @@ impl Merger<'_, '_> {
         self.create_node(task);
         if is_group {
             let mut index = first_index;
-            while let Some(fork_index) = extend_paths(self.nodes, self.changes, self.dirty, index) {
-                self.run_child_tasks(fork_index, Self::create_node);
-                index = fork_index + 1;
+            while let Some(next_index) = extend_paths(self.nodes, self.changes, self.dirty, index) {
+                self.run_child_tasks(next_index, Self::create_node);
+                index = next_index + 1;
             }
             self.finish_nodes(first_index);
         }

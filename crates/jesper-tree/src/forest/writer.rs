@@ -1,20 +1,22 @@
 //! The summaries and hashes of dirty nodes, which are computed and stored from the last node back.
 //!
-//! Consecutive nodes that are independent and have short prefixes go straight into SIMD lanes. The others go through
+//! Consecutive nodes that are independent and have preimages of one length go straight into SIMD lanes. The others go through
 //! a [`NodeHasher`], which costs more per node but handles dependencies and preimages of any length.
 
 use std::hint::select_unpredictable;
 
 use super::dirty::{Change, DirtyNode};
 use super::nodes::{Inner, NodeId, Nodes};
-use crate::hashing::compression::LANE_COUNT;
+use crate::hashing::compression::{LANE_COUNT, MAX_LANE_BLOCKS};
 use crate::hashing::{
-    Child, ChildHash, Commitment, InnerLanes, MAX_SHORT_PREFIX_BITS, NodeHasher, PendingHash,
+    Child, ChildHash, Commitment, InnerLanes, MIN_BLOCK_COUNT, NodeHasher, PendingHash, count_inner_blocks,
 };
 use crate::{Hash, Summary};
 
 /// Fewer nodes than this do not repay an early end of the [`NodeHasher`]'s batch.
 const MIN_LANE_NODES: usize = 3;
+/// Bounds the [`NodeHasher`]'s buffers, so that they usually stay in the L2 cache.
+const MAX_SCHEDULED_NODES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct NodeWriter {
@@ -49,9 +51,7 @@ impl NodeWriter {
         while end > first_index {
             let start = find_run_start(&dirty[..end], first_index);
             let run = &dirty[start..end];
-            if run.len() >= MIN_LANE_NODES
-                && run.iter().all(|node| node.get_split_bit() <= MAX_SHORT_PREFIX_BITS)
-            {
+            if let Some(block_count) = get_lane_block_count(run) {
                 if end < written_start {
                     self.hash_scheduled(nodes, changes, &dirty[..written_start], end);
                 }
@@ -59,7 +59,14 @@ impl NodeWriter {
                 for node in &dirty[start.saturating_sub(LANE_COUNT).max(first_index)..start] {
                     node.children.iter().for_each(|&child| nodes.prefetch_header(child));
                 }
-                self.hash_run(nodes, changes, run);
+                // The usual length is a constant, which removes its branches from the loop.
+                match block_count {
+                    MIN_BLOCK_COUNT => self.hash_run(nodes, changes, run, MIN_BLOCK_COUNT),
+                    _ => self.hash_run(nodes, changes, run, block_count),
+                }
+                written_start = start;
+            } else if written_start - start >= MAX_SCHEDULED_NODES {
+                self.hash_scheduled(nodes, changes, &dirty[..written_start], start);
                 written_start = start;
             }
             end = start;
@@ -93,15 +100,16 @@ impl NodeWriter {
         self.hasher.clear();
     }
 
-    #[inline(never)]
-    fn hash_run(&mut self, nodes: &mut Nodes, changes: &[Change], run: &[DirtyNode]) {
+    #[inline(always)]
+    fn hash_run(&mut self, nodes: &mut Nodes, changes: &[Change], run: &[DirtyNode], block_count: usize) {
         let mut leaves = self.leaves.as_slice();
         for (lane, node) in run.iter().enumerate().rev() {
             let [left, right] = node.take_children(nodes, &mut leaves);
-            let key_head = &changes[node.get_change_indices().start].key_head;
+            let Change { key, key_head, .. } = &changes[node.get_change_indices().start];
             self.lanes.write_lane(
                 lane,
-                key_head,
+                block_count,
+                (key, key_head),
                 node.get_split_bit(),
                 [&left.commitment, &right.commitment],
             );
@@ -109,7 +117,7 @@ impl NodeWriter {
             nodes.write_inner(node.slot, node.get_split_bit(), node.children, summary, height);
         }
         self.leaves.truncate(leaves.len());
-        for (node, hash) in run.iter().zip(&self.lanes.hash_lanes(run.len())) {
+        for (node, hash) in run.iter().zip(&self.lanes.hash_lanes(run.len(), block_count)) {
             nodes.set_hash(node.slot, hash);
         }
     }
@@ -182,4 +190,12 @@ fn find_run_start(dirty: &[DirtyNode], first_index: usize) -> usize {
         min_start = min_start.max(dirty[start].link.get_parent_index() + 1);
     }
     start
+}
+
+/// Returns the length of the preimages of `run`, if it can go straight into the lanes.
+#[inline(always)]
+fn get_lane_block_count(run: &[DirtyNode]) -> Option<usize> {
+    let split_bits = run.iter().map(DirtyNode::get_split_bit);
+    let [shortest, longest] = [split_bits.clone().min()?, split_bits.max()?].map(count_inner_blocks);
+    (run.len() >= MIN_LANE_NODES && shortest == longest && longest <= MAX_LANE_BLOCKS).then_some(longest)
 }

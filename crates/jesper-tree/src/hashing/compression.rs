@@ -9,7 +9,7 @@ use crate::Hash;
 
 pub(crate) const LANE_COUNT: usize = 16;
 /// The length of the longest input of [`compress_lanes`].
-pub(super) const MAX_LANE_BLOCKS: usize = 5;
+pub(crate) const MAX_LANE_BLOCKS: usize = 5;
 
 // Flags of the compression function, from the BLAKE3 specification.
 const CHUNK_START: u8 = 1;

@@ -1,14 +1,14 @@
-//! The hashing of independent inner nodes whose preimages have the minimum length, without any scheduling.
+//! The hashing of independent inner nodes whose preimages have one length, without any scheduling.
 
 use blake3::BLOCK_LEN;
 
-use super::compression::{Block, LANE_COUNT, compress_lanes};
-use super::{Child, Commitment, HASH_KEY, INNER_HEADER_BYTES, MIN_BLOCK_COUNT, write_inner_fields};
+use super::compression::{Block, LANE_COUNT, MAX_LANE_BLOCKS, compress_lanes};
+use super::{Child, Commitment, HASH_KEY, INNER_HEADER_BYTES, write_inner_fields, write_inner_preimage};
 use crate::Hash;
 use crate::key_bits::{BitIndex, SYMBOL_BITS, count_prefix_bytes, get_last_byte_mask};
 
 /// The highest split bit whose prefix fits in the first block.
-pub(crate) const MAX_SHORT_PREFIX_BITS: BitIndex = MAX_SHORT_PREFIX_BYTES as BitIndex * SYMBOL_BITS;
+const MAX_SHORT_PREFIX_BITS: BitIndex = MAX_SHORT_PREFIX_BYTES as BitIndex * SYMBOL_BITS;
 const MAX_SHORT_PREFIX_BYTES: usize = BLOCK_LEN - INNER_HEADER_BYTES;
 const HEAD_BYTES: usize = MAX_SHORT_PREFIX_BYTES.next_multiple_of(size_of::<u64>());
 const PREFIX_OFFSET: usize = HEAD_BYTES - MAX_SHORT_PREFIX_BYTES;
@@ -31,7 +31,7 @@ static PREFIX_MASKS: [[u8; HEAD_BYTES]; MAX_SHORT_PREFIX_BITS as usize + 1] = {
 pub(crate) struct KeyHead([u8; HEAD_BYTES]);
 
 #[repr(align(64))]
-pub(crate) struct InnerLanes([[Block; MIN_BLOCK_COUNT]; LANE_COUNT]);
+pub(crate) struct InnerLanes([Block; MAX_LANE_BLOCKS * LANE_COUNT]);
 
 impl KeyHead {
     #[inline]
@@ -46,16 +46,22 @@ impl KeyHead {
 }
 
 impl InnerLanes {
-    /// `split_bit` must be at most [`MAX_SHORT_PREFIX_BITS`].
+    /// `block_count` is the length of the preimage of every lane.
     #[inline(always)]
     pub fn write_lane(
         &mut self,
         lane: usize,
-        key_head: &KeyHead,
+        block_count: usize,
+        (key, key_head): (&[u8], &KeyHead),
         split_bit: BitIndex,
         [left, right]: [&Commitment; 2],
     ) {
-        let [first_block, last_block] = &mut self.0[lane];
+        let blocks = &mut self.0[lane * block_count..][..block_count];
+        let children = [Child::from(left), Child::from(right)];
+        let [first_block, last_block] = blocks else {
+            blocks[..block_count - 1].fill([0; BLOCK_LEN]);
+            return write_inner_preimage(blocks, key, split_bit, children, 0);
+        };
         let mask = &PREFIX_MASKS[split_bit as usize];
         let words = key_head.0.as_chunks().0.iter().zip(mask.as_chunks().0);
         for (output, (&word, &mask)) in
@@ -63,19 +69,19 @@ impl InnerLanes {
         {
             *output = (u64::from_ne_bytes(word) & u64::from_ne_bytes(mask)).to_ne_bytes();
         }
-        write_inner_fields(first_block, last_block, split_bit, [Child::from(left), Child::from(right)], 0);
+        write_inner_fields(first_block, last_block, split_bit, children, 0);
     }
 
     /// Returns the hashes of the first `lane_count` lanes, followed by padding.
     #[inline(always)]
-    pub fn hash_lanes(&self, lane_count: usize) -> [Hash; LANE_COUNT] {
-        let offsets = (0..lane_count).map(|lane| lane * MIN_BLOCK_COUNT);
-        compress_lanes(HASH_KEY, self.0.as_flattened(), offsets, MIN_BLOCK_COUNT, true)
+    pub fn hash_lanes(&self, lane_count: usize, block_count: usize) -> [Hash; LANE_COUNT] {
+        let offsets = (0..lane_count).map(|lane| lane * block_count);
+        compress_lanes(HASH_KEY, &self.0, offsets, block_count, true)
     }
 }
 
 impl Default for InnerLanes {
     fn default() -> Self {
-        Self([[[0; BLOCK_LEN]; MIN_BLOCK_COUNT]; LANE_COUNT])
+        Self([[0; BLOCK_LEN]; _])
     }
 }

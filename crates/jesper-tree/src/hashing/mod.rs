@@ -11,7 +11,7 @@ mod schedule;
 use blake3::BLOCK_LEN;
 
 use self::compression::{Block, hash_blocks};
-pub(crate) use self::lanes::{InnerLanes, KeyHead, MAX_SHORT_PREFIX_BITS};
+pub(crate) use self::lanes::{InnerLanes, KeyHead};
 pub(crate) use self::schedule::{NodeHasher, PendingHash};
 use crate::key_bits::{BitIndex, count_prefix_bytes, get_bit, get_last_byte_mask};
 use crate::leaf::{PackedSummary, SUMMARY_BYTES, encode_u48};
@@ -21,7 +21,7 @@ const HASH_KEY: &[u8; 32] = b"jesper merkle tree node format 1";
 const LEAF_TAG: u8 = 0;
 const INNER_TAG: u8 = 1;
 const ROOT_TAG: u8 = 2;
-const MIN_BLOCK_COUNT: usize = 2;
+pub(crate) const MIN_BLOCK_COUNT: usize = 2;
 const LEAF_HEADER_BYTES: usize = 48;
 const INNER_HEADER_BYTES: usize = 3 + 2 * SUMMARY_BYTES;
 
@@ -103,17 +103,10 @@ impl NodeHasher {
         [first, second]: [Child; 2],
         first_side: usize,
     ) -> PendingHash {
-        let prefix_length = count_prefix_bytes(split_bit);
-        let block_count = (INNER_HEADER_BYTES + prefix_length).div_ceil(BLOCK_LEN) + 1;
+        let block_count = count_inner_blocks(split_bit);
         let (pending_hash, blocks) =
             self.add_preimage(block_count, [first.hash.get_pending(), second.hash.get_pending()], first_side);
-        let (last_block, leading_blocks) = blocks.split_last_mut().expect("block_count is at least 2");
-        let (header, prefix) = leading_blocks.as_flattened_mut().split_at_mut(INNER_HEADER_BYTES);
-        write_inner_fields(header, last_block, split_bit, [first, second], first_side);
-        if let Some((last, whole_bytes)) = key[..prefix_length].split_last() {
-            prefix[..whole_bytes.len()].copy_from_slice(whole_bytes);
-            prefix[whole_bytes.len()] = last & get_last_byte_mask(split_bit);
-        }
+        write_inner_preimage(blocks, key, split_bit, [first, second], first_side);
         pending_hash
     }
 }
@@ -142,6 +135,29 @@ impl ChildHash<'_> {
             Self::Known(_) => None,
             Self::Pending(pending_hash) => Some(pending_hash),
         }
+    }
+}
+
+#[inline(always)]
+pub(crate) fn count_inner_blocks(split_bit: BitIndex) -> usize {
+    (INNER_HEADER_BYTES + count_prefix_bytes(split_bit)).div_ceil(BLOCK_LEN) + 1
+}
+
+/// Writes an inner node's preimage, without its pending hashes, to the zeroed `blocks`.
+#[inline(always)]
+fn write_inner_preimage(
+    blocks: &mut [Block],
+    key: &[u8],
+    split_bit: BitIndex,
+    children: [Child; 2],
+    first_side: usize,
+) {
+    let (last_block, leading_blocks) = blocks.split_last_mut().expect("a preimage has at least 2 blocks");
+    let (header, prefix) = leading_blocks.as_flattened_mut().split_at_mut(INNER_HEADER_BYTES);
+    write_inner_fields(header, last_block, split_bit, children, first_side);
+    if let Some((last, whole_bytes)) = key[..count_prefix_bytes(split_bit)].split_last() {
+        prefix[..whole_bytes.len()].copy_from_slice(whole_bytes);
+        prefix[whole_bytes.len()] = last & get_last_byte_mask(split_bit);
     }
 }
 

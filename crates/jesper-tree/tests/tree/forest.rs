@@ -155,14 +155,17 @@ fn deferred_releases_keep_retained_versions_and_bound_memory() {
 
 #[test]
 fn batch_that_is_hashed_in_several_steps_matches_the_reference() {
-    let create_key = |index: u64| create_leaf(index).digest;
-    let old_model = create_model((0..4000).map(create_key));
-    let updates = create_model((2000..6000).map(create_key));
-    let (mut forest, old_root) = build_forest(&old_model);
-    let root = forest.update(old_root, &Entries::from_iter(updates.clone())).unwrap();
-    let model: Model = old_model.clone().into_iter().chain(updates).collect();
-    assert_eq!(forest.get_root_hash(root), Node::from_model(&model).compute_root_hash());
-    assert_full_range_matches(&forest, old_root, &old_model);
+    // The preimages have two blocks, two or three, three, and too many for the lanes. Sparse updates create many nodes per key.
+    for (prefix_length, step) in [(0, 1), (20, 32), (30, 32), (250, 32)] {
+        let create_key = |index: u64| [&vec![0; prefix_length][..], &create_leaf(index).digest].concat();
+        let old_model = create_model((0..4000).map(create_key));
+        let updates = create_model((2000..6000).step_by(step).map(create_key));
+        let (mut forest, old_root) = build_forest(&old_model);
+        let root = forest.update(old_root, &Entries::from_iter(updates.clone())).unwrap();
+        let model: Model = old_model.clone().into_iter().chain(updates).collect();
+        assert_eq!(forest.get_root_hash(root), Node::from_model(&model).compute_root_hash());
+        assert_full_range_matches(&forest, old_root, &old_model);
+    }
 }
 
 #[test]

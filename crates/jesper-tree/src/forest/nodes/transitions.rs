@@ -33,6 +33,7 @@ pub(super) struct Transition {
 }
 
 impl Nodes {
+    /// Starts the transition of an update of `change_count` keys in the version `old_top`.
     pub fn begin_update(&mut self, old_top: Option<NodeId>, change_count: usize) {
         old_top.into_iter().for_each(|id| self.add_postponed_references(id));
         self.transitions.can_postpone = change_count >= MIN_POSTPONED_CHANGES
