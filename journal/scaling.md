@@ -107,14 +107,80 @@ Considered and not built:
 | One round trip for a page with a write in flight | Without clocks, the reader cannot know that the write was not saved before the read began. |
 | Sending commits late to two replicas, or through a relay | An estimated 15 to 25% of the busiest machines' packets, for a second replication path and more stale pages. |
 
+## Fourth round
+
+Two diagnostic runs used 30 servers and 30 labs, with the busiest lab on one machine. A temporary switch changed one rule every 7 or
+8 s, so these comparisons share their processors. The pools were on the machines' own disks; the earlier rounds did not record whether
+theirs were on a loop device, whose syncs cost three times as much.
+
+### Latency
+
+A commit took 84 to 86 ms at the median, so nearly all of the busiest owner's other 50 to 70 ms was its own pacing. On a machine at 66%,
+89% of the commits still had one update: the waits saved almost nothing. CPU utilization overstates the load, because the cost of
+a packet falls as wake-ups are shared. Twice the rate raises a median machine from 50% to 73%.
+
+| Rule, at 60 updates/s a machine | Put p50 / p99 | Busiest owner | Its machine: CPU, packets/s, commits/s |
+|---|---|---|---|
+| No relay (two phases) | 105 / 239, 103 / 249 | 155 / 247, 151 / 290 | 90%, 4,350, 166 |
+| Relay (two phases) | 110 / 235, 100 / 235 | 145 / 237, 139 / 251 | 90%, 4,190, 178 |
+| Relay; pacing's reference at 83% CPU instead of 75% | 99 / 212 | 129 / 247 | 84%, 4,120, 198 |
+| Relay; longest interval 55 ms instead of 90 | 103 / 206 | 130 / 217 | 89%, 4,250, 209 |
+
+All three were kept; the 90 ms remain from 95% CPU on, where the shorter limit was not tried. In the first run, moving the reference from
+65% to 77% had cut the second owner's p99 from 174 to 129 ms. Wall-clock commit times, no sleep between rounds, and a forced 15 ms sleep had no clear effect.
+
+**The relay gained far less than estimated**: 4% of the packets instead of 40%, and nothing at twice the peak. The nearby replicas belong to
+the next busiest labs and often refuse, pacing spends a saving on more commits, and requests for certificates still go to the writer. Review found
+that its first version let a slow relay triple every put's latency, and let forged receipts displace real ones.
+
+| Slow path | Wide-area round trips | Change |
+|---|---|---|
+| A session's first put in a new term | 1, plus 1 to link its watermark at a replica, plus 3 if that connection is new. The traces showed 410 to 500 ms, for many seconds after each failover. | The writer supplies the log path. Put p99 with a quorum, late in an outage: from 491 to 278 ms, but the first run had 0.9% forked puts, which count as timeouts, and the second 0.1%. |
+| A handover or resumption | About 2 more for the writes in its queue | Delegation needs a lasting difference, and moves at most half of it |
+| A saturated writer misses a random probe | A failover of all its shards, and another back | Such a probe times out after 5 s, unless a write waits for it |
+| A page with a write in flight | 2, or 3 if the replica must first ask a distant writer for the certificate | None |
+
+The 3.6% of refused puts on 300 machines were no defect of failover: 3.2 points were on shards without a quorum. Puts are far from uniform
+over shards, so the reports now count the shards too.
+
+### Disk
+
+A writer logs its values, which are a sixth of all logs, and more on a small lab's nodes. Compaction removed them only after the load, by
+copying the other five sixths. Holes return the space at each checkpoint without a copy. Not logging the values was rejected: a saved write
+can have only the writer and a liar as its reachable holders. Balancing now counts bytes, because one hot shard outgrows dozens of others.
+
+### Idle memory
+
+| Median resident MB, 150 nodes and 1,250 shards | Ordinary | Directory | Tally |
+|---|---|---|---|
+| Before, without LTO | 29.6 | 41.7 | 45.7 |
+| Successions and sizes in temporary files; LTO, which saves 2 MB of code | 25.8 | 30.6 | 32.7 |
+| Metadata values without their spare 1 KiB; caches and buffers freed when idle | 25.2 | 28.2 | 30.5 |
+
+On the second row, jemalloc's background thread gained nothing, and disabling its thread caches 1 MB. Unmapping code pages would lower the
+figure by about 10 MB and free no memory, so it was not done.
+
+### The full plan on 60 machines
+
+| | 300 machines before, weaker plan | 60 before, 30 and 12 s | 60 after, 180 s each |
+|---|---|---|---|
+| Peak: put p50 / p99; busiest owner's p99; range p99 | 102 / 315; 454; 260 | 100 / 294; 372; 245 | 94 / 247; 335; 239 |
+| Twice that: put p50 / p99 | 163 / 860 | 167 / 1,540 | 137 / 512 |
+| Terms of the busiest lab in 180 s at the peak | 117 | | 4 |
+| Puts refused in the random outage | 3.6% | | 1.5% |
+| Bulk load: MB/s per server; fullest disk | 1.9; 1.61 | | 1.7, with one client unfinished; 1.46 |
+
+Not all of the gain is the code's: the earlier 60-machine run had 58 servers and one-core clients. Balancing by bytes costs moves: the
+pool sealed 85 shards at the peak and 244 at twice that.
+
 ### Open
 
-- The busiest lab's eight machines were all 89 to 91% busy, and still started 117 terms in 180 s. Delegation compares CPU use over
-  about two seconds, so it follows noise. Those handovers may cause that lab's bursts; a longer window is the next thing to try.
-- Under a bulk load, a saturated writer misses pings, loses its shards and takes them back at once: 50 to 60 terms a minute on
-  one machine.
-- Balancing counts replicas, not bytes or written shards. On 60 machines the fullest disk fell from 1.56 to 1.47 times the mean
-  in the 20 s after a load of 8.7 GB.
+- The bulk load collapses on saturated machines, which probably is why one client never finished. Admission control refuses a request after 400 ms in
+  its queue, although its 200 KB have arrived: one node did that or dropped a commit 19,445 times. After 4 s a client also sends the value to another node,
+  which redirects it: one refused 9,576 requests. Clients limit their writes per shard, not per node, so neither lowers the load. A window of
+  bytes per writer is the next thing to try. Those machines also still lost and retook shards, up to 83 times in 180 s.
+- The busiest lab's machines remain about 90% busy at the peak.
+- No restarted machine stayed saturated in these runs, and the earlier one remains unexplained.
 
 ## Mistakes in the runs
 
@@ -126,3 +192,4 @@ Considered and not built:
 - Two 60-machine runs missed their fixed start time by one and three minutes. Deriving it from the machines' clocks fixed that.
 - The last 300-machine plan sampled the disks while the bulk load was still retrying, and read no counts during the outages.
 - Its generator did not confirm resumptions with a read, as the command line does, and read back as too many labs.
+- One diagnostic run started without its binaries, and another lost the busiest machine's counters to an oversized log.

@@ -28,6 +28,9 @@ def main() -> None:
         start, end = (LEFT + scale * (times[f"{name}-{step}"] - times[PHASES[0]]) for step in ["kill", "restart"])
         print(f'<path d="M{start:.0f} 5H{end:.0f}V{REFUSAL_BOTTOM}H{start:.0f}" fill="#eee"/>')
         print_label((start + end) / 2, 18, label, "middle")
+        kill_second = round(times[f"{name}-kill"] - times[PHASES[0]])
+        p99 = compute_saved_percentile(puts[kill_second + 10 : kill_second + 20], 0.99)
+        print(f"{label}: p99 {p99 // 1000} ms from 10 to 20 s after the kill", file=sys.stderr)
     for milliseconds in [100, 250, 1000, 10_000]:
         print_grid_line(compute_latency_y(milliseconds * 1000), f"{milliseconds} ms")
     for percent in [0, 5, 10]:
@@ -35,7 +38,7 @@ def main() -> None:
     for second in range(0, len(puts), 20):
         print_label(LEFT + scale * second, REFUSAL_BOTTOM + 15, str(second), "middle")
     print_label(LEFT + WIDTH / 2, REFUSAL_BOTTOM + 32, "scheduled start (s)", "middle")
-    p50s, p99s = ([compute_saved_percentile(put, share) for put in puts] for share in [0.5, 0.99])
+    p50s, p99s = ([compute_saved_percentile([put], share) for put in puts] for share in [0.5, 0.99])
     percents = [100 - 100 * put["counts"].get("ok", 0) / sum(put["counts"].values()) for put in puts]
     print_series("p50 of saved puts", "#1f77b4", [compute_latency_y(latency) for latency in p50s])
     print_series("p99 of saved puts", "#d62728", [compute_latency_y(latency) for latency in p99s])
@@ -44,10 +47,11 @@ def main() -> None:
         print(f"{second} s: p50 {p50 // 1000} ms, p99 {p99 // 1000} ms, {percent:.1f}% refused", file=sys.stderr)
 
 
-def compute_saved_percentile(distribution: Json, share: float) -> int:
+def compute_saved_percentile(distributions: list[Json], share: float) -> int:
     """Refusals count as the timeout, so the saved operations are the lowest in the histogram."""
-    remaining_count = share * distribution["counts"].get("ok", 0)
-    for bound, count in distribution["histogram"].items():
+    remaining_count = share * sum(distribution["counts"].get("ok", 0) for distribution in distributions)
+    buckets = [bucket for distribution in distributions for bucket in distribution["histogram"].items()]
+    for bound, count in sorted(buckets, key=lambda bucket: int(bucket[0])):
         remaining_count -= count
         if remaining_count <= 0:
             return int(bound)
