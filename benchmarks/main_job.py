@@ -21,11 +21,12 @@ def main() -> None:
     parser.add_argument("--shards", type=int, default=2000)
     parser.add_argument("--preload", type=int, default=2_000_000)
     parser.add_argument("--seconds", type=int, default=45)
+    parser.add_argument("--warmup", default="40s")
     options, bench_options = parser.parse_known_args()
     for rate in options.rates:
         command = [options.binary, "--json", "run", options.workload, "--labs=60", "--value-size=1024"]
         command += [f"--shards={options.shards}", f"--preload={options.preload}", f"--rate={rate}"]
-        command += ["--warmup=10s", f"--duration={options.seconds}s", f"--seed={random.getrandbits(16)}"]
+        command += [f"--warmup={options.warmup}", f"--duration={options.seconds}s", f"--seed={random.getrandbits(16)}"]
         report = json.loads(subprocess.check_output(command + bench_options))
         print(f"{rate}/s: {format_report(report)}", flush=True)
 

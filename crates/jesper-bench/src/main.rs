@@ -39,6 +39,10 @@ const MAX_PRINTED_VIOLATIONS: usize = 20;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// The history grows by 60 MB a second, and huge pages save its page faults.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 11] = b"thp:always\0";
+
 /// Generates load for a Jesper pool, checks every answer against the promises, and compares with peers.
 #[derive(Parser)]
 #[command(name = "jesper-bench", version)]
