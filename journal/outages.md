@@ -47,3 +47,25 @@ lab asked two nodes for routes and the membership five times a second per such s
 The writer now reports a missing quorum after 0.5 s instead of 3 s. In four runs, 50% to 61% of the puts without a quorum were
 refused. The others are those of the first 2.5 s, which waited for the restart. The price is that a concurrent
 application sees errors in an outage of 2.5 to 10 s, which it used to wait out. A longer timeout restores that.
+
+## Waiting instead of refusing
+
+That price was too high: a restart of all nodes failed most puts that their timeouts would have covered. An open breaker now
+holds new operations, without a request or a permit, and sends two a second as probes. Giving the probes a fixed number of
+permits was not built: in arrival order, each would get its permit just before its deadline.
+
+`measure_faults.py restart --rate 1000` on four cores of a shared machine, one run each. For the second column, a preloaded
+library added 400 ms to every fsync and twelve busy processes shared those cores, from the restart to the end 20 s later.
+
+| Code | Refused puts and gets, of 30,000 | Refused puts on the saturated pool, of 29,000 |
+|---|---|---|
+| Refuse after a fifth of the timeout | 2,631 and 1,191 | 6,697 |
+| Wait | 0 and 0 | 13,316 |
+| Wait, and the write window learns a base latency | not repeated | 2,751, and none that started over 11 s after the restart |
+
+Waiting alone made the saturated pool worse. Every write took over 500 ms, so a write window that had shrunk to 32 never grew
+again, although larger commits would have cost no more fsyncs. Simply adding the latency at the floor to the window's
+thresholds cured that, but failed the overload test: there that latency is a queue, and the window grew until writes timed out.
+The window now doubles once per round, and only while the latency stays the same. That is slower: the simple rule refused
+nothing. After a write of under 250 ms it waits 32 rounds or for an outage, so an ordinary overload meets no doubling. The machine's
+load was over 100 in the first two saturated runs and 10 in the last, so their counts are not closely comparable.

@@ -37,3 +37,13 @@ fix, or with the fix disabled, unless marked.
 - That only liars purge keys that do not exist. Our client did, to test its permission. That purge now has a condition that never holds.
 - That values pinned by a transfer could simply count against the owner. Another lab can keep a transfer open, and would
   have blocked an honest owner's writes. A review caught it.
+
+## Usage after a restart
+
+Sizes were soft state. The first fix stored only the owners over their quota, so one just below it could still overshoot.
+
+| Option | Verdict |
+|---|---|
+| Refuse writes until the sizes have returned | Not built: no node can tell when they have, and every restart would cost seconds of writes |
+| Store each certified size with its proof | Not built: about 1 KB per shard of the pool in every checkpoint |
+| Store each shard's counter and byte count, and on other nodes the totals | Kept. The proofs still return by gossip, and the counter rejects an older size |

@@ -181,7 +181,8 @@ impl<E: Environment> RecordClient<E> {
         if result.is_ok() || !self.view().is_sealed(&shard.id) {
             return result;
         }
-        for successor in self.list_shards(shard.descriptor.owner, &shard.descriptor.range).await? {
+        let (owner, range) = (&shard.descriptor.owner, &shard.descriptor.range);
+        for successor in self.view().read_directory(|directory| directory.list_shards(owner, range)) {
             Box::pin(self.resume_with_successors(&successor, policy)).await?;
         }
         Ok(())

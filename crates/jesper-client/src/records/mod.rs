@@ -4,6 +4,7 @@
 //! [`Environment`]. The same code runs on tokio with [`NetEnvironment`], and as a deterministic state
 //! machine without I/O with [`ManualEnvironment`].
 
+mod base_latency;
 mod changes;
 mod circuit_breaker;
 mod control;

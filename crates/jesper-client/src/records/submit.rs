@@ -154,6 +154,9 @@ impl<'a, E: Environment> Submission<'a, E> {
                 route.write_window.record_outcome(in_flight_count, now.saturating_sub(started_at), is_saved)
             }
         }
+        if self.outage.is_some() {
+            route.write_window.record_outage();
+        }
         result
     }
 

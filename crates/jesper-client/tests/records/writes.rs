@@ -252,3 +252,24 @@ fn only_the_first_three_redirects_are_followed_without_a_backoff() {
         assert_eq!(backoff > 0, redirect_count > 3);
     }
 }
+
+#[test]
+fn a_resumption_continues_in_the_successors_of_a_sealed_shard() {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    let parent = client.find_known_shard(client.lab(), &create_key("a")).unwrap();
+    pool.split("b");
+    let mut resumed_ids = Vec::new();
+    let result = run_operation(&client, client.resume_shard(&parent), |_, request| match *request {
+        Request::Resume { shard, .. } if shard == parent.id => {
+            Response::Refused(Refusal::Moved(Vec::from_iter(pool.shards[0].succession.clone())))
+        }
+        Request::Resume { shard, .. } => {
+            resumed_ids.push(shard);
+            Response::Done
+        }
+        _ => pool.respond(request),
+    });
+    result.unwrap();
+    assert_eq!(resumed_ids, [1, 2].map(|index| pool.shards[index].descriptor.compute_id()));
+}

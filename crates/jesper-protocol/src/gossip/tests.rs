@@ -376,3 +376,14 @@ fn usage_survives_a_restart_of_all_nodes_and_changes_only_with_newer_sizes() {
         usage = expected;
     }
 }
+
+#[test]
+fn totals_of_a_refilling_directory_node_only_raise_the_usage() {
+    let mut network = Network::new(&[5; 6]);
+    let [directory_node, node] = [0, 4].map(|index| network.pool.labs[0].get_node(index));
+    for (byte_count, is_complete, expected) in [(500, false, 500), (100, false, 500), (100, true, 100)] {
+        let message = GossipMessage::Usage { totals: vec![(node.lab, byte_count)], is_complete };
+        network.deliver_message(directory_node, node, message);
+        assert_eq!(network.nodes[&node].0.get_usage(&node.lab), expected);
+    }
+}

@@ -28,6 +28,8 @@ pub(super) struct Candidate {
     /// The latest answer of each directory node that knows no seal of the shard.
     pub witnesses: BTreeMap<NodeId, Signed<Witness>>,
     pub started_at: Timestamp,
+    /// When the latest promise arrived, or else `started_at`.
+    pub promised_at: Timestamp,
     sent_at: Timestamp,
     fetched_at: Timestamp,
     /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
@@ -46,6 +48,7 @@ impl Candidate {
             prepared_nodes: BTreeSet::new(),
             witnesses: BTreeMap::new(),
             started_at: now,
+            promised_at: now,
             sent_at: now,
             fetched_at: 0,
             fetched_after: None,
@@ -89,6 +92,7 @@ impl LocalShard {
         self.send_prepares(context, named);
         if let Some(candidate) = &mut self.candidate {
             candidate.promises.insert(promise.member, promise);
+            candidate.promised_at = context.now;
         }
     }
 
@@ -166,13 +170,13 @@ impl LocalShard {
         if !context.poll_interval(&mut candidate.sent_at, RESEND_INTERVAL) {
             return;
         }
-        let (term, started_at) = (candidate.term, candidate.started_at);
+        let term = candidate.term;
         let promises = &candidate.promises;
         let silent = candidate
             .prepared_nodes
             .extract_if(.., |node| promises.keys().all(|member| member.node != *node))
             .collect();
-        if !self.catch_up.is_fetching() && self.poll_campaign_end(context, term, started_at) {
+        if !self.catch_up.is_fetching() && self.has_campaign_ended(context) {
             return self.abandon_campaign(context);
         }
         self.send_prepares(context, silent);

@@ -8,9 +8,10 @@ use super::{LocalShard, failover::Candidate};
 use crate::{MILLISECOND, SECOND, context::Context};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
-/// A campaign that times out after its pre-vote doubles this for the next one, because promises wait for slow disks.
+/// A campaign ends this long after its start or its latest promise.
 const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
-const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The same while a reachable node has not promised yet. Its disk may be slow, and a new term would wait for it again.
+const PROMISE_TIMEOUT: u64 = 30 * SECOND;
 /// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
 const MIN_CAMPAIGN_DURATION: u64 = SECOND;
 /// A node whose writes have waited this long for a sign of the writer copies the index, in case that one is down.
@@ -28,8 +29,6 @@ pub(super) struct Leadership {
     delay: (Timestamp, u64),
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
-    /// The campaigns that have timed out since this node was last the writer.
-    timeout_count: u32,
 }
 
 impl LocalShard {
@@ -96,16 +95,24 @@ impl LocalShard {
         }
     }
 
-    /// Returns whether the campaign for `term` is superseded or has timed out.
-    pub(super) fn poll_campaign_end(
-        &mut self,
-        context: &Context,
-        term: Option<Term>,
-        started_at: Timestamp,
-    ) -> bool {
-        if context.has_elapsed(started_at, CAMPAIGN_TIMEOUT << self.leadership.timeout_count) {
-            let count = self.leadership.timeout_count + u32::from(term.is_some());
-            self.leadership.timeout_count = count.min(MAX_TIMEOUT_DOUBLINGS);
+    /// Returns whether the campaign is superseded or has timed out.
+    pub(super) fn has_campaign_ended(&self, context: &Context) -> bool {
+        let Some(candidate @ &Candidate { term, started_at, .. }) = self.candidate.as_ref() else {
+            return false;
+        };
+        let mut nodes = self
+            .list_remaining_replicas(context)
+            .chain([context.me])
+            .map(|member| member.node)
+            .chain(self.get_voting_head(context).map(|head| head.signer.node));
+        let awaits_promise = term.is_some()
+            && nodes.any(|node| {
+                !context.is_down(&node) && candidate.promises.keys().all(|member| member.node != node)
+            });
+        if context.has_elapsed(
+            candidate.promised_at,
+            if awaits_promise { PROMISE_TIMEOUT } else { CAMPAIGN_TIMEOUT },
+        ) {
             return true;
         }
         let mut claims =
@@ -129,7 +136,6 @@ impl LocalShard {
     /// Stops the writer if replicas no longer receipt, because they promised a higher term or are gone.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = &self.writer else { return };
-        self.leadership.timeout_count = 0;
         let is_superseded = |replica: &&Member| {
             self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
         };

@@ -63,7 +63,10 @@ impl LocalShard {
     }
 
     pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        if self.can_vote(context) && self.admits_candidate(context, &candidate) {
+        if self.can_vote(context)
+            && self.admits_candidate(context, &candidate)
+            && !self.is_stopped_term(context, term)
+        {
             self.raise_promise(context, candidate, term);
         }
         if !self.can_vote(context) || self.vote.current != Some((candidate, term)) {

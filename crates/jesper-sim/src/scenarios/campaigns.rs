@@ -15,13 +15,12 @@ use crate::{
     simulation::Simulation,
 };
 
-/// Every fsync takes 3 to 12 s, so a promise can take longer than a first campaign lasts.
+/// Every fsync takes 3 to 12 s, so a campaign must wait that long for its promises.
 pub fn restart_pool_on_slow_disks(simulation: &mut Simulation, _: Roles) -> CheckResult {
     let term = get_certified_term(simulation);
     simulation.config.fsync_latency = 6 * SECOND;
     simulation.inject_fault(Fault::PoolPowerLoss, 0, SECOND)?;
-    // Three campaigns can time out, in 35 s. The promises and the term start then take up to two fsyncs each.
-    wait_for_later_term(simulation, term, 90 * SECOND, &[])
+    wait_for_later_term(simulation, term, 60 * SECOND, &[])
 }
 
 /// Every campaign and commit looks stalled, while one replica claims a higher promise and casts no vote.

@@ -4,7 +4,7 @@ use jesper_client::Error;
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Refusal, Request, Response, ResumePolicy};
 
-use super::{Roles, forks::select_target};
+use super::{Roles, forks::select_target, obstruction::has_writer};
 use crate::{
     checkers::{CheckResult, ensure},
     scheduler::SECOND,
@@ -23,6 +23,7 @@ pub fn restart_writer_without_evidence(
     simulation.drop_messages_to(&writers, |message| matches!(message, PeerMessage::Gossip(_)));
     simulation.start_node(writers[0])?;
     ensure!(simulation.try_put()?.get_error().is_some(), ForkEvidence, "stopped replicas saved a write");
+    ensure!(!has_writer(simulation), ForkEvidence, "stopped replicas promised a term of the forked era");
     require_stop_until_resumption(simulation)
 }
 
