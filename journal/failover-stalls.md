@@ -32,7 +32,8 @@ Seeds of each scenario that failed before its fix:
 | `delegate_to_node_without_source` | After a failed fetch, the pre-vote ended without the index | 8 of 8 |
 
 For slow disks we first doubled each campaign's timeout. That still discarded promises on their way, and 2 of 200 seeds took over
-60 s. A campaign now waits while a reachable member owes it a promise.
+60 s. A campaign now waits while a reachable member owes it a promise. A review found that a silent liar could then hold a
+superseded campaign for 30 s (`withhold_promise_beside_higher_one`), so a fourth promise gets four times as long as the third.
 
 Both stale reads need a liar besides the restored disk. A client also retried a compare-and-set on a deposed writer until its
 timeout, because that writer kept answering with a conflict from its old index.

@@ -14,6 +14,7 @@ const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
 const PROMISE_TIMEOUT: u64 = 30 * SECOND;
 /// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
 const MIN_CAMPAIGN_DURATION: u64 = SECOND;
+const OVERDUE_PROMISE_FACTOR: u64 = 4;
 /// A node whose writes have waited this long for a sign of the writer copies the index, in case that one is down.
 const PREFETCH_DELAY: u64 = 100 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
@@ -115,12 +116,22 @@ impl LocalShard {
         ) {
             return true;
         }
+        // The other promises show how slow disks are. A much later fourth one may never come.
+        let promise_count = self
+            .descriptor()
+            .replicas
+            .iter()
+            .filter(|replica| candidate.promises.contains_key(replica))
+            .count();
+        let is_overdue = promise_count + 1 == QUORUM_SIZE
+            && context
+                .has_elapsed(started_at, OVERDUE_PROMISE_FACTOR * candidate.promised_at.abs_diff(started_at));
         let mut claims =
             self.list_promised_terms().filter(|(_, promised)| term.is_some_and(|term| *promised > term));
         claims.next().is_some_and(|(claimant, _)| {
             claims.next().is_some()
                 || context.has_elapsed(started_at, MIN_CAMPAIGN_DURATION)
-                    && self.count_other_voters(context, claimant) < QUORUM_SIZE
+                    && (is_overdue || self.count_other_voters(context, claimant) < QUORUM_SIZE)
         })
     }
 

@@ -10,7 +10,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     faults::Fault,
     liar::is_fetch_reply,
-    network::Endpoint,
+    network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -34,6 +34,23 @@ pub fn claim_promise_on_slow_disks(
         Some(Box::new(move |packet| packet.destination == Endpoint::Node(replicas[0])));
     simulation.restart_immediately(writers[0])?;
     wait_for_later_term(simulation, term, 15 * SECOND, &replicas[..1])
+}
+
+/// One honest replica has promised a term above the next campaign's, and a liar answers everything but a `Prepare`.
+pub fn withhold_promise_beside_higher_one(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let (shard, term) = (simulation.list_targets()[0].shard, get_certified_term(simulation));
+    let prepare =
+        ShardMessage::Prepare { term: Term { number: term.number + 1500, nonce: 0 }, incarnation: 0 };
+    simulation.send_peer_message(writers[0], replicas[0], PeerMessage::Shard(shard, prepare));
+    simulation.crash_node(writers[0], false);
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        packet.destination == Endpoint::Node(replicas[1])
+            && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Prepare { .. })))
+    }));
+    wait_for_later_term(simulation, term, 3 * SECOND, &[])
 }
 
 /// A lab moves its replica to another node, and both nodes then report the highest term number.

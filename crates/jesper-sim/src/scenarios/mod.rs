@@ -179,6 +179,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     delays::report_false_promise,
     campaigns::restart_pool_on_slow_disks,
     campaigns::claim_promise_on_slow_disks,
+    campaigns::withhold_promise_beside_higher_one,
     campaigns::exhaust_terms_with_replaced_replica,
     campaigns::delegate_to_node_without_source,
     campaigns::write_through_unknown_node,
