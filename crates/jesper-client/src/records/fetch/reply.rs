@@ -126,7 +126,7 @@ impl<E: Environment> Fetch<'_, E> {
         }
     }
 
-    /// Returns evidence that a member sent, unless a certified head of a later term shows a resumption.
+    /// Returns evidence that a member sent, unless a certified head of a later era shows a resumption.
     pub(super) fn find_active_fork(&self) -> Option<&Evidence> {
         self.voters.iter().find_map(|voter| self.get_active_fork(voter))
     }
