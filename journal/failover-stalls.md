@@ -43,6 +43,7 @@ timeout, because that writer kept answering with a conflict from its old index.
 Runs required progress only after everything had healed. Requiring it first with the smallest promised quorums failed 7 of about 600
 runs. In six, every node of the owner that the client knew was cut off from the replicas, and their refusals never made it
 refresh the membership. The seventh was a lab's first term with three replicas, which the guarantees now exclude.
+A later seed cut off five nodes, whose refusals used up each write's timeout. The next write now starts where the last one ended.
 
 A wrong guess: a liar that passes off real heads, commits and fetch replies as its own found nothing in 4,000 seeds.
 

@@ -92,7 +92,7 @@ impl<'a, E: Environment> Submission<'a, E> {
     ) -> Self {
         let exchange = Exchange::new(client, route, request.key.as_bytes(), deadline);
         let last_writer = route.last_writer.lock().map(|(node, _)| node);
-        let target = last_writer.or_else(|| {
+        let target = route.untested_writer.lock().take().or(last_writer).or_else(|| {
             // The signer of a seal continues as the writer of the successors.
             let base_signer = route.shard.base().map(|base| base.signer.node);
             let signer = route
@@ -177,7 +177,12 @@ impl<'a, E: Environment> Submission<'a, E> {
                     continue;
                 }
                 Event::Wake => continue,
-                Event::Deadline => return Err(self.create_error()),
+                Event::Deadline => {
+                    if self.outage.is_some() && self.attempts.failures.len() > 1 {
+                        *self.exchange.route.untested_writer.lock() = self.target;
+                    }
+                    return Err(self.create_error());
+                }
                 Event::Sealed => {
                     *self.attempts = Attempts::new(self.has_open_attempt());
                     return Ok(None);

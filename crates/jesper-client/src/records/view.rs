@@ -56,6 +56,8 @@ pub(super) struct Route {
     /// The node that last saved a write, and when.
     pub last_writer: Mutex<Option<(NodeId, Timestamp)>>,
     pub discovery: Mutex<DiscoveryBackoff>,
+    /// The node that a write was trying at its deadline, after several others had no quorum. The next write starts there.
+    pub untested_writer: Mutex<Option<NodeId>>,
     pub read_breaker: CircuitBreaker,
     pub write_breaker: CircuitBreaker,
     pub write_window: WriteWindow,
@@ -199,6 +201,7 @@ impl Routes {
             heads: HeadCache::default(),
             last_writer: Mutex::new(None),
             discovery: Mutex::default(),
+            untested_writer: Mutex::default(),
             read_breaker: CircuitBreaker::default(),
             write_breaker: CircuitBreaker::default(),
             live_count: AtomicU64::new(u64::MAX),

@@ -89,11 +89,27 @@ pub fn delegate_to_node_without_source(
 pub fn write_through_unknown_node(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     simulation.grow_lab(0)?;
     simulation.run_for(5 * SECOND)?;
-    let (writers, nodes) =
-        (writers.map(Endpoint::Node), Vec::from_iter((0..simulation.nodes.len()).map(Endpoint::Node)));
-    simulation.block_links(&writers, &nodes);
-    simulation.block_links(&nodes, &writers);
-    (0..writers.len()).try_for_each(|index| simulation.restart_immediately(index))?;
+    require_put_after_isolating(simulation, &writers)
+}
+
+/// Seven nodes of the owner reach clients but no replica. Their refusals take longer than one write's timeout.
+pub fn write_through_last_of_many_nodes(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    (0..5).try_for_each(|_| simulation.grow_lab(0))?;
+    simulation.run_for(10 * SECOND)?;
+    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.clone();
+    let writers = simulation.membership.list_writers(&shard.descriptor);
+    let isolated = Vec::from_iter(writers[..7].iter().map(|node| simulation.node_indexes[node]));
+    require_put_after_isolating(simulation, &isolated)
+}
+
+/// Restarts the nodes with `indexes`, and lets them reach only clients.
+fn require_put_after_isolating(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    let nodes = Vec::from_iter((0..simulation.nodes.len()).map(Endpoint::Node));
+    for &index in indexes {
+        simulation.block_links(&[Endpoint::Node(index)], &nodes);
+        simulation.block_links(&nodes, &[Endpoint::Node(index)]);
+        simulation.restart_immediately(index)?;
+    }
     simulation.require_put()?;
     simulation.finish_run()
 }

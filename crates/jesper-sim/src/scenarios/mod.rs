@@ -183,6 +183,7 @@ pub const SCENARIOS: &[Scenario] = list_scenarios![
     campaigns::exhaust_terms_with_replaced_replica,
     campaigns::delegate_to_node_without_source,
     campaigns::write_through_unknown_node,
+    campaigns::write_through_last_of_many_nodes,
     evidence::fork_after_filling_evidence,
     evidence::fork_with_retired_key,
     evidence::fork_unreachable_term,
