@@ -91,3 +91,17 @@ A lower hard limit than a quarter of the time was tried and not kept. Shared mac
 
 On a lightly loaded machine, any use of the spare cores lengthens every node's rounds. Halving the burst did not bring
 the ratio below 2, and the latency stays below that of the main job.
+
+## Large values
+
+A bulk load collapsed on saturated machines (`scaling.md`). We reproduced it with 18 nodes on one core beside eight busy loops:
+`run uniform --labs 6 --nodes-per-lab 3 --owners 1 --shards 24 --value-size 200000 --concurrency 160`, 1,449 puts. A writer's eight
+shards allowed 256 values in flight, so no window bound. Attempts took over 4 s, went to the next node too, and caused failovers.
+Large values now also pass a window per writer. Three runs each, side by side:
+
+| | Before | After |
+|---|---|---|
+| Saved, MB/s | 9.2 / 7.6 / 6.1 | 15.9 / 16.4 / 15.5 |
+| Sent by the client, for 290 MB of values | 555 / 578 / 874 MB | 306 / 298 / 294 MB |
+| Refused puts | 79 / 169 / 253 | 0 |
+| Terms started | 31 / 37 / 51 | 0 |

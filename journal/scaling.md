@@ -177,8 +177,8 @@ pool sealed 85 shards at the peak and 244 at twice that.
 
 - The bulk load collapses on saturated machines, which probably is why one client never finished. Admission control refuses a request after 400 ms in
   its queue, although its 200 KB have arrived: one node did that or dropped a commit 19,445 times. After 4 s a client also sends the value to another node,
-  which redirects it: one refused 9,576 requests. Clients limit their writes per shard, not per node, so neither lowers the load. A window of
-  bytes per writer is the next thing to try. Those machines also still lost and retook shards, up to 83 times in 180 s.
+  which redirects it: one refused 9,576 requests. Clients limit their writes per shard, not per node, so neither lowers the load. `overload.md` has the
+  remedy, which has not run on many machines. Those machines also still lost and retook shards, up to 83 times in 180 s.
 - The busiest lab's machines remain about 90% busy at the peak.
 - No restarted machine stayed saturated in these runs, and the earlier one remains unexplained.
 

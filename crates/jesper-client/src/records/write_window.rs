@@ -56,6 +56,12 @@ impl WriteWindow {
     }
 }
 
+impl Default for WriteWindow {
+    fn default() -> Self {
+        Self::new(None)
+    }
+}
+
 impl Deref for WriteWindow {
     type Target = Window;
 

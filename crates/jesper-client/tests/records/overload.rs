@@ -197,3 +197,37 @@ fn a_read_waits_out_an_outage_that_another_one_has_found() {
     assert_eq!(results, [(10, 3), (10, 3), (4, 0)]);
     assert!((10..40).contains(&discovery_count), "{discovery_count}");
 }
+
+#[test]
+fn large_values_share_their_writers_window_unless_their_shard_has_no_quorum() {
+    for (value_size, expected_count) in [(100, 50), (100_000, 32)] {
+        let mut pool = FakePool::new();
+        pool.split("m");
+        let client = create_client(&pool);
+        let put_value = |name| {
+            let (client, key) = (client.clone(), create_key(name));
+            async move { client.put(key, vec![7; value_size]).await }
+        };
+        run_operation(&client, put_value("z"), |_, request: &Request| pool.respond(request)).unwrap();
+        let mut refusal = Some(Response::Refused(Refusal::Overloaded { retry_after_ms: 1 }));
+        run_operation(&client, put_value("a"), |_, request: &Request| {
+            refusal.take().unwrap_or_else(|| pool.respond(request))
+        })
+        .unwrap();
+
+        let take_write_tokens = |writes: &mut [PendingOperation<_>]| {
+            writes.iter_mut().for_each(|write| assert!(write.poll_result().is_none()));
+            let requests = std::iter::from_fn(|| client.environment().poll_request());
+            Vec::from_iter(requests.filter(|sent| matches!(sent.2, Request::Write(_))).map(|sent| sent.0))
+        };
+        let mut writes = ["z"; 50].map(|name| PendingOperation::new(put_value(name)));
+        let tokens = take_write_tokens(&mut writes);
+        assert_eq!(tokens.len(), expected_count);
+
+        for token in tokens {
+            client.environment().handle_response(token, Ok(refuse_without_quorum(&Request::Status)));
+        }
+        take_write_tokens(&mut writes);
+        assert_eq!(take_write_tokens(&mut [PendingOperation::new(put_value("a"))]).len(), 1);
+    }
+}

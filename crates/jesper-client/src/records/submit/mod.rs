@@ -2,6 +2,8 @@
 //!
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
+mod admission;
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
@@ -14,7 +16,7 @@ use super::{
     circuit_breaker::OutageGuard,
     exchange::{Event, Exchange},
     view::Route,
-    window::{Permit, WaitError},
+    window::Permit,
 };
 use crate::{Answer, Answers, Error, Result, Violation};
 
@@ -116,52 +118,10 @@ impl<'a, E: Environment> Submission<'a, E> {
         }
     }
 
-    /// Returns the saved write, or `None` if it must be routed again.
-    pub async fn run(mut self) -> Result<Option<SavedWrite>> {
-        let Exchange { client, route, deadline, .. } = self.exchange;
-        // A full disk still accepts deletes and purges.
-        let has_value = self.get_value_size() > 0;
-        if has_value {
-            let admission = route.write_breaker.wait_for_admission(client.environment(), deadline).await;
-            admission.map_err(|error| self.classify_error(error))?;
-        }
-        let is_cancelled =
-            |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
-        let shard_permit =
-            route.write_window.acquire_permit(client.environment(), deadline, is_cancelled).await;
-        let _shard_permit = match shard_permit {
-            Ok(permit) => permit,
-            Err(WaitError::Cancelled) => return Ok(None),
-            Err(WaitError::Shed) => return Err(self.create_error_with(Answer::Backlogged)),
-            Err(WaitError::Deadline) => return Err(self.create_error()),
-        };
-        self.pool_permit =
-            Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
-        let (started_at, in_flight_count) =
-            (client.environment().get_time(), route.write_window.count_in_flight());
-        self.exchange.now = started_at;
-        let result = self.run_attempts().await;
-        let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
-        if is_saved {
-            route.write_window.record_success(now);
-        }
-        if has_value {
-            route.write_breaker.record_result(&result);
-        }
-        match self.is_refused_for_overload {
-            true => route.write_window.lower_limit(1),
-            false => {
-                route.write_window.record_outcome(in_flight_count, now.saturating_sub(started_at), is_saved)
-            }
-        }
-        if self.outage.is_some() {
-            route.write_window.record_outage();
-        }
-        result
-    }
-
-    async fn run_attempts(&mut self) -> Result<Option<SavedWrite>> {
+    async fn run_attempts(&mut self, mut writer_permit: Option<Permit<'_>>) -> Result<Option<SavedWrite>> {
         loop {
+            // A shard without a quorum must not block its writer's other shards.
+            writer_permit.take_if(|_| self.outage.is_some());
             let wake_at = self.send_attempt();
             let event = self.exchange.wait_for_event(wake_at).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {

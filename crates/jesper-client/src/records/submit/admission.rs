@@ -1,0 +1,61 @@
+//! Passes a write through its shard's circuit breaker and the congestion windows, and reports its outcome to them.
+
+use super::Submission;
+use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
+use crate::{Answer, Result};
+
+/// Values of this size also count against their writer's window.
+const LARGE_VALUE_BYTES: u64 = 32 << 10;
+
+impl<E: Environment> Submission<'_, E> {
+    /// Returns the saved write, or `None` if it must be routed again.
+    pub async fn run(mut self) -> Result<Option<SavedWrite>> {
+        let Exchange { client, route, deadline, .. } = self.exchange;
+        // A full disk still accepts deletes and purges.
+        let has_value = self.get_value_size() > 0;
+        if has_value {
+            let admission = route.write_breaker.wait_for_admission(client.environment(), deadline).await;
+            admission.map_err(|error| self.classify_error(error))?;
+        }
+        let is_cancelled =
+            |_| client.view().is_sealed(&route.shard.id) || has_value && route.write_breaker.is_open();
+        // One writer has many shards, and their windows together would hold more bytes than it can queue.
+        let writer = self.target.filter(|_| self.get_value_size() >= LARGE_VALUE_BYTES);
+        let writer = writer.map(|node| client.view().get_health(node));
+        let windows = [Some(&route.write_window), writer.as_ref().map(|health| &health.large_value_window)];
+        let mut permits = [None, None];
+        for (window, permit) in windows.iter().flatten().zip(&mut permits) {
+            *permit = match window.acquire_permit(client.environment(), deadline, is_cancelled).await {
+                Ok(permit) => Some(permit),
+                Err(WaitError::Cancelled) => return Ok(None),
+                Err(WaitError::Shed) => return Err(self.create_error_with(Answer::Backlogged)),
+                Err(WaitError::Deadline) => return Err(self.create_error()),
+            };
+        }
+        self.pool_permit =
+            Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
+        let started_at = client.environment().get_time();
+        let windows = windows.map(|window| window.map(|window| (window, window.count_in_flight())));
+        self.exchange.now = started_at;
+        let result = self.run_attempts(permits[1].take()).await;
+        let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
+
+        if has_value {
+            route.write_breaker.record_result(&result);
+        }
+        let window_count = if self.outage.is_some() { 1 } else { windows.len() };
+        for (window, in_flight_count) in windows.into_iter().take(window_count).flatten() {
+            if is_saved {
+                window.record_success(now);
+            }
+            match self.is_refused_for_overload {
+                true => window.lower_limit(1),
+                false => window.record_outcome(in_flight_count, now.saturating_sub(started_at), is_saved),
+            }
+            if self.outage.is_some() {
+                window.record_outage();
+            }
+        }
+        result
+    }
+}
