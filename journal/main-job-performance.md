@@ -152,8 +152,58 @@ One owner with 30 million records got slower: its put p99 rose from 53 to 85 ms.
 60 threads cost 40% more CPU than twelve and added 8 ms. Its longer polls and 31 compactions instead of 2 may explain the
 rest; we did not separate them.
 
+## Fourth profile: working in step
+
+The profile was still flat, and about half of it cache misses: a hash table lookup in the membership took 0.5 µs. We listed twelve
+local fixes, and estimated 11% for all of them. What helped more was to change when the work happens.
+
+Each node committed on its own schedule, so a replica got commits in every round, and each round cost an fsync and a signature.
+Every further signature is also one that writers and readers cannot share. **Commit epochs** put all nodes on one wall-clock schedule.
+Reads had latency to spare, so **read batching** spends it on fewer packets.
+
+The variants were switched every 3 s within one run, on a shared Zen 5 machine. A row compares neighbouring phases, which
+differ by about 1 core without any change.
+
+| Change | Own gain | Kept |
+|---|---|---|
+| Commits at wall-clock multiples of 100 ms, and nothing else | None; 13% fewer disk flushes | |
+| Also gather the commits for 30 ms of 120, at 36,000 a second | 25.5 to 22.7 cores; 2,770 to 680 flushes a second; put p99 207 to 221 ms | yes, for 24 ms |
+| All rounds on the wall-clock grid too | No CPU; four times the run-queue wait | no |
+| Batch point reads per 120 ms, at 50,000 a second | 28.8 to 26.2 cores; 434,000 to 361,000 TCP segments a second; get p50 57 to 125 ms | yes |
+| Start those batches in the second half of an epoch | Within the noise | yes: it costs nothing |
+| A batch prefers the nodes that it has already asked | 5% fewer segments; about 1 core in two comparisons | yes |
+| Rounds and generator polls of 10 ms instead of 20 | Put p99 about 20 ms lower, for 1.4 cores | 12 to 20 ms, by contention |
+| Hot shards wait for the epoch too | Put p50 15 ms higher | no: 128 writes commit at once |
+| Tallies on their own thread; leases at nice 3 | A task's p99 from 45 ms above a put's to about 10; other runs, so uncertain | yes |
+| One encoding and decoding of a certificate per commit; shard timers every second epoch; no address lookup per message; one replica for all tallies; fewer moves under contention | 0.1 to 0.35 cores each in the profile before; not measured afterwards | yes |
+| The generator keeps its history in chunks, on huge pages | 0.3 cores in the profile before. This changes the benchmark, not the pool | yes |
+| Huge pages for the nodes' heaps, on a third of one pool's nodes | 5% of the core threads, for 34 MB per node | no: an idle node may have 30 MB |
+| Larger jemalloc caches without purging, in that run | 2% | no |
+| Pinning all threads, rebalanced by load four times a second | Worse in three runs, two of them with a faulty balancer | no |
+| Votes over UDP with `sendmmsg` | 1.9 against 3.5 cores for 100,000 exchanges a second, in the microbenchmark. The earlier one had left out interrupt time | not built |
+
+Wrong guesses: that aligning the commits alone would suffice; that seals of hot shards set the p99, although nearly all were moves of
+cold ones; and that the first version's slow runs came from checkpoints. A log of slow fsyncs showed that all 120 nodes stalled together,
+for 70 to 900 ms, whenever the virtual disk was capped at about 390 MB/s.
+
+With a warm-up of 10 s, and a build from just before the last tuning, five runs on the Zen 3 machine gave these put p99s. Their calm
+seconds had about 200 ms.
+
+| Rate | Put p99 | Remark |
+|---|---|---|
+| 50,000 | 2,686 ms | A stall after 23 s, and nine seconds to drain the backlog |
+| 50,000 | The timeout | 94,288 operations refused |
+| 50,000 | 524 ms | Huge pages in all processes; a stall after 27 s |
+| 48,000 | 688 ms | Slow fsyncs for the first 15 s; the virtual CPUs waited 91 s for their host |
+| 48,000 | 679 ms | Slow fsyncs from 21 to 27 s |
+
+In four of them a stall began after about 30 GB, probably when the host started to write back its cache. We therefore raised the
+warm-up to 40 s, which also covers the tallies' first pass. That changes the benchmark.
+
 ## Remaining gaps
 
-At 50,000 a second an update takes 550 µs, which fills the 27 or 28 cores that the machine really delivers. The profile is
-flat. The largest parts are the eight packets of each read, the ten of each commit, signature checks (about 4.5 cores
-without AVX-512) and the tasks with their 60 tallies (3 cores).
+At 50,000 a second an update takes about 520 µs, or 26 cores, and interrupts take two more. The kernel leaves about three idle even while
+threads wait: in a trace, the low-numbered cores were saturated and the high-numbered ones idled for up to 60%. It is booted with an option
+that packs threads onto few cores. The busiest lab's two nodes need a quarter of a core each, get no more than other threads, and so fall behind first.
+
+The pool also writes 420 to 470 MB/s, of which the six copies of the values are 300. That is at the limit of the virtual disk.
