@@ -37,6 +37,8 @@ impl<E: Environment> Submission<'_, E> {
         let started_at = client.environment().get_time();
         let windows = windows.map(|window| window.map(|window| (window, window.count_in_flight())));
         self.exchange.now = started_at;
+        // Only a write that the breaker has admitted can test the node.
+        self.target = route.untested_writer.lock().take().or(self.target);
         let result = self.run_attempts(permits[1].take()).await;
         let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
 

@@ -94,7 +94,7 @@ impl<'a, E: Environment> Submission<'a, E> {
     ) -> Self {
         let exchange = Exchange::new(client, route, request.key.as_bytes(), deadline);
         let last_writer = route.last_writer.lock().map(|(node, _)| node);
-        let target = route.untested_writer.lock().take().or(last_writer).or_else(|| {
+        let target = last_writer.or_else(|| {
             // The signer of a seal continues as the writer of the successors.
             let base_signer = route.shard.base().map(|base| base.signer.node);
             let signer = route
