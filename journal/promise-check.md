@@ -191,6 +191,23 @@ up to 70% of the puts in a 3 s window of such an outage fail before their timeou
 No audit failed in these runs, although the liar also denied 1% of its values. They were shorter than `repair_grace_ms`,
 so replacement by audits is covered only by `test_faults.py`.
 
+## After commit epochs and relays
+
+The same 20 servers and four clients, without link-time optimization. No run had a violation, and every saved write was read back by version.
+
+| Commit | Run | Operations | Saved writes |
+|---|---|---|---|
+| b66fba9 | Three sites 80 ms apart, with power losses, a partition, a pause and a wiped disk | 211,920 | 49,985 |
+| 2afa062, 4ed5a78 | A quota, and a fork while its lab is down, then two power losses on all servers | 124,533; 124,047 | 43,835; 44,502 |
+| 2afa062, 4ed5a78, 66a392a | All faults of the main run, with a CPU-bound process on every server | 658,480; 658,388; 658,500 | 135,749; 132,146; 137,175 |
+
+32 doctored copies of four of these records each failed the intended check. Commit epochs and relays showed in the counters; read
+batching was only inferred from latencies. The fork's stop outlasted all restarts. An owner that restarted at 88 of 100 MB stopped at 103.
+The 4 s outage of all nodes now refused no put or get of the nine owners that did not fork.
+
+Not violations, and not fixed: tasks fail during an outage instead of waiting. At the start of a 7 s partition, 8 to 11% of one 3 s window's
+gets used up their timeout, perhaps because of TCP's backoff. Around the burst on capped disks, up to 22% of one window's puts failed.
+
 ## One machine
 
 Eight labs of two nodes shared a 32-core machine with other work, at load averages of 60 to 200.

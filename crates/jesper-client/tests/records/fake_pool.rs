@@ -42,7 +42,11 @@ impl FakePool {
     }
 
     pub fn for_lab(lab_index: usize) -> Self {
-        let keys = Arc::new(GeneratedPool::new(1, &[2; 7], PoolSettings::default()));
+        Self::with_lab_size(lab_index, 2)
+    }
+
+    pub fn with_lab_size(lab_index: usize, node_count: usize) -> Self {
+        let keys = Arc::new(GeneratedPool::new(1, &[node_count; 7], PoolSettings::default()));
         let descriptor = keys.membership.list_first_descriptors().nth(lab_index).unwrap().clone();
         let signer = Member { node: keys.membership.list_writers(&descriptor)[0], incarnation: 0 };
         let shard = FakeShard {

@@ -231,3 +231,32 @@ fn large_values_share_their_writers_window_unless_their_shard_has_no_quorum() {
         assert_eq!(take_write_tokens(&mut [PendingOperation::new(put_value("a"))]).len(), 1);
     }
 }
+
+#[test]
+fn concurrent_writes_reach_a_writer_that_no_single_write_has_time_to_try() {
+    let mut pool = FakePool::with_lab_size(0, 3);
+    let client = create_client(&pool).with_timeout(Duration::from_millis(1400));
+    let environment = client.environment();
+    let (mut writes, mut pending, mut tried_nodes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut is_saved = false;
+    for _ in 0..400 {
+        let now = environment.get_time() + 10_000;
+        environment.set_time(now);
+        let client = client.clone();
+        writes.push(PendingOperation::new(async move { client.put(create_key("a"), "value").await.is_ok() }));
+        writes.retain_mut(|write| write.poll_result().inspect(|is_ok| is_saved |= is_ok).is_none());
+        while let Some((token, node, request)) = environment.poll_request() {
+            let is_write = matches!(request, Request::Write(_));
+            tried_nodes.extend((is_write && !tried_nodes.contains(&node)).then_some(node));
+            // The first two nodes are cut off from the replicas.
+            pending.push(match is_write && tried_nodes.iter().take(2).any(|tried| *tried == node) {
+                true => (now + 600_000, token, refuse_without_quorum(&request)),
+                false => (now + 300_000, token, pool.respond(&request)),
+            });
+        }
+        for (_, token, response) in pending.extract_if(.., |reply| reply.0 <= now) {
+            environment.handle_response(token, Ok(response));
+        }
+    }
+    assert!(is_saved);
+}
