@@ -183,11 +183,11 @@ differ by about 1 core without any change.
 | Votes over UDP with `sendmmsg` | 1.9 against 3.5 cores for 100,000 exchanges a second, in the microbenchmark. The earlier one had left out interrupt time | not built |
 
 Wrong guesses: that aligning the commits alone would suffice; that seals of hot shards set the p99, although nearly all were moves of
-cold ones; and that the first version's slow runs came from checkpoints. A log of slow fsyncs showed that all 120 nodes stalled together,
-for 70 to 900 ms, whenever the virtual disk was capped at about 390 MB/s.
+cold ones. In two runs, a log of slow fsyncs showed that all 120 nodes stalled together for 70 to 900 ms, while the virtual disk took
+only about 390 MB/s.
 
 With a warm-up of 10 s, and a build from just before the last tuning, five runs on the Zen 3 machine gave these put p99s. Their calm
-seconds had about 200 ms.
+seconds had about 200 ms. One run of 24 s with 500,000 records on the Zen 5 machine had 225 ms at 50,000; later ones there, with a slower host, were overloaded.
 
 | Rate | Put p99 | Remark |
 |---|---|---|
@@ -198,7 +198,24 @@ seconds had about 200 ms.
 | 48,000 | 679 ms | Slow fsyncs from 21 to 27 s |
 
 In four of them a stall began after about 30 GB, probably when the host started to write back its cache. We therefore raised the
-warm-up to 40 s, which also covers the tallies' first pass. That changes the benchmark.
+warm-up to 40 s, which also covers the tallies' first pass. That changes the benchmark, and it did not remove the stalls: on a
+quiet host, 50,000 a second still had a p99 of 2.7 s, as before this profile. That run had 36 checkpoints and 35 compactions and wrote 477 MB/s;
+we did not log its fsyncs.
+
+Three alternating runs of `benchmarks/main_job.py --rates 44000` against the code before this profile, both with that warm-up.
+Each side used its own generator. Both fill the spare cores with shorter rounds, so the nodes' CPU time is equal.
+
+| | Before | After |
+|---|---|---|
+| Put p99 | 549 / 360 / 254 ms | 240 / 207 / 199 ms |
+| Put p50 | 182 / 154 / 141 ms | 125 / 117 / 112 ms |
+| Task p99 | 582 / 442 / 299 ms | 287 / 227 / 213 ms |
+| Range p99 | 406 / 223 / 168 ms | 141 / 104 / 91 ms |
+| Get p99 | 352 / 184 / 145 ms | 209 / 186 / 172 ms |
+| Get p50, which batching raises | 70 / 68 / 62 ms | 100 / 95 / 88 ms |
+| CPU per update, nodes + clients | 408 + 184 µs | 407 + 161 µs |
+
+One more run at 50,000 with huge pages in the nodes saved 46,069 a second, while the virtual CPUs waited 381 s for their host.
 
 ## Remaining gaps
 
@@ -206,4 +223,4 @@ At 50,000 a second an update takes about 520 µs, or 26 cores, and interrupts ta
 threads wait: in a trace, the low-numbered cores were saturated and the high-numbered ones idled for up to 60%. It is booted with an option
 that packs threads onto few cores. The busiest lab's two nodes need a quarter of a core each, get no more than other threads, and so fall behind first.
 
-The pool also writes 420 to 470 MB/s, of which the six copies of the values are 300. That is at the limit of the virtual disk.
+The pool also writes 420 to 480 MB/s, of which the six copies of the values are 300. That is at the limit of the virtual disk.

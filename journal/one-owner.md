@@ -36,6 +36,10 @@ The target is missed by 3 ms. No long stall remains: the worst second has a p99 
 the 32 virtual CPUs, and the median rises to 36 ms in some seconds. The likely cause, not confirmed, is that nodes then
 wait for a CPU and lengthen their rounds.
 
+Later changes for the main job raised the p99 to 85 ms. With commit epochs, twelve generator threads instead of 60, and polls half as
+long, it was 45.6 ms (one run; not separated). With fixed settings on 3 million records, epochs of 7 to 15 ms gave 33 to 59 ms, 30 ms gave
+52, and none gave 92 to 96. The pacer therefore needs more contention for long epochs while the machine has idle time.
+
 ## What failed
 
 - **The first run never ended.** The history checker used one thread per owner. It now partitions by key, and the final
