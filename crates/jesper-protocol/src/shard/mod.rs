@@ -301,6 +301,11 @@ impl LocalShard {
         self.descriptor().owner == context.me.node.lab
     }
 
+    /// Returns the index of the replica on `node`, whatever its incarnation.
+    fn find_node_index(&self, node: &NodeId) -> Option<usize> {
+        self.descriptor().replicas.iter().position(|replica| replica.node == *node)
+    }
+
     fn is_member_node(&self, node: &NodeId) -> bool {
         node.lab == self.descriptor().owner || self.descriptor().has_replica_node(node)
     }

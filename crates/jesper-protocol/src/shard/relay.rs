@@ -170,7 +170,7 @@ impl LocalShard {
         receipt: &Receipt,
     ) {
         let index = usize::from(receipt.member_index);
-        if self.descriptor().replicas.get(index).is_none_or(|replica| replica.node != from) {
+        if self.find_node_index(&from) != Some(index) {
             return;
         }
         if let Some((_, sent_at)) = self.relaying.sampled_commit.filter(|(sampled, _)| *sampled == counter) {
@@ -294,10 +294,6 @@ impl LocalShard {
         let commit = context.ledger.read_commit(&self.shard.id, counter.sequence)?;
         context.forwarding_budget.spent_bytes += commit.count_bytes() + COMMIT_OVERHEAD_BYTES;
         (commit.count_bytes() <= MAX_RELAYED_COMMIT_BYTES).then_some(commit)
-    }
-
-    fn find_node_index(&self, node: &NodeId) -> Option<usize> {
-        self.descriptor().replicas.iter().position(|replica| replica.node == *node)
     }
 
     fn get_last_signer(&self, context: &Context) -> Option<NodeId> {

@@ -248,18 +248,14 @@ impl LocalShard {
     }
 
     pub(super) fn handle_receipt(&mut self, from: NodeId, counter: Counter, receipt: Receipt) {
-        let is_from_signer = self
-            .descriptor()
-            .replicas
-            .get(usize::from(receipt.member_index))
-            .is_some_and(|replica| replica.node == from);
+        let is_from_signer = self.find_node_index(&from) == Some(receipt.member_index.into());
         if is_from_signer && let Some(writer) = &mut self.writer {
             writer.add_receipt(counter, receipt);
         }
     }
 
     pub(super) fn handle_certificate_request(&mut self, context: &mut Context, from: NodeId, sequence: u64) {
-        let Some(index) = self.descriptor().replicas.iter().position(|replica| replica.node == from) else {
+        let Some(index) = self.find_node_index(&from) else {
             return;
         };
         if let Some(certified) =

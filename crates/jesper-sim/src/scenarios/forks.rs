@@ -85,9 +85,7 @@ pub fn resume_on_restarted_node(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let target = select_target(simulation, replicas[0]);
-    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
-    simulation.fork_future_commit(&target)?;
+    let target = fork_while_owner_is_down(simulation, writers, replicas[0])?;
     simulation.run_for(20 * SECOND)?;
     simulation.start_node(writers[2])?;
     simulation
@@ -122,4 +120,16 @@ fn detect_and_resume(simulation: &mut Simulation) -> CheckResult {
         .expect("a scenario starts with a put");
     simulation.check_fork_evidence(first_write.header.counter.commit.term)?;
     simulation.finish_run()
+}
+
+/// Crashes `writers`, and then forks a future commit of the shard on node `replica`.
+pub(super) fn fork_while_owner_is_down(
+    simulation: &mut Simulation,
+    writers: [usize; 3],
+    replica: usize,
+) -> CheckResult<Target> {
+    let target = select_target(simulation, replica);
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    simulation.fork_future_commit(&target)?;
+    Ok(target)
 }

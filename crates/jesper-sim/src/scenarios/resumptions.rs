@@ -4,7 +4,11 @@ use jesper_client::Error;
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::wire::{Refusal, Request, Response, ResumePolicy};
 
-use super::{Roles, forks::select_target, obstruction::has_writer};
+use super::{
+    Roles,
+    forks::{fork_while_owner_is_down, select_target},
+    obstruction::has_writer,
+};
 use crate::{
     checkers::{CheckResult, ensure},
     scheduler::SECOND,
@@ -17,9 +21,7 @@ pub fn restart_writer_without_evidence(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
-    let target = select_target(simulation, replicas[0]);
-    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
-    simulation.fork_future_commit(&target)?;
+    fork_while_owner_is_down(simulation, writers, replicas[0])?;
     simulation.drop_messages_to(&writers, |message| matches!(message, PeerMessage::Gossip(_)));
     simulation.start_node(writers[0])?;
     ensure!(simulation.try_put()?.get_error().is_some(), ForkEvidence, "stopped replicas saved a write");

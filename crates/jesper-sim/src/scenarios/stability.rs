@@ -9,7 +9,7 @@ use super::{Roles, balancing::split_at_every_key};
 use crate::{
     checkers::{CheckResult, ensure},
     liar::is_fetch_reply,
-    network::{Endpoint, Packet, Payload},
+    network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -95,12 +95,7 @@ pub fn limit_probes_of_former_learner(
     simulation.network.diversion =
         Some(Box::new(|packet| matches!(&packet.payload, Payload::Peer(message) if is_fetch_reply(message))));
     let shard = simulation.require_put()?.get_saved_write().expect("it was saved").shard.id;
-    let payload = Payload::Peer(PeerMessage::Shard(shard, ShardMessage::Learn));
-    simulation.send_packet(Packet {
-        source: Endpoint::Node(writers[0]),
-        destination: Endpoint::Node(learner),
-        payload,
-    });
+    simulation.send_peer_message(writers[0], learner, PeerMessage::Shard(shard, ShardMessage::Learn));
     require_few_probes(simulation, learner, REPLICA_COUNT + 1)
 }
 

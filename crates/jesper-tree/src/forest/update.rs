@@ -1,4 +1,4 @@
-//! Batch updates by path copying: their order and limits. `merge` creates the nodes, and `dirty` hashes them.
+//! Batch updates by path copying: their order and limits. `merge` creates the nodes, and `writer` hashes them.
 
 use std::cmp::Reverse;
 
