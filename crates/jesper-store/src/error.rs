@@ -61,6 +61,8 @@ pub enum ImportError {
     InvalidProof(#[from] jesper_tree::ProofError),
     #[error("a transferred record is not the next link of a proved version chain")]
     UnexpectedRecord,
+    #[error("no sequence of mutations yields the {0} field of a transferred header")]
+    InvalidHeader(&'static str),
     #[error("a transferred value is missing, surplus or does not match its header")]
     ValueMismatch,
     #[error("the transfer omits records")]

@@ -53,10 +53,10 @@ impl SplitProof {
 
     /// Returns the commitments of the whole tree and of its halves. An empty half is `None`.
     fn compute_commitments(&self, key: &[u8]) -> Result<(Commitment, [Option<Commitment>; 2]), ProofError> {
-        let Some((leaf_key, digest, summary)) = &self.leaf else { return Ok(Default::default()) };
-        if self.siblings.len() > MAX_DEPTH {
+        if self.siblings.len() > self.leaf.as_ref().map_or(0, |_| MAX_DEPTH) {
             return Err(ProofError::TooDeep);
         }
+        let Some((leaf_key, digest, summary)) = &self.leaf else { return Ok(Default::default()) };
         if leaf_key.len() > MAX_KEY_BYTES {
             return Err(ProofError::OutOfRange { field: "key_length" });
         }
@@ -81,5 +81,18 @@ impl SplitProof {
             top = add_parent(top);
         }
         Ok((top, halves))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn proof_of_the_empty_tree_has_no_siblings() {
+        let root_hash = Forest::new().get_root_hash(Root::EMPTY);
+        assert!(SplitProof::default().verify_halves(&root_hash, b"key").is_ok());
+        let padded = SplitProof { leaf: None, siblings: vec![Default::default()] };
+        assert_eq!(padded.verify_halves(&root_hash, b"key"), Err(ProofError::TooDeep));
     }
 }

@@ -28,7 +28,7 @@ impl RecordHeader {
     }
 
     /// Returns what this header adds to `chain_bytes`.
-    pub(crate) fn count_link_bytes(&self) -> u64 {
+    pub fn count_link_bytes(&self) -> u64 {
         count_link_bytes(&self.key, &self.metadata, self.removed.len()) as u64
     }
 }

@@ -87,10 +87,12 @@ impl LocalShard {
             shard.verify_head(certified, &context.membership, &context.verifier)?;
         }
         let mut tree_root = shard.get_tree_root(&certified.head);
-        let mut proofs = split_proofs.iter().filter(|_| split_proofs.len() == splits.len());
-        for (key, half_index) in splits.iter().rev() {
-            let halves = proofs.next().and_then(|proof| proof.verify_halves(&tree_root, key).ok());
-            tree_root = halves.ok_or(VerifyError::RootMismatch("split proof"))?[*half_index];
+        if split_proofs.len() != splits.len() {
+            return Err(VerifyError::RootMismatch("split proof"));
+        }
+        for ((key, half_index), proof) in splits.iter().rev().zip(split_proofs) {
+            let halves = proof.verify_halves(&tree_root, key);
+            tree_root = halves.map_err(|_| VerifyError::RootMismatch("split proof"))?[*half_index];
         }
         Ok(tree_root)
     }
@@ -139,13 +141,23 @@ pub(super) fn is_predecessor(context: &Context, shard: &Shard, node: &NodeId) ->
 }
 
 /// Call it before the ledger adopts the state: a crash in between then leaves only an unused entry.
+/// Of the earlier entries only the settled state's stays, so a shard has at most two.
 pub(super) fn store_ancestor_state(context: &mut Context, id: &ShardId, target: &TransferTarget) {
+    let settled = context.ledger.get_shard(id).and_then(|state| state.settled());
+    let settled_key = settled.map(|settled| get_metadata_key(id, &settled.head));
+    delete_other_ancestor_states(context, id, settled_key);
     context.ledger.put_metadata(&get_metadata_key(id, &target.certified.head), encode(target));
 }
 
 pub(super) fn delete_ancestor_states(context: &mut Context, id: &ShardId) {
+    delete_other_ancestor_states(context, id, None);
+}
+
+fn delete_other_ancestor_states(context: &mut Context, id: &ShardId, kept_key: Option<Vec<u8>>) {
     for (key, _) in context.ledger.list_metadata(&get_metadata_prefix(id)) {
-        context.ledger.delete_metadata(&key);
+        if kept_key.as_ref() != Some(&key) {
+            context.ledger.delete_metadata(&key);
+        }
     }
 }
 

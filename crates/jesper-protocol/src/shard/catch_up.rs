@@ -232,6 +232,10 @@ impl LocalShard {
         let result = match reply {
             FetchReply::Refused => Err("the source refused".to_owned()),
             FetchReply::Page { index, .. } if index != fetch.next_page_index => return,
+            // Such a node keeps no settled values. It could serve only an ancestor's state that no replica has replayed.
+            FetchReply::Page { .. } if from.lab == self.descriptor().owner && !self.is_owner(context) => {
+                Err("a node of the owner sent a state transfer with values".to_owned())
+            }
             FetchReply::Page { index, target, page } => match self
                 .import_page(context, gossip, index, target, *page)
             {

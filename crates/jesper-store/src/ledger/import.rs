@@ -1,19 +1,20 @@
 //! The receiving side of a state transfer.
 //!
-//! Each record is verified against the target's tree root before it is stored. The shard is unchanged
+//! Each record is verified against the target's tree root, and validated, before it is stored. The shard is unchanged
 //! until the last page; an abort or a restart frees whatever the import has stored.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_tree::{Forest, Hash, Leaf, Proof, ProvedEntry, Root, verify_proof};
+use jesper_tree::{Forest, Hash, KeyRange, Leaf, Proof, ProvedEntry, Root, verify_proof};
 use jesper_types::wire::Record;
 use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
 
 use super::event::Event;
 use super::export::TransferScope;
 use super::head_log::HeadLog;
+use super::link_validation::{LinkSummary, check_fields, validate_link, validate_predecessor};
 use super::record::{append_record, append_value, create_leaf};
 use super::release::{Release, ReleaseWork, RemovedVersions};
 use super::shard::set_last_head;
@@ -22,6 +23,7 @@ use crate::{ImportError, ReadError};
 
 pub(super) struct Import {
     tree_root: Hash,
+    range: KeyRange,
     scope: TransferScope,
     /// The shard's settled tree, which the import extends.
     base_root: Root,
@@ -53,6 +55,9 @@ struct Chain {
     /// The key's leaf in the settled tree, where the new links end.
     base_leaf: Option<Leaf>,
     next_digest: Option<Hash>,
+    last_link: Option<LinkSummary>,
+    /// The total size of the values received.
+    value_bytes: u64,
     /// The links that are not stored yet, with their values' locations.
     links: Vec<(RecordHeader, Option<u64>)>,
     referrer: Referrer,
@@ -74,6 +79,7 @@ impl Ledger {
         head_log.truncate(shard.get_tail_start());
         let import = Import {
             tree_root,
+            range: shard.descriptor.range.clone(),
             scope: TransferScope::new(shard.get_tail_start(), shard.keeps_values, target.head.timestamp),
             base_root: shard.settled_root,
             proved_entries: VecDeque::new(),
@@ -185,10 +191,16 @@ impl Ledger {
             None => {
                 let (entry, base_leaf) =
                     import.proved_entries.pop_front().ok_or(ImportError::UnexpectedRecord)?;
+                check_fields([(
+                    "key",
+                    entry.key == header.key.as_bytes() && import.range.contains(&entry.key),
+                )])?;
                 Chain {
                     latest: header.clone(),
                     base_leaf,
                     next_digest: Some(entry.digest),
+                    last_link: None,
+                    value_bytes: 0,
                     links: Vec::with_capacity(1),
                     referrer: Referrer::Leaf(entry),
                 }
@@ -201,12 +213,17 @@ impl Ledger {
         if value.as_ref().map(|value| header.matches_value(value)) != expected_match {
             return Err(ImportError::ValueMismatch);
         }
+        validate_link(&header, chain.latest.key.as_bytes(), import.imported.target.head.counter.sequence)?;
+        chain.last_link.iter().try_for_each(|newer| validate_predecessor(newer, &header))?;
+        chain.value_bytes += value.as_ref().map_or(0, |value| value.len() as u64);
+        check_fields([("retained_bytes", chain.value_bytes <= chain.latest.retained_bytes)])?;
+        let summary = LinkSummary::new(&header);
         let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest);
         let is_complete = is_connected || import.scope.omits_predecessors(&header);
         chain.next_digest = header.previous;
         chain.links.push((header, value.and_then(|value| append_value(&mut self.log, &value))));
         if !is_complete {
-            import.chain = Some(chain);
+            import.chain = Some(Chain { last_link: Some(summary), ..chain });
             return Ok(());
         }
 
@@ -215,12 +232,15 @@ impl Ledger {
             Some(location) if !is_connected => {
                 import.imported.releases.push(ReleaseWork::Chains(vec![location]))
             }
-            Some(next) if !chain.latest.removed.is_empty() => {
-                let versions =
-                    RemovedVersions::from_difference(&self.read_record(next)?.header, &chain.latest);
-                import.imported.releases.push(ReleaseWork::Values { next, versions, is_purge: true });
+            Some(next) => {
+                let base = self.read_record(next)?.header;
+                validate_predecessor(&summary, &base)?;
+                if !chain.latest.removed.is_empty() {
+                    let versions = RemovedVersions::from_difference(&base, &chain.latest);
+                    import.imported.releases.push(ReleaseWork::Values { next, versions, is_purge: true });
+                }
             }
-            _ => {}
+            None => {}
         }
         self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
         Ok(())

@@ -15,6 +15,7 @@ mod export;
 mod head_log;
 mod import;
 mod lifecycle;
+mod link_validation;
 mod page_reader;
 mod query;
 mod record;

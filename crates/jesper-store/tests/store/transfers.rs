@@ -5,8 +5,11 @@ use std::sync::Arc;
 use jesper_store::{
     ImportError, Ledger, MAX_ITEMS_PER_PAGE, ReadError, StoreConfig, TransferItem, TransferPage,
 };
+use jesper_tree::{Forest, Leaf};
 use jesper_types::wire::Record;
-use jesper_types::{Operation, REQUEST_ID_RETENTION_US, ShardId};
+use jesper_types::{
+    KeyRange, Operation, Query, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, VersionRange,
+};
 
 use crate::commits::create_expiry;
 use crate::harness::*;
@@ -157,4 +160,69 @@ fn a_page_of_small_records_ends_at_the_item_limit() {
     source.ledger = Ledger::open(Arc::new(source.disk.clone()), StoreConfig::default()).unwrap();
     let (_, pages) = source.export_to(&TestNode::with_shard(true).0, &shard_id);
     assert_eq!((pages.len(), pages[0].items.len()), (2, MAX_ITEMS_PER_PAGE));
+}
+
+/// Changes the newer and the older header of a chain.
+type ChainEdit = fn(&mut RecordHeader, &mut RecordHeader);
+
+/// Imports two edited versions of one key into a shard of `range`, under a head that authenticates them.
+/// Asserts that the receiver recovers the same contents afterwards.
+fn import_edited_chain(range: KeyRange, edit_chain: ChainEdit) -> Result<bool, ImportError> {
+    let (mut source, source_id) = TestNode::with_shard(true);
+    let mut head = source.commit(&source_id, vec![create_put("key", "old"), create_put("key", "new")]).head;
+    let (_, mut pages) = source.export_to(&TestNode::with_shard(true).0, &source_id);
+    let [newer, older] = &mut list_links(&mut pages)[..] else { panic!("the chain has two links") };
+    edit_chain(&mut newer.header, &mut older.header);
+    newer.header.previous = Some(older.header.compute_hash());
+    let leaf = Leaf {
+        digest: newer.header.compute_hash(),
+        sequence: newer.header.counter.commit.sequence,
+        byte_count: newer.header.compute_charge(),
+        is_live: true,
+        location: 0,
+    };
+    let (mut forest, key) = (Forest::new(), create_key("key"));
+    let root = forest.build([(key.as_bytes(), leaf)]).unwrap();
+    for (index, start) in [(0, Vec::new()), (3, [key.as_bytes(), &[0]].concat())] {
+        let range = KeyRange { start, end: None };
+        let query = Query { range, changed_since: None, include_deleted: true, limit: 1024 };
+        pages[0].items[index] = TransferItem::Proof(forest.prove_with_locations(root, &query).0);
+    }
+
+    let (mut receiver, descriptor) = (TestNode::new(1), create_descriptor(1, range));
+    receiver.ledger.create_shard(&descriptor, true);
+    (head.payload.shard, head.payload.tree_root) = (descriptor.compute_id(), forest.get_root_hash(root));
+    let result = receiver.import(&head.shard, &certify_head(&head), &pages);
+    let expected = receiver.verify_contents();
+    receiver.flush();
+    receiver.restart_after_power_loss();
+    assert_eq!(receiver.verify_contents(), expected);
+    result
+}
+
+#[test]
+fn an_authenticated_header_that_no_mutation_yields_is_refused() {
+    assert!(import_edited_chain(KeyRange::full(), |_, _| ()).unwrap());
+    let outside_range = import_edited_chain(KeyRange::prefix(b"other"), |_, _| ());
+    assert!(matches!(outside_range, Err(ImportError::InvalidHeader("key"))));
+    let cases: [(&str, ChainEdit); 11] = [
+        ("key", |newer, older| [newer.key, older.key] = ["other"; 2].map(create_key)),
+        ("key", |_, older| older.key = create_key("other")),
+        ("counter", |newer, _| newer.counter.commit.sequence = 1),
+        ("counter", |newer, older| older.counter = newer.counter),
+        ("version", |newer, older| (newer.version, older.version) = (u64::MAX, u64::MAX - 1)),
+        ("version", |newer, _| newer.version = 3),
+        ("metadata", |newer, _| newer.metadata = vec![0; 1 << 20]),
+        ("removed", |newer, _| newer.removed = vec![VersionRange { first: 1, last: 0 }]),
+        ("removed", |newer, _| newer.removed = vec![VersionRange { first: 0, last: 0 }; 2]),
+        ("chain_bytes", |newer, older| newer.chain_bytes = older.chain_bytes),
+        ("retained_bytes", |newer, _| newer.retained_bytes = 3),
+    ];
+    for (expected, edit_chain) in cases {
+        let result = import_edited_chain(KeyRange::full(), edit_chain);
+        assert!(
+            matches!(result, Err(ImportError::InvalidHeader(field)) if field == expected),
+            "{expected}: {result:?}"
+        );
+    }
 }

@@ -1,0 +1,62 @@
+//! The invariants that every header derived from a mutation has. Recovery, staging, the release queue and quotas
+//! depend on them. An import checks them, because a tree root authenticates any header that its signer chose.
+
+use jesper_types::{MAX_METADATA_BYTES, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader};
+
+use crate::ImportError;
+
+/// Checks `header` as a link of the chain of `key`, in the tree of the head at `head_sequence`.
+pub(super) fn validate_link(
+    header: &RecordHeader,
+    key: &[u8],
+    head_sequence: u64,
+) -> Result<(), ImportError> {
+    let RecordHeader { version, removed, .. } = header;
+    let has_valid_ranges = removed.len() <= MAX_REMOVED_RANGES
+        && removed.iter().all(|range| range.first <= range.last && range.last < *version)
+        && removed.is_sorted_by(|first, second| first.last < second.first);
+    check_fields([
+        ("key", header.key.as_bytes() == key),
+        ("counter", header.counter.commit.sequence <= head_sequence),
+        ("version", (1..=header.chain_bytes).contains(version)),
+        ("value_size", header.value_size as usize <= MAX_VALUE_BYTES),
+        ("metadata", header.metadata.len() <= MAX_METADATA_BYTES),
+        ("removed", has_valid_ranges),
+        ("chain_bytes", header.chain_bytes >= header.count_link_bytes()),
+    ])
+}
+
+/// Checks that `older` can be the predecessor of `newer`.
+pub(super) fn validate_predecessor(newer: &LinkSummary, older: &RecordHeader) -> Result<(), ImportError> {
+    check_fields([
+        ("counter", (older.counter.commit.sequence, older.counter.index) < newer.position),
+        ("version", older.version == newer.previous_version),
+        ("chain_bytes", older.chain_bytes == newer.previous_chain_bytes),
+    ])
+}
+
+/// What a valid link states about its predecessor.
+pub(super) struct LinkSummary {
+    /// The link's own sequence, and its index in that commit.
+    position: (u64, u32),
+    previous_version: u64,
+    previous_chain_bytes: u64,
+}
+
+impl LinkSummary {
+    /// `header` must have passed [`validate_link`].
+    pub fn new(header: &RecordHeader) -> Self {
+        Self {
+            position: (header.counter.commit.sequence, header.counter.index),
+            previous_version: header.version - u64::from(!header.is_amendment),
+            previous_chain_bytes: header.chain_bytes - header.count_link_bytes(),
+        }
+    }
+}
+
+pub(super) fn check_fields<const N: usize>(checks: [(&'static str, bool); N]) -> Result<(), ImportError> {
+    match checks.into_iter().find(|(_, is_valid)| !is_valid) {
+        Some((field, _)) => Err(ImportError::InvalidHeader(field)),
+        None => Ok(()),
+    }
+}
