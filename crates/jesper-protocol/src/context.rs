@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    clocks::PeerClocks,
     epochs::Epochs,
     liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
+    pub peer_clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_peers: foldhash::HashSet<NodeId>,
     pub counters: Counters,
@@ -114,6 +116,7 @@ impl Context {
             ledger,
             receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),
+            peer_clocks: PeerClocks::default(),
             compared_peers: Default::default(),
             counters: Counters::default(),
             import_credit: ImportCredit::default(),
@@ -178,6 +181,12 @@ impl Context {
     pub fn sign_when_durable(&mut self, statement: Statement, rule: sabotage::Rule) {
         let position = if sabotage::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
         self.statements.push_back((position, statement));
+    }
+
+    pub fn add_clock_sample(&mut self, from: NodeId, time: Timestamp) {
+        if from.lab != self.me.node.lab {
+            self.peer_clocks.add_sample(from.lab, time);
+        }
     }
 
     pub fn is_down(&self, node: &NodeId) -> bool {

@@ -3,6 +3,7 @@
 
 mod audit;
 mod balancer;
+mod clocks;
 mod context;
 mod core;
 mod epochs;

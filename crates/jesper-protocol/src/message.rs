@@ -109,6 +109,8 @@ pub struct CertificateNotice {
 /// A node's state of one shard.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Report {
+    /// The sender's wall clock. Every new writer thus knows the clocks of three replicas.
+    pub sent_at: jesper_types::Timestamp,
     pub incarnation: u64,
     pub promised_term: Term,
     pub is_disk_full: bool,

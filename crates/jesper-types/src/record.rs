@@ -11,7 +11,7 @@ use crate::{
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_METADATA_BYTES: usize = 4096;
 pub const MAX_REMOVED_RANGES: usize = 1024;
-/// A request is refused once its id is this old, so version chains need no older ids.
+/// A writer may refuse a request once its id is this old, so its index needs no older links.
 pub const REQUEST_ID_RETENTION_US: u64 = 600_000_000;
 
 /// Identifies one write across its retries.
@@ -80,9 +80,9 @@ pub struct RecordHeader {
     pub metadata: Vec<u8>,
     pub author: PublicKey,
     pub request_id: RequestId,
-    /// The head's timestamp. It never decreases along a chain.
+    /// At least the creation time of every request id in the chain up to here, which bounds the search for a retry.
     pub timestamp: Timestamp,
-    /// The `timestamp` of the link that wrote this version. Amendments keep it.
+    /// When this version was written, by its owner's clocks. Amendments keep it.
     pub modified_at: Timestamp,
     /// The sorted, disjoint versions whose values the owner has removed.
     pub removed: Vec<VersionRange>,
@@ -146,6 +146,11 @@ impl Mutation {
         if value.len() > MAX_VALUE_BYTES {
             return Err(MutationError::ValueTooLarge(value.len()));
         }
+        // Head timestamps never decrease, so one that is this far ahead stems from an earlier wrong clock.
+        let created_at = self.request_id.created_at;
+        let is_head_ahead = timestamp.saturating_sub(created_at) > REQUEST_ID_RETENTION_US;
+        let modified_at = if is_head_ahead { created_at } else { timestamp };
+        let timestamp = current.map_or(0, |header| header.timestamp).max(modified_at);
         let mut header = RecordHeader {
             key: self.key.clone(),
             counter,
@@ -159,7 +164,7 @@ impl Mutation {
             author: self.author,
             request_id: self.request_id,
             timestamp,
-            modified_at: timestamp,
+            modified_at,
             removed: current.map_or_else(Vec::new, |header| header.removed.clone()),
             retained_bytes: current.map_or(0, |header| header.retained_bytes) + value.len() as u64,
             chain_bytes: current.map_or(0, |header| header.chain_bytes),

@@ -5,7 +5,6 @@
 //! checksums with one neighbour, and each side requests what differs, which repairs lost messages, restarts and
 //! partitions. A node's periodic traffic does not depend on the pool's size.
 
-mod clocks;
 mod evidence;
 mod evidence_set;
 mod membership;
@@ -51,7 +50,6 @@ pub(crate) struct Gossip {
     new_evidence: Vec<Evidence>,
     /// Per offender, the latest time at which another node of this lab first held an excess item.
     reported_fork_times: BTreeMap<LabId, Timestamp>,
-    pub peer_clocks: clocks::PeerClocks,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
     /// The successions for the next tick's message to each directory neighbour, with their sources.
@@ -90,9 +88,7 @@ impl Gossip {
         // Invalid items are dropped. If the cause is this node's outdated view, a later round fetches them again.
         match message {
             Summary { checksums, sent_at, is_reply } => {
-                if from.lab != context.me.node.lab {
-                    self.peer_clocks.add_sample(from.lab, sent_at, self.round);
-                }
+                context.add_clock_sample(from, sent_at);
                 self.handle_summary(context, from, checksums, is_reply)
             }
             MembershipRequest(digest) => {
@@ -172,7 +168,7 @@ impl Gossip {
         }
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);
-        self.peer_clocks.remove_old_samples(self.round);
+        context.peer_clocks.advance_round();
         self.round += 1;
     }
 

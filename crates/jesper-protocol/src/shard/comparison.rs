@@ -142,6 +142,7 @@ impl LocalShard {
         {
             return;
         }
+        context.add_clock_sample(from, report.sent_at);
         self.comparison.reports.insert(from, (report.clone(), context.now));
         let acceptable = report.get_last_counter().filter(|&counter| {
             counter.term >= self.vote.term() && !self.is_stopped_term(context, counter.term)
@@ -327,6 +328,7 @@ impl LocalShard {
             .as_ref()
             .filter(|(counter, _)| last_head.is_some_and(|head| head.counter == *counter));
         Arc::new(Report {
+            sent_at: context.now,
             incarnation: context.me.incarnation,
             promised_term: self.vote.term(),
             is_forked: self.find_stopping_fork(context).is_some(),

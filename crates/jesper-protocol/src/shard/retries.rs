@@ -3,7 +3,10 @@
 
 use foldhash::{HashMap, HashSet};
 use jesper_store::{ReadError, StoredRecord};
-use jesper_types::{Key, RecordCounter, RequestId, Timestamp};
+use jesper_types::{
+    Key, RecordCounter, RequestId, Timestamp,
+    wire::{Refusal, Response},
+};
 
 use crate::{SECOND, context::Context};
 
@@ -29,6 +32,8 @@ struct ChainCursor {
     versions: HashMap<RequestId, u64>,
     latest_counter: RecordCounter,
     next: Option<StoredRecord>,
+    /// The timestamp of the oldest link that was read, if this index omits its predecessors.
+    truncated_at: Option<Timestamp>,
     is_used: bool,
 }
 
@@ -58,20 +63,23 @@ impl RecentRequests {
 }
 
 impl ChainSearch {
-    /// Returns the version that request `id` wrote in the chain that starts at `latest`. A link's timestamp is at
-    /// least the creation time of every request up to it, which bounds the walk whatever the clocks say.
-    pub fn find_request(
+    /// Returns `None` if request `id` is not in the chain that starts at `latest`. A link's timestamp is at least
+    /// the creation time of every request up to it, which bounds the walk whatever the clocks say.
+    pub fn answer_retry(
         &mut self,
         context: &Context,
         latest: Option<StoredRecord>,
         id: RequestId,
-    ) -> Result<Option<u64>, ReadError> {
-        let Some(latest) = latest else { return Ok(None) };
+    ) -> Result<Option<Response>, ReadError> {
+        let Some(latest) = latest.filter(|latest| latest.header.timestamp >= id.created_at) else {
+            return Ok(None);
+        };
         let latest_counter = latest.header.counter;
         let cursor = self.0.entry(latest.header.key.clone()).or_insert_with(|| ChainCursor {
             versions: HashMap::default(),
             latest_counter,
             next: Some(latest.clone()),
+            truncated_at: None,
             is_used: true,
         });
         let read_previous = |stored: &StoredRecord| {
@@ -87,8 +95,19 @@ impl ChainSearch {
             cursor.next.as_ref().filter(|stored| stored.header.timestamp >= id.created_at)
         {
             cursor.versions.entry(stored.header.request_id).or_insert(stored.header.version);
+            if stored.previous.is_none() && stored.header.previous.is_some() {
+                cursor.truncated_at = Some(stored.header.timestamp);
+            }
             cursor.next = read_previous(stored)?;
         }
-        Ok(cursor.versions.get(&id).copied())
+        if let Some(&version) = cursor.versions.get(&id) {
+            return Ok(Some(Response::AlreadyApplied { version }));
+        }
+        let refusal = || {
+            Refusal::OutcomeUnknown(
+                "the request id is older than the ids that the writer has for this key".into(),
+            )
+        };
+        Ok((cursor.truncated_at >= Some(id.created_at)).then(|| Response::Refused(refusal())))
     }
 }

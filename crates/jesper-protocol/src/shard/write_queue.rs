@@ -23,7 +23,6 @@ const FAILOVER_TIMEOUT: u64 = 3 * SECOND;
 const NO_QUORUM_TIMEOUT: u64 = SECOND / 2;
 /// Refusing a write that is merely slow makes its client send the value again, which adds to an overload.
 const SLOW_WRITE_TIMEOUT: u64 = 20 * SECOND;
-const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
 
 #[derive(Default)]
 pub(super) struct WriteQueue(VecDeque<QueuedWrite>);
@@ -85,19 +84,6 @@ impl LocalShard {
         if !self.descriptor().range.contains(mutation.key.as_bytes()) {
             return Err(Refusal::Invalid("the key lies outside the shard".into()));
         }
-        if request_id.created_at > context.now + MAX_CLOCK_SKEW {
-            return Err(Refusal::Invalid(format!(
-                "the client's clock is more than {} s ahead of the node's",
-                MAX_CLOCK_SKEW / SECOND
-            )));
-        }
-        // The shard's timestamp never decreases, so one such request would expire all correct request ids.
-        if gossip.peer_clocks.are_all_before(request_id.created_at.saturating_sub(MAX_CLOCK_SKEW)) {
-            return Err(Refusal::Unavailable(format!(
-                "the clocks of the client and the node are more than {} s ahead of other labs' clocks",
-                MAX_CLOCK_SKEW / SECOND
-            )));
-        }
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }
@@ -149,27 +135,26 @@ impl LocalShard {
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
             let is_conditional =
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
-            let response =
-                if mutation.request_id.created_at.saturating_add(REQUEST_ID_RETENTION_US) < last_timestamp {
-                    Some(Response::Refused(Refusal::OutcomeUnknown(
-                        "the request id is older than the retained ids; check the client's clock".into(),
-                    )))
-                } else if !may_be_retry && !is_conditional {
-                    None
-                } else if request_ids.contains(&mutation.request_id)
-                    || (is_conditional && key_hashes.contains(&key_hash))
-                {
-                    // The check needs the result of an earlier mutation in this commit.
-                    deferred.push(write);
-                    continue;
-                } else {
-                    self.check_write(context, &write, may_be_retry.then_some(&mut search), is_write_once)
-                        .unwrap_or_else(|error| {
-                            Some(Response::Refused(Refusal::Unavailable(format!(
-                                "the writer cannot read its index: {error}"
-                            ))))
-                        })
-                };
+            let response = if let Err(refusal) =
+                context.peer_clocks.check_request_id(mutation.request_id, context.now, last_timestamp)
+            {
+                Some(Response::Refused(refusal))
+            } else if !may_be_retry && !is_conditional {
+                None
+            } else if request_ids.contains(&mutation.request_id)
+                || (is_conditional && key_hashes.contains(&key_hash))
+            {
+                // The check needs the result of an earlier mutation in this commit.
+                deferred.push(write);
+                continue;
+            } else {
+                self.check_write(context, &write, may_be_retry.then_some(&mut search), is_write_once)
+                    .unwrap_or_else(|error| {
+                        Some(Response::Refused(Refusal::Unavailable(format!(
+                            "the writer cannot read its index: {error}"
+                        ))))
+                    })
+            };
             if let Some(response) = response {
                 context.reply(write.token, response);
                 continue;
@@ -243,9 +228,9 @@ impl LocalShard {
             .then(|| header.map_or(0, |header| header.version));
         if let Some(search) = retry_search
             && is_enforced(Rule::DeduplicateRequests)
-            && let Some(version) = search.find_request(context, current, mutation.request_id)?
+            && let Some(response) = search.answer_retry(context, current, mutation.request_id)?
         {
-            return Ok(Some(Response::AlreadyApplied { version }));
+            return Ok(Some(response));
         }
         if let Some(version) = conflict {
             return Ok(Some(Response::Conflict { version }));
