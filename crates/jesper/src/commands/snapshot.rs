@@ -1,7 +1,9 @@
 //! `jesper snapshot`: creates, lists, deletes and exports snapshots, and verifies exports offline.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::BufReader;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -60,7 +62,7 @@ enum Command {
         /// Fail unless the snapshot has this root, as cited
         #[arg(long, value_parser = |text: &str| <Hash as hex::FromHex>::from_hex(text.trim()))]
         root: Option<Hash>,
-        /// Write each verified value to DIRECTORY/NAMESPACE/KEY
+        /// Write each verified value to DIRECTORY/NAMESPACE/KEY. Fails if any value is purged or encrypted
         #[arg(long, value_name = "DIRECTORY")]
         extract: Option<PathBuf>,
     },
@@ -134,35 +136,66 @@ pub fn verify_export(
         );
         return Err(ExitCode::VerificationFailed.with_message(message));
     }
-    let failed_count = output_directory.map_or(Ok(0), |directory| extract_objects(&mut reader, directory))?;
-    print_export(context, "verified", row, reader.finish()?)?;
-    anyhow::ensure!(failed_count == 0, "{failed_count} objects could not be extracted");
-    Ok(())
+    let missing_count =
+        output_directory.map_or(Ok(0), |directory| extract_objects(&mut reader, directory))?;
+    let summary = reader.finish()?;
+    print_export(context, "verified", row, summary)?;
+    let exit_code = match missing_count {
+        0 => return Ok(()),
+        _ if summary.encrypted_count > 0 => ExitCode::Denied,
+        _ if summary.purged_count == missing_count => ExitCode::Absent,
+        _ => ExitCode::Other,
+    };
+    Err(exit_code
+        .with_message(format!("{missing_count} of {} objects were not extracted", summary.record_count)))
 }
 
-/// Returns the number of objects whose keys are not usable as paths.
+/// Returns the number of objects that are not extracted: they are purged or encrypted, or have no usable path.
 fn extract_objects(reader: &mut ExportReader<BufReader<File>>, directory: &Path) -> Result<u64> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let mut failed_count = 0;
+    jesper_types::create_directory(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let (mut missing_count, mut file_ids) = (0, HashSet::new());
     while let Some(object) = reader.read_object()? {
-        if !object.is_readable {
-            continue;
-        }
         let key = object.info.key();
-        let path = prepare_destination(directory, &[key.namespace().as_bytes(), b"/", key.name()].concat());
-        match path.and_then(|path| Ok(OutputFile::create_replacement(path, 0o666)?)) {
-            Ok(mut output) => {
-                reader.copy_value(&mut output.file)?;
-                output.commit().with_context(|| format!("cannot extract {}", format_key(key)))
+        let key_suffix = [key.namespace().as_bytes(), b"/", key.name()].concat();
+        let result = if key_suffix.ends_with(b"/") && object.info.size == 0 {
+            // A directory marker yields the parent directories of any key below it.
+            prepare_destination(directory, &[&key_suffix[..], b"child"].concat()).map(drop)
+        } else if object.is_readable {
+            match create_extracted_file(directory, &key_suffix, &mut file_ids) {
+                Ok(mut output) => {
+                    reader.copy_value(&mut output.file)?;
+                    output.commit().map_err(Into::into)
+                }
+                Err(error) => Err(error),
             }
-            Err(error) => Err(error.context(format!("cannot extract {}", format_key(key)))),
+        } else {
+            Err(anyhow::anyhow!("its value is purged or encrypted"))
+        };
+        if let Err(error) = result {
+            let message = format!("cannot extract {}: {error:#}", format_key(key));
+            eprintln!("warning: {}", escape_control_characters(&message));
+            missing_count += 1;
         }
-        .unwrap_or_else(|error| {
-            eprintln!("warning: {}", escape_control_characters(&format!("{error:#}")));
-            failed_count += 1;
-        });
     }
-    Ok(failed_count)
+    Ok(missing_count)
+}
+
+/// `file_ids` holds the device and inode of each file that this extraction has created. On a file system that
+/// ignores case, another key can have the path of one of them.
+fn create_extracted_file(
+    directory: &Path,
+    key_suffix: &[u8],
+    file_ids: &mut HashSet<(u64, u64)>,
+) -> Result<OutputFile> {
+    let get_file_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    let path = prepare_destination(directory, key_suffix)?;
+    let is_extracted =
+        path.symlink_metadata().is_ok_and(|metadata| file_ids.contains(&get_file_id(metadata)));
+    anyhow::ensure!(!is_extracted, "the file system maps another key to the same path");
+    let output = OutputFile::create_replacement(path, 0o666)?;
+    file_ids.insert(get_file_id(output.file.metadata()?));
+    Ok(output)
 }
 
 async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {

@@ -55,13 +55,15 @@ fn an_export_verifies_offline_and_no_modification_changes_its_contents() {
     let verify = |arguments: &str| {
         pool.run_line(1, &format!("snapshot verify --pool pool/pool.toml --json {arguments}"))
     };
-    let summary = verify(&format!("readable --root {root} --extract all")).parse_json();
+    let summary = verify(&format!("readable --root {root}")).parse_json();
+    verify("readable --extract all").assert_failure(3, "1 of 3 objects were not extracted");
     assert_eq!([&summary["record_count"], &summary["purged_count"], &summary["encrypted_count"]], [3, 1, 0]);
     assert!(
         read_tree(&pool.get_path("all"))
             == [("notes/large".into(), large), ("raw/small".into(), b"small".to_vec())].into()
     );
-    assert_eq!(verify("encrypted --extract shared").parse_json()["encrypted_count"], 1);
+    verify("encrypted --extract shared").assert_failure(8, "2 of 3 objects were not extracted");
+    assert_eq!(verify("encrypted").parse_json()["encrypted_count"], 1);
     assert_eq!(read_tree(&pool.get_path("shared")).len(), 1);
     verify(&format!("small --root {root}")).assert_failure(6, "expected");
     let mut damaged = fs::read(pool.get_path("encrypted")).unwrap();
@@ -87,6 +89,20 @@ fn an_export_verifies_offline_and_no_modification_changes_its_contents() {
         assert!(read_contents(&damaged).is_none_or(|contents| contents == expected), "byte {index}");
         assert_eq!(read_contents(&export[..index]), None, "length {index}");
     }
+}
+
+#[tokio::test]
+async fn directory_markers_are_extracted_as_directories() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    for (name, value) in [("empty/", ""), ("table/", ""), ("table/a", "1")] {
+        client.put(&Key::new("raw", name).unwrap(), value).await.unwrap();
+    }
+    pool.run_line(0, "snapshot create paper").assert_success();
+    pool.run_line(0, "snapshot export paper -o export").assert_success();
+    pool.run_line(1, "snapshot verify export --pool pool/pool.toml --extract copy").assert_success();
+    assert!(pool.get_path("copy/raw/empty").is_dir());
+    assert_eq!(read_tree(&pool.get_path("copy")), [("raw/table/a".into(), b"1".to_vec())].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
