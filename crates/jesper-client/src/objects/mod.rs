@@ -12,6 +12,7 @@ mod manifest;
 mod namespace;
 mod part;
 mod read;
+mod references;
 mod remove;
 mod saved_parts;
 mod upload;

@@ -1,24 +1,16 @@
 //! Namespace settings: one record per namespace in the owner's `_namespaces`.
 
-use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
+pub use jesper_types::Visibility;
 use jesper_types::wire::{Condition, Record};
-use jesper_types::{Key, LabId, NAMESPACES_NAMESPACE, Operation, Timestamp, decode, encode, get_system_time};
+use jesper_types::{
+    Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, encode, get_system_time,
+};
 
 use super::{Client, ObjectError, ObjectResult};
 use crate::{Error, ReadOptions};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Visibility {
-    /// Clients encrypt values and metadata. Key names and sizes stay visible to the pool.
-    #[default]
-    Private,
-    /// Every pool member can read it.
-    Shared,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
@@ -27,16 +19,6 @@ pub struct Namespace {
     /// How long a version is kept after it is replaced or deleted; `None` keeps every version.
     pub retention: Option<Duration>,
     pub created_at: SystemTime,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Settings {
-    format_version: u8,
-    visibility: Visibility,
-    retention_seconds: Option<u64>,
-    created_at: Timestamp,
-    /// The record outlives its namespace, because clients cache the visibility without expiry.
-    is_deleted: bool,
 }
 
 impl Client {
@@ -51,18 +33,13 @@ impl Client {
                 Err(ObjectError::VisibilityConflict { name: name.into(), visibility: current.visibility })
             }
             Some(current) if !current.is_deleted => Ok(current),
-            _ => Ok(Settings {
-                format_version: jesper_types::FORMAT_VERSION,
-                visibility,
-                retention_seconds: None,
-                created_at: get_system_time(),
-                is_deleted: false,
-            }),
+            _ => Ok(Settings::new(visibility, get_system_time())),
         })
         .await
     }
 
     /// Sets how long replaced and deleted versions are kept, rounded up to seconds. `None` keeps them all.
+    /// Any other `retention` requires the purge permission.
     pub async fn set_retention(&self, name: &str, retention: Option<Duration>) -> ObjectResult<Namespace> {
         let retention_seconds = retention.map(|period| period.as_secs_f64().ceil() as u64);
         self.update_settings(name, |current| {
@@ -77,7 +54,7 @@ impl Client {
             return Err(ObjectError::NamespaceNotEmpty(name.into()));
         }
         self.update_settings(name, |current| {
-            Ok(Settings { is_deleted: true, ..require_existing(name, current)? })
+            Ok(Settings { is_deleted: true, retention_seconds: None, ..require_existing(name, current)? })
         })
         .await?;
         self.visibilities.write().remove(name);
@@ -86,7 +63,7 @@ impl Client {
 
     pub async fn get_namespace(&self, owner: LabId, name: &str) -> ObjectResult<Namespace> {
         let (settings, _) = self.read_settings(owner, name).await?;
-        Ok(require_existing(name, settings)?.into_namespace(name))
+        Ok(Namespace::new(name, require_existing(name, settings)?))
     }
 
     /// Returns the namespaces of `owner`, sorted by name.
@@ -96,10 +73,10 @@ impl Client {
         let mut namespaces = Vec::new();
         while let Some(page) = pages.try_next().await? {
             for record in &page.records {
-                let settings = Settings::from_record(record)?;
+                let settings = decode_settings(record)?;
                 if !settings.is_deleted {
                     namespaces
-                        .push(settings.into_namespace(&String::from_utf8_lossy(record.header.key.name())));
+                        .push(Namespace::new(&String::from_utf8_lossy(record.header.key.name()), settings));
                 }
             }
         }
@@ -121,7 +98,7 @@ impl Client {
         let page =
             self.records.get(owner, &Key::new(NAMESPACES_NAMESPACE, name)?, ReadOptions::default()).await?;
         let version = page.get_latest().map_or(0, |record| record.header.version);
-        Ok((page.get_live().map(Settings::from_record).transpose()?, version))
+        Ok((page.get_live().map(decode_settings).transpose()?, version))
     }
 
     async fn update_settings(
@@ -145,33 +122,27 @@ impl Client {
                 };
             }
             self.visibilities.write().insert(name.into(), settings.visibility);
-            return Ok(settings.into_namespace(name));
+            return Ok(Namespace::new(name, settings));
         }
     }
 }
 
-impl Settings {
-    fn from_record(record: &Record) -> ObjectResult<Self> {
-        let settings: Option<Self> = record.value.as_ref().and_then(|value| decode(value).ok());
-        settings.filter(|settings| settings.format_version == jesper_types::FORMAT_VERSION).ok_or_else(|| {
-            ObjectError::Malformed { key: record.header.key.clone(), reason: "its settings do not decode" }
-        })
-    }
-
-    fn into_namespace(self, name: &str) -> Namespace {
-        Namespace {
+impl Namespace {
+    fn new(name: &str, settings: Settings) -> Self {
+        Self {
             name: name.into(),
-            visibility: self.visibility,
-            retention: self.retention_seconds.map(Duration::from_secs),
-            created_at: SystemTime::UNIX_EPOCH + Duration::from_micros(self.created_at),
+            visibility: settings.visibility,
+            retention: settings.retention_seconds.map(Duration::from_secs),
+            created_at: SystemTime::UNIX_EPOCH + Duration::from_micros(settings.created_at),
         }
     }
 }
 
-impl fmt::Display for Visibility {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(if *self == Self::Shared { "shared" } else { "private" })
-    }
+fn decode_settings(record: &Record) -> ObjectResult<Settings> {
+    record.value.as_deref().and_then(Settings::from_bytes).ok_or_else(|| ObjectError::Malformed {
+        key: record.header.key.clone(),
+        reason: "its settings do not decode",
+    })
 }
 
 pub(super) fn is_reserved(namespace: &str) -> bool {

@@ -81,15 +81,25 @@ impl Upload {
     /// As [`Self::write_part`], for a part that [`StagedPart::save`] then makes visible to other processes.
     pub async fn stage_part(&self, mut reader: impl AsyncRead + Unpin) -> ObjectResult<StagedPart> {
         let first_chunk = read_chunk(&mut reader).await?;
-        self.stage_chunks(first_chunk, reader).await
+        self.stage_chunks(rand::random(), first_chunk, reader).await
+    }
+
+    /// As [`Self::write_part`], with a `part_id` that no other part of this upload has.
+    pub(crate) async fn write_part_with_id(
+        &self,
+        part_id: u64,
+        mut reader: impl AsyncRead + Unpin,
+    ) -> ObjectResult<Part> {
+        let first_chunk = read_chunk(&mut reader).await?;
+        self.stage_chunks(part_id, first_chunk, reader).await?.into_part().await
     }
 
     pub(super) async fn stage_chunks(
         &self,
+        part_id: u64,
         first_chunk: Bytes,
         mut reader: impl AsyncRead + Unpin,
     ) -> ObjectResult<StagedPart> {
-        let part_id = rand::random();
         let mut part =
             StagedPart { upload: self.clone(), part_id, references: Vec::new(), tasks: VecDeque::new() };
         let mut chunk = first_chunk;

@@ -12,6 +12,7 @@ use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
 use super::manifest::{ChunkKeys, STRIPE_COUNT};
+use super::references::list_retained_uploads;
 use super::write::{MAX_CONFLICT_ATTEMPTS, require_writable};
 use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
 use crate::{Consistency, Error};
@@ -83,18 +84,30 @@ impl Client {
         Ok(self.write_record(key, Operation::Purge, Condition::Version(version)).await?)
     }
 
-    /// Purges the chunks of those versions in `headers` that have any. Returns the bytes removed.
+    /// Purges the chunks of `headers`, which are versions of one key, except those of an upload that another
+    /// retained version refers to. Returns the bytes removed.
     pub(crate) fn purge_chunks_of<'a>(
         &self,
         headers: impl Iterator<Item = &'a RecordHeader>,
     ) -> BoxFuture<'_, ObjectResult<u64>> {
-        let uploads = headers
-            .filter_map(|header| Some(ChunkKeys::new(&header.key, Envelope::from_header(header).upload_id?)));
-        stream::iter(Vec::from_iter(uploads))
-            .map(move |chunk_keys| async move { self.purge_chunks(&chunk_keys, &HashSet::new()).await })
-            .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
-            .try_fold(0, |total, byte_count| future::ok(total + byte_count))
-            .boxed()
+        let mut chunked =
+            headers.filter(|header| Envelope::from_header(header).upload_id.is_some()).peekable();
+        let Some(key) = chunked.peek().map(|header| header.key.clone()) else { return future::ok(0).boxed() };
+        let versions: HashSet<_> = chunked.map(|header| header.version).collect();
+        let purge_uploads = async move {
+            let history = self.read_saved_history(&key).await?;
+            let (mut uploads, retained): (Vec<_>, Vec<_>) = list_retained_uploads(&history)
+                .into_iter()
+                .partition(|(header, _)| versions.contains(&header.version));
+            let mut skipped_ids: HashSet<_> = retained.into_iter().map(|(_, id)| id).collect();
+            uploads.retain(|(_, id)| skipped_ids.insert(*id));
+            stream::iter(Vec::from_iter(uploads.into_iter().map(|(_, id)| ChunkKeys::new(&key, id))))
+                .map(move |chunk_keys| async move { self.purge_chunks(&chunk_keys, &HashSet::new()).await })
+                .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
+                .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+                .await
+        };
+        purge_uploads.boxed()
     }
 
     /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.

@@ -4,7 +4,6 @@
 //! the uploader, before the manifest is written, or to `Aborted`, before any chunk is removed. A manifest
 //! therefore never refers to collected chunks, however long the uploader pauses.
 
-use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,9 +17,9 @@ use jesper_types::{
 
 use super::cipher::RecordCipher;
 use super::envelope::{Envelope, Salt};
-use super::manifest::{ChunkKeys, ChunkReference};
+use super::manifest::ChunkKeys;
 use super::{Client, Metadata, ObjectError, ObjectResult, Part, PutOptions, Saved, UploadId, Visibility};
-use crate::{Consistency, Error, ReadOptions, WriteOptions};
+use crate::{Error, ReadOptions, WriteOptions};
 
 /// The version of a marker in the `Open` state.
 const OPEN_VERSION: u64 = 1;
@@ -140,23 +139,18 @@ impl Client {
                 return Ok(0);
             }
         }
-        // Users without the purge permission write markers, so only the key's history can release chunks.
-        let history = self.records.get_history(self.lab(), &marker.key, 1, Consistency::Fresh).await?;
-        let mut headers = history.records.iter().map(|link| &link.header);
-        let header = headers.rfind(|header| Envelope::from_header(header).upload_id == Some(marker.id));
+        let history = self.read_saved_history(&marker.key).await?;
+        let has_committed = history.records.iter().any(|link| {
+            Envelope::from_header(&link.header).upload_id == Some(marker.id)
+                && marker.state == State::Closed(link.header.request_id)
+        });
         // Head timestamps never decrease, so after such a head no writer accepts the request id.
         let can_still_commit = matches!(marker.state, State::Closed(request_id)
             if history.head.head.timestamp <= request_id.created_at.saturating_add(2 * REQUEST_ID_RETENTION_US));
-        if history.is_stale || (header.is_none() && can_still_commit) {
+        if !has_committed && can_still_commit {
             return Ok(0);
         }
-        let manifest = match header {
-            Some(header) => self.records.get_value_of(self.lab(), header).await?,
-            None => None,
-        };
-        let references = manifest.map(|manifest| decode::<Vec<ChunkReference>>(&manifest)).transpose()?;
-        let byte_count =
-            self.purge_chunks(&chunk_keys, &collect_part_ids(&references.unwrap_or_default())).await?;
+        let byte_count = self.purge_unreferenced_chunks(&marker.key, marker.id, &history).await?;
         // A newly aborted marker stays for another period, which covers chunks that were still in flight.
         if is_idle && marker.state != State::Open {
             self.write_record(&marker.build_key(), Operation::Purge, Condition::Always).await?;
@@ -212,9 +206,7 @@ impl Upload {
             metadata: options.metadata.encrypt(&self.cipher)?,
         };
         let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
-        let mut part_ids = collect_part_ids(&references);
         let references = self.shorten_manifest(references).await?;
-        part_ids.extend(collect_part_ids(&references));
 
         let (request_id, is_retry) = self.close().await?;
         let operation = Operation::Put { value: encode(&references).into(), metadata: envelope.encode() };
@@ -223,11 +215,9 @@ impl Upload {
         let result = self.client.records.write(self.key().clone(), operation, write_options).await;
         // The collector repeats a clean-up that fails, so its errors do not change the result.
         let _ = match &result {
-            Ok(_) => self.clean_up(self.marker.is_multipart.then_some(&part_ids)).await,
+            Ok(_) => self.clean_up(self.marker.is_multipart).await,
             // Another process can be completing a multipart upload with a different condition.
-            Err(Error::Conflict { .. }) if !self.marker.is_multipart => {
-                self.clean_up(Some(&HashSet::new())).await
-            }
+            Err(Error::Conflict { .. }) if !self.marker.is_multipart => self.clean_up(true).await,
             Err(_) => Ok(()),
         };
         Ok(result?)
@@ -238,7 +228,7 @@ impl Upload {
         if !self.client.leave_open_state(&self.marker, State::Aborted).await? {
             return Err(ObjectError::UploadNotOpen(self.id()));
         }
-        match self.client.purge_chunks(&self.chunk_keys, &HashSet::new()).await {
+        match self.purge_unreferenced_chunks().await {
             Ok(_) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
             Err(error) => Err(error),
         }
@@ -271,10 +261,15 @@ impl Upload {
         }
     }
 
-    /// Purges the chunks outside `kept_part_ids`, if given, and then the marker.
-    async fn clean_up(&self, kept_part_ids: Option<&HashSet<u64>>) -> ObjectResult<()> {
-        if let Some(kept_part_ids) = kept_part_ids {
-            self.client.purge_chunks(&self.chunk_keys, kept_part_ids).await?;
+    async fn purge_unreferenced_chunks(&self) -> ObjectResult<u64> {
+        let history = self.client.read_saved_history(self.key()).await?;
+        self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await
+    }
+
+    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker.
+    async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
+        if has_unreferenced_records {
+            self.purge_unreferenced_chunks().await?;
         }
         self.client.write_record(&self.marker.build_key(), Operation::Purge, Condition::Always).await?;
         Ok(())
@@ -301,8 +296,11 @@ impl PendingUpload {
 }
 
 impl Marker {
+    /// Returns `None` for a record that has overwritten the result of the compare-and-set.
     fn from_header(header: &RecordHeader) -> Option<Self> {
-        decode::<Self>(&header.metadata).ok().filter(|marker| marker.build_key() == header.key)
+        let marker = decode::<Self>(&header.metadata).ok()?;
+        let expected_version = OPEN_VERSION + u64::from(marker.state != State::Open);
+        (marker.build_key() == header.key && header.version == expected_version).then_some(marker)
     }
 
     fn build_key(&self) -> Key {
@@ -318,8 +316,4 @@ impl Marker {
 fn build_marker_key(namespace: &str, id: UploadId) -> Key {
     Key::new(UPLOADS_NAMESPACE, format!("to/{namespace}/{id}"))
         .expect("a marker key is shorter than the key limit")
-}
-
-fn collect_part_ids(references: &[ChunkReference]) -> HashSet<u64> {
-    references.iter().map(|reference| reference.name.part_id).collect()
 }

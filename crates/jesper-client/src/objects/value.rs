@@ -7,13 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use jesper_types::Key;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk_windows::Direction;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
 use super::{Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
-use crate::{Consistency, ReadOptions};
+use crate::{Consistency, ReadOptions, Verified};
 
 /// One proved version of an object. A large value's chunks are fetched when it is read.
 #[derive(Clone)]
@@ -77,19 +78,16 @@ impl Object {
         yields_index_chunks: bool,
         convert: fn(&Self, Bytes, u64, Range<usize>) -> ObjectResult<Bytes>,
     ) -> BoxStream<'static, ObjectResult<Bytes>> {
-        let mut cursor = ManifestCursor::new(range);
-        if let Err(reason) = cursor.push_list(&self.stored, self.info.size) {
-            return stream::iter([Err(self.info.create_malformed_error(reason))]).boxed();
-        }
+        let cursor = match self.open_manifest(range) {
+            Ok(cursor) => cursor,
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
         let tasks = stream::try_unfold((self, cursor), move |(object, mut cursor)| async move {
             let task = loop {
                 match cursor.take_step() {
                     None => return Ok(None),
                     Some(ManifestStep::Index(reference)) => {
-                        let list = object.fetch_chunk(&reference).await?;
-                        cursor
-                            .push_list(&list, reference.size)
-                            .map_err(|reason| object.info.create_malformed_error(reason))?;
+                        let list = object.load_index_chunk(&mut cursor, &reference).await?;
                         if yields_index_chunks {
                             break tokio::spawn(std::future::ready(Ok(list)));
                         }
@@ -108,6 +106,25 @@ impl Object {
         tasks.try_buffered(MAX_CHUNKS_IN_FLIGHT).boxed()
     }
 
+    pub(super) fn open_manifest(&self, range: Range<u64>) -> ObjectResult<ManifestCursor> {
+        let mut cursor = ManifestCursor::new(range);
+        cursor
+            .push_list(&self.stored, self.info.size)
+            .map_err(|reason| self.info.create_malformed_error(reason))?;
+        Ok(cursor)
+    }
+
+    /// Fetches the index chunk of `reference`, makes `cursor` descend into it, and returns it.
+    pub(super) async fn load_index_chunk(
+        &self,
+        cursor: &mut ManifestCursor,
+        reference: &ChunkReference,
+    ) -> ObjectResult<Bytes> {
+        let list = self.fetch_chunk(reference).await?;
+        cursor.push_list(&list, reference.size).map_err(|reason| self.info.create_malformed_error(reason))?;
+        Ok(list)
+    }
+
     async fn fetch_chunk(&self, reference: &ChunkReference) -> ObjectResult<Bytes> {
         let upload_id = self.info.upload_id.expect("only a chunked value has a manifest");
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
@@ -124,18 +141,31 @@ impl Object {
         } else {
             chunk_windows.run_transfer(window, reference.size as usize, get).await
         };
-        match page?.into_inner().records.pop() {
-            Some(record) if !record.header.is_live => {
-                let (key, version) = (self.info.key().clone(), self.info.header.version);
-                Err(ObjectError::Missing { key, state: MissingState::Purged, version })
-            }
-            record => record
-                .filter(|record| record.header.value_hash == reference.hash)
-                .and_then(|record| record.value)
-                .ok_or_else(|| {
-                    self.info.create_malformed_error("a chunk is absent or does not match its manifest")
-                }),
+        let latest = page?.into_inner().records.pop();
+        match latest
+            .filter(|record| record.header.value_hash == reference.hash)
+            .and_then(|record| record.value)
+        {
+            Some(chunk) => Ok(chunk),
+            None => Box::pin(self.fetch_replaced_chunk(&key, reference)).await,
         }
+    }
+
+    /// Searches the history of the chunk at `key`. A user without the purge permission can overwrite a chunk,
+    /// which must not make its value unreadable.
+    async fn fetch_replaced_chunk(&self, key: &Key, reference: &ChunkReference) -> ObjectResult<Bytes> {
+        let (records, info) = (&self.client.upload_records, &self.info);
+        let history = records.get_history(info.owner, key, 1, Consistency::Immutable).await?;
+        let link = history.records.iter().find(|link| link.header.value_hash == reference.hash);
+        let link = link
+            .ok_or_else(|| info.create_malformed_error("a chunk is absent or does not match its manifest"))?;
+        let is_purged = history.records[0].header.is_removed(link.header.version);
+        let chunk = if is_purged { None } else { records.get_value_of(info.owner, &link.header).await? };
+        chunk.map(Verified::into_inner).ok_or_else(|| ObjectError::Missing {
+            key: info.key().clone(),
+            state: MissingState::Purged,
+            version: info.header.version,
+        })
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_types::{Key, KeyRange, RecordHeader, SNAPSHOTS_NAMESPACE, encode, hash_value};
+use jesper_types::{
+    Key, KeyRange, RecordHeader, SNAPSHOTS_NAMESPACE, compute_snapshot_part_id, encode, hash_value,
+};
 use tokio::io::{AsyncWriteExt, DuplexStream};
 
 use super::SnapshotInfo;
@@ -41,7 +43,7 @@ impl Client {
         let save = async {
             let (writer, reader) = tokio::io::duplex(CHUNK_BYTES);
             let (part, info) = tokio::try_join!(
-                upload.write_part(reader),
+                upload.write_part_with_id(compute_snapshot_part_id(namespace), reader),
                 self.write_snapshot_value(name, namespace, writer)
             )?;
             let saved = upload

@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
-use super::{Membership, UserEntry};
+use super::{Membership, NamespaceSettings, UserEntry};
 use crate::{
     CHUNKS_NAMESPACE, Key, KeyRange, LabId, NAMESPACES_NAMESPACE, NodeId, Operation, PublicKey,
-    SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE,
+    RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE, hash_object,
 };
 
 /// The reserved namespaces with this prefix hold job specs, programs, outputs and logs.
@@ -50,9 +50,9 @@ pub enum Permission {
     Read,
     Write,
     Delete,
-    /// Remove values irreversibly.
+    /// Remove values irreversibly. With `Manage`, also set retention periods and delete snapshots.
     Purge,
-    /// Create namespaces and snapshots, and set retention periods.
+    /// Create and delete namespaces, and create snapshots.
     Manage,
     /// Submit and cancel jobs.
     Jobs,
@@ -79,6 +79,10 @@ pub enum AccessError {
     MissingPermission { user: String, permission: Permission },
     #[error("namespace {namespace:?} is outside the scope of user {user}")]
     OutOfScope { user: String, namespace: String },
+    #[error(
+        "the snapshot is outside the scope of user {0}, who can read only snapshots of a single namespace in that scope"
+    )]
+    SnapshotOutOfScope(String),
 }
 
 impl Principal {
@@ -144,13 +148,18 @@ impl Membership {
         match &*namespace {
             NAMESPACES_NAMESPACE => {
                 user.require_permission(Permission::Manage)?;
+                if !retains_all_versions(operation) {
+                    user.require_permission(Permission::Purge)?;
+                }
                 user.require_namespace(&String::from_utf8_lossy(key.name()))
             }
             SNAPSHOTS_NAMESPACE if permission == Permission::Write => {
                 user.require_permission(Permission::Manage)
             }
+            // Deleting a snapshot is irreversible, and releases its versions to retention.
             SNAPSHOTS_NAMESPACE => {
-                user.require_permission(Permission::Manage).and(user.require_namespace(&namespace))
+                user.require_permission(Permission::Manage)?;
+                user.require_permission(Permission::Purge).and(user.require_namespace(&namespace))
             }
             _ if namespace.starts_with(JOB_NAMESPACE_PREFIX) => user.require_permission(Permission::Jobs),
             _ if namespace.starts_with('_') => user.require_permission(Permission::Admin),
@@ -158,8 +167,8 @@ impl Membership {
         }
     }
 
-    /// Checks that `principal` may read `range` of `owner`. Scopes restrict the reader's own lab's user
-    /// namespaces; everything else is visible to the whole pool and protected by encryption.
+    /// Checks that `principal` may read `range` of `owner`. A scope's namespaces restrict only reads of the
+    /// user's own lab, including their chunks, upload markers and snapshots.
     pub fn authorize_read(
         &self,
         principal: &Principal,
@@ -175,10 +184,16 @@ impl Membership {
         if ![NAMESPACES_NAMESPACE, UPLOADS_NAMESPACE].contains(&namespace) {
             user.require_permission(Permission::Read)?;
         }
-        if *owner == principal.lab() && !namespace.starts_with('_') {
-            user.require_namespace(namespace)
-        } else {
-            Ok(())
+        match namespace {
+            _ if *owner != principal.lab() => Ok(()),
+            // These records hold no key name or value of any namespace.
+            NAMESPACES_NAMESPACE | RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE => Ok(()),
+            CHUNKS_NAMESPACE | UPLOADS_NAMESPACE => match find_enclosing_segment(range, 1).unwrap_or("*") {
+                SNAPSHOTS_NAMESPACE if namespace == UPLOADS_NAMESPACE => Ok(()),
+                SNAPSHOTS_NAMESPACE => user.require_snapshot_part(find_enclosing_segment(range, 3)),
+                value_namespace => user.require_namespace(value_namespace),
+            },
+            _ => user.require_namespace(namespace),
         }
     }
 
@@ -222,6 +237,36 @@ impl UserEntry {
         }
         Err(AccessError::OutOfScope { user: self.name.clone(), namespace: namespace.into() })
     }
+
+    /// `part_id` is the hexadecimal path segment of a snapshot's chunk key.
+    fn require_snapshot_part(&self, part_id: Option<&str>) -> Result<(), AccessError> {
+        let part_id = part_id.and_then(|text| u64::from_str_radix(text, 16).ok());
+        let has_part_id = |namespace: &String| part_id == Some(compute_snapshot_part_id(Some(namespace)));
+        if self.scope.namespaces.as_ref().is_none_or(|namespaces| namespaces.iter().any(has_part_id)) {
+            return Ok(());
+        }
+        Err(AccessError::SnapshotOutOfScope(self.name.clone()))
+    }
+}
+
+/// Returns the `part_id` in the chunk keys of a snapshot of `namespace`, or of all namespaces. A replica holds
+/// only some of a snapshot's records, so it can authorize the read of a chunk only by its key.
+pub fn compute_snapshot_part_id(namespace: Option<&str>) -> u64 {
+    u64::from_be_bytes(hash_object("jesper.snapshot-part", &namespace).as_chunks().0[0])
+}
+
+/// Returns whether `operation` saves namespace settings without a retention period.
+fn retains_all_versions(operation: &Operation) -> bool {
+    let Operation::Put { value, .. } = operation else { return false };
+    NamespaceSettings::from_bytes(value).is_some_and(|settings| settings.retention_seconds.is_none())
+}
+
+/// Returns the path segment at `index` if the names of all keys in `range` are equal up to the slash after it.
+fn find_enclosing_segment(range: &KeyRange, index: usize) -> Option<&str> {
+    let segments = || range.start.split_inclusive(|&byte| byte == b'/');
+    let segment = segments().nth(index)?.strip_suffix(b"/")?;
+    let prefix_length = segments().take(index + 1).map(<[u8]>::len).sum();
+    KeyRange::prefix(&range.start[..prefix_length]).covers(range).then_some(str::from_utf8(segment).ok()?)
 }
 
 /// Returns the namespace that holds all of `range`, if there is one.

@@ -24,7 +24,7 @@ enum Command {
         /// Let every pool member read it. The default encrypts it for your lab. This cannot be changed later
         #[arg(long)]
         shared: bool,
-        /// Remove a version this long after it is replaced or deleted, such as 30d
+        /// Remove a version this long after it is replaced or deleted, such as 30d. Requires the purge permission
         #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
         retention: Option<Retention>,
     },
@@ -36,7 +36,7 @@ enum Command {
     /// Set how long replaced and deleted versions are kept
     Retention {
         name: String,
-        /// A duration such as 30d, or `forever`
+        /// `forever`, or a duration such as 30d or 6months, which requires the purge permission
         #[arg(value_parser = parse_retention)]
         period: Retention,
     },
@@ -104,6 +104,8 @@ impl From<Namespace> for NamespaceRow {
     }
 }
 
-fn parse_retention(text: &str) -> Result<Retention, humantime::DurationError> {
-    (text != "forever").then(|| humantime::parse_duration(text)).transpose().map(Retention)
+fn parse_retention(text: &str) -> Result<Retention> {
+    let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
+    anyhow::ensure!(!has_ambiguous_unit, "the unit `m` is ambiguous; use `min` or `months`");
+    Ok(Retention((text != "forever").then(|| humantime::parse_duration(text)).transpose()?))
 }

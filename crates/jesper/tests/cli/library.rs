@@ -192,3 +192,54 @@ async fn a_history_of_several_pages_is_complete_while_it_grows() {
         tokio::try_join!(client.get_with(client.lab(), &key, options), client.put(&key, "")).unwrap();
     assert_eq!(object.read_all().await.unwrap(), "first");
 }
+
+#[tokio::test]
+async fn collector_keeps_the_parts_that_only_index_chunks_refer_to() {
+    let (pool, admin, key) = start_client().await;
+    // Without the purge permission, the uploader leaves its clean-up to the collector.
+    let user = Client::connect(pool.add_user("alice", "--namespace notes")).await.unwrap();
+    let upload = user.create_upload(&key, PutOptions::default()).await.unwrap();
+    let mut parts = vec![upload.write_part(&b"abc"[..]).await.unwrap(); 16_384];
+    parts.push(upload.write_part(&b"end"[..]).await.unwrap());
+    upload.write_part(&b"unused"[..]).await.unwrap();
+    upload.complete(&parts, PutOptions::default()).await.unwrap();
+
+    let chunk_count = count_chunks(&admin).await;
+    admin.collect_uploads(Duration::ZERO).await.unwrap();
+    assert!(admin.list_uploads(None).await.unwrap().is_empty());
+    assert_eq!(count_chunks(&admin).await, chunk_count - 1);
+    let object = admin.get(admin.lab(), &key).await.unwrap();
+    assert_eq!(object.read_range(3 * 16_383..u64::MAX).await.unwrap(), "abcend");
+}
+
+/// Writes the value and header metadata of `version` of `key` again, as its next version.
+async fn copy_version(client: &Client, key: &Key, version: u64) {
+    let page = client.records().get_version(client.lab(), key, version, Default::default()).await.unwrap();
+    let record = page.find_version(version).unwrap().clone();
+    let operation = Operation::Put { value: record.value.unwrap(), metadata: record.header.metadata };
+    client.records().write(key.clone(), operation, WriteOptions::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn expiry_keeps_the_chunks_that_another_version_refers_to() {
+    let (pool, client, key) = start_client().await;
+    let value = generate_bytes(1, CHUNK_BYTES);
+    client.put(&key, value.clone()).await.unwrap();
+    copy_version(&client, &key, 1).await;
+    let namespace = client.set_retention("notes", Some(Duration::ZERO)).await.unwrap();
+    client.apply_retention(&namespace).await.unwrap();
+    assert_eq!(pool.list_field("history lab-00:notes/value", "state"), serde_json::json!(["purged", "live"]));
+    assert_eq!(count_chunks(&client).await, 1);
+    assert!(client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap() == value);
+}
+
+#[tokio::test]
+async fn an_overwritten_chunk_stays_readable() {
+    let (_pool, client, key) = start_client().await;
+    let value = generate_bytes(1, CHUNK_BYTES);
+    client.put(&key, value.clone()).await.unwrap();
+    client.records().put(list_chunks(&client).await.remove(0).header.key, "other").await.unwrap();
+    // This advances the watermark of chunk reads past the overwrite.
+    client.create_upload(&key, PutOptions::default()).await.unwrap();
+    assert!(client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap() == value);
+}

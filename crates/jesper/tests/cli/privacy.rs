@@ -1,13 +1,26 @@
 //! Private namespaces, record keys and scoped users.
 
 use std::fs;
+use std::path::PathBuf;
 
 use jesper_client::{CHUNK_BYTES, Client, GetOptions, ObjectError};
 use jesper_types::Key;
 
 use crate::data::generate_bytes;
-use crate::harness::TestPool;
+use crate::harness::{Output, TestPool};
 use crate::sync::read_tree;
+
+impl TestPool {
+    /// Adds a user to lab-00 with the `user add` options in `flags`, and returns the path of its config.
+    pub fn add_user(&self, name: &str, flags: &str) -> PathBuf {
+        self.run_line(0, format!("user add {name} --lab-dir pool/lab-00 {flags}").trim()).assert_success();
+        self.get_path(&format!("pool/lab-00/users/{name}/client.toml"))
+    }
+
+    pub fn run_as_user(&self, name: &str, command_line: &str) -> Output {
+        self.run_line(0, &format!("--config pool/lab-00/users/{name}/client.toml {command_line}"))
+    }
+}
 
 /// Returns the number of nodes whose data directory contains `pattern`.
 pub fn count_nodes_storing(pool: &TestPool, pattern: &[u8]) -> usize {
@@ -71,4 +84,54 @@ fn a_refused_purge_leaves_a_large_value_readable() {
         |command: &str| pool.run_line(0, &format!("--config pool/lab-00/users/alice/client.toml {command}"));
     run_as_alice("rm --purge lab-00:notes/large").assert_failure(8, "purge permission");
     assert!(run_as_alice("get lab-00:notes/large").assert_success().stdout == value);
+}
+
+#[test]
+fn retention_and_snapshot_deletion_need_the_purge_permission() {
+    let pool = TestPool::start_with_namespaces();
+    pool.put_value("raw/a", "cited");
+    pool.add_user("bob", "");
+    pool.run_as_user("bob", "snapshot create paper --namespace raw").assert_success();
+    pool.run_line(0, "namespace retention notes 30d").assert_success();
+    for command in ["snapshot delete paper", "namespace retention raw 1s", "namespace retention notes 1s"] {
+        pool.run_as_user("bob", command).assert_failure(8, "purge permission");
+    }
+    pool.run_as_user("bob", "rm lab-00:raw/a").assert_success();
+    assert_eq!(pool.run_line(1, "get lab-00:raw/a --snapshot paper").into_text(), "cited");
+    pool.run_as_user("bob", "namespace delete notes").assert_success();
+
+    for period in ["6m", "1y6m"] {
+        pool.run_line(0, &format!("namespace retention raw {period}")).assert_failure(2, "ambiguous");
+    }
+    assert_eq!(pool.list_field("namespace retention raw 6months", "retention")[0], "6months");
+    pool.run_as_user("bob", "namespace retention raw forever").assert_success();
+}
+
+#[test]
+fn a_scoped_user_reads_no_other_namespace_through_reserved_ones() {
+    let pool = TestPool::start_with_namespaces();
+    let value = generate_bytes(1, CHUNK_BYTES);
+    for namespace in ["raw", "notes"] {
+        pool.put_value(&format!("{namespace}/large"), &value);
+        pool.run_line(0, &format!("snapshot create of-{namespace} --namespace {namespace}")).assert_success();
+    }
+    pool.run_line(0, "snapshot create of-all").assert_success();
+    pool.add_user("alice", "--namespace notes --allow read");
+    let chunk_keys = pool.list_field("ls lab-00:_chunks", "key");
+    let mut chunk_keys = chunk_keys.as_array().unwrap().iter().map(|key| key.as_str().unwrap());
+    let get_chunk = format!("get lab-00:_chunks/{}", chunk_keys.find(|key| key.contains("/raw/")).unwrap());
+    for command in [
+        &get_chunk,
+        "ls lab-00:_chunks",
+        "ls lab-00:_chunks --start 0/notes/",
+        "ls lab-00:_uploads/to/raw/",
+        "ls lab-00:_jobs",
+        "ls lab-00:raw --snapshot of-raw",
+        "ls lab-00:raw --snapshot of-all",
+        "get lab-00:_snapshots/of-raw",
+    ] {
+        pool.run_as_user("alice", command).assert_failure(8, "outside the scope of user alice");
+    }
+    let output = pool.run_as_user("alice", "get lab-00:notes/large --snapshot of-notes");
+    assert!(output.assert_success().stdout == value);
 }
