@@ -115,7 +115,7 @@ impl Client {
         let upload = self.attach_upload(marker)?;
         let operation =
             Operation::Put { value: metadata.encrypt(&upload.cipher)?, metadata: encode(&upload.marker) };
-        self.write_record(&upload.marker.build_key(), operation, Condition::Version(0)).await?;
+        self.write_record(&upload.marker.build_key(), operation, Condition::Always).await?;
         Ok(Upload { metadata, ..upload })
     }
 
