@@ -4,6 +4,7 @@ mod commands;
 mod connection;
 mod context;
 mod exit;
+mod input_file;
 mod output;
 mod output_file;
 mod progress;

@@ -1,7 +1,8 @@
 //! Reads and atomically replaces config files.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::IntoRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -69,9 +70,10 @@ pub fn write_file(path: &Path, contents: &[u8], mode: FileMode) -> Result<(), Co
             .permissions(Permissions::from_mode(mode as u32))
             .tempfile_in(directory)?;
         file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
+        let (file, temporary_path) = file.into_parts();
+        sync_and_close(file)?;
+        temporary_path.persist(path)?;
+        sync_directory(directory)
     };
     replace_file().map_err(|error| ConfigError::Write { path: path.into(), error })
 }
@@ -81,7 +83,33 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(|parent| File::open(parent)?.sync_all())
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// Makes `file` durable and closes it. Network and FUSE file systems can report a write error only on `close`.
+pub fn sync_and_close(file: File) -> io::Result<()> {
+    sync_if_supported(&file)?;
+    // SAFETY: `into_raw_fd` releases the ownership of the descriptor, so it is closed only here.
+    match unsafe { libc::close(file.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Makes the entries of the directory `path` durable, unless it is write-only and so cannot be opened.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        directory => sync_if_supported(&directory?),
+    }
+}
+
+/// Pipes, terminals and the directories of some network file systems have no `fsync`.
+fn sync_if_supported(file: &File) -> io::Result<()> {
+    match file.sync_all() {
+        Err(error) if error.kind() == ErrorKind::InvalidInput && !file.metadata()?.is_file() => Ok(()),
+        result => result,
+    }
 }
 
 /// Returns the directory against which the relative paths in the file at `path` resolve.

@@ -10,7 +10,7 @@ use jesper_types::{Key, KeyRange};
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output_file::write_proof_file;
-use crate::rows::{ObjectRow, RowPrinter};
+use crate::rows::{ObjectRow, RowPrinter, ignore_closed_stdout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -64,7 +64,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 proved_pages.push(client.records().export_page(&page));
             }
             for record in page.into_inner().records {
-                print_entry(&mut printer, &client.describe_header(owner, record.header))?;
+                let printed = print_entry(&mut printer, &client.describe_header(owner, record.header));
+                // A closed stdout ends the command with exit code 0, which must not skip the proof.
+                if proof.is_some() { printed.or_else(ignore_closed_stdout) } else { printed }?;
             }
         }
         if let Some(path) = proof {

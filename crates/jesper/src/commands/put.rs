@@ -1,13 +1,18 @@
 //! `jesper put`: saves a file or stdin under a key.
 
-use std::path::PathBuf;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_client::{Address, Metadata, PutOptions};
+use jesper_types::Key;
 use jesper_types::wire::Condition;
-use tokio::io::AsyncRead;
 
 use crate::context::{Context, block_on_io};
+use crate::exit::ExitCode;
+use crate::input_file::InputFile;
 use crate::output_file::write_proof_file;
 use crate::progress::create_byte_progress;
 use crate::rows::print_saved;
@@ -16,8 +21,9 @@ use crate::rows::print_saved;
 pub struct Arguments {
     /// File to save, or - for stdin
     file: PathBuf,
-    /// OWNER:NAMESPACE/KEY
-    address: Address,
+    /// OWNER:NAMESPACE/KEY, or OWNER:NAMESPACE/PREFIX/ to append the file's name
+    #[arg(value_name = "ADDRESS", value_parser = parse_destination)]
+    destination: Destination,
     /// Save only if the key's latest version is N; 0 means never written
     #[arg(long, value_name = "N")]
     if_version: Option<u64>,
@@ -32,33 +38,66 @@ pub struct Arguments {
     receipt: Option<PathBuf>,
 }
 
+#[derive(Clone)]
+struct Destination {
+    address: Address,
+    /// Whether the argument ends in `/`.
+    is_prefix: bool,
+}
+
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
-    let Arguments { file, address, if_version, if_absent, metadata, receipt } = arguments;
+    let Arguments { file, destination, if_version, if_absent, metadata, receipt } = arguments;
     let condition =
         if if_absent { Condition::NotLive } else { if_version.map_or(Condition::Always, Condition::Version) };
     let metadata = Metadata { user: metadata.into_iter().collect(), ..Metadata::default() };
+    let options = PutOptions { condition, metadata, visibility: None };
     block_on_io(async {
-        let client = context.connect_as_owner(&address).await?;
-        let (reader, size): (Box<dyn AsyncRead + Unpin>, _) = if file.as_os_str() == "-" {
-            (Box::new(tokio::io::stdin()), None)
-        } else {
-            let reader = tokio::fs::File::open(&file)
-                .await
-                .with_context(|| format!("cannot open {}", file.display()))?;
-            let attributes = reader.metadata().await?;
-            ensure!(!attributes.is_dir(), "{} is a directory; use `jesper sync`", file.display());
-            (Box::new(reader), attributes.is_file().then_some(attributes.len()))
-        };
-        let reader = create_byte_progress(size).wrap_async_read(reader);
-        let saved = client
-            .put_stream(&address.key, reader, PutOptions { condition, metadata, visibility: None })
-            .await?;
-        print_saved(context, &client, "saved", &saved)?;
-        match receipt {
-            Some(path) => write_proof_file(&path, client.records(), client.records().export_write(&saved)),
-            None => Ok(()),
+        let client = context.connect_as_owner(&destination.address).await?;
+        let path = Some(&*file).filter(|path| path.as_os_str() != "-");
+        let input = open_input(path).with_context(|| format!("cannot open {}", file.display()))?;
+        ensure!(!input.metadata.is_dir(), "{} is a directory; use `jesper sync`", file.display());
+        let key = destination.resolve_key(path, &input)?;
+        let progress = create_byte_progress(input.metadata.is_file().then_some(input.metadata.len()));
+        let staged =
+            input.stage_value(&client, &key, &options, move |bytes| progress.inc(bytes.len() as u64));
+        let saved = staged.await?.commit(options).await?;
+        let printed = print_saved(context, &client, "saved", &saved);
+        if let Some(path) = receipt {
+            write_proof_file(&path, client.records(), client.records().export_write(&saved))?;
         }
+        printed
     })
+}
+
+impl Destination {
+    /// Returns the key for `input`, which was opened from `path` or is stdin.
+    fn resolve_key(&self, path: Option<&Path>, input: &InputFile) -> Result<Key> {
+        let key = &self.address.key;
+        if !self.is_prefix {
+            return Ok(key.clone());
+        }
+        match path.filter(|_| input.metadata.is_file()).and_then(Path::file_name) {
+            Some(file_name) => Ok(Key::new(key.namespace(), [key.name(), file_name.as_bytes()].concat())?),
+            // An empty value under such a key is a directory marker.
+            None if (&input.file).read(&mut [0])? == 0 => Ok(key.clone()),
+            None => Err(ExitCode::Usage.with_message(format!(
+                "{} is a prefix, and stdin or a pipe has no file name to append; pass a whole key",
+                self.address
+            ))),
+        }
+    }
+}
+
+/// Opens `path`, or stdin for `None`.
+fn open_input(path: Option<&Path>) -> io::Result<InputFile> {
+    match path {
+        Some(path) => InputFile::open(path),
+        None => InputFile::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
+    }
+}
+
+fn parse_destination(text: &str) -> Result<Destination> {
+    Ok(Destination { address: text.parse()?, is_prefix: text.ends_with('/') })
 }
 
 fn parse_metadata_entry(text: &str) -> Result<(String, String)> {

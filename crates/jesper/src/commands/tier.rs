@@ -6,13 +6,15 @@ use anyhow::Result;
 use jesper_jobs::{
     TallyReport, VerifiedTierClaim, export_tier_claim, fetch_penalized_labs, fetch_tally, recount_receipts,
 };
-use jesper_types::{FileMode, LabId, Membership, write_file};
+use jesper_types::{LabId, Membership};
 use serde::Serialize;
 
 use crate::{
     context::{Context, block_on},
     exit::ExitCode,
     output::format_bytes,
+    output_file::write_output_file,
+    rows::ignore_closed_stdout,
 };
 
 /// The lab's node scans all new receipts before it answers.
@@ -55,15 +57,13 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             .into_iter()
             .map(|lab| create_row(&membership, &report, lab, penalized_labs.contains(&lab)))
             .collect();
-        context.print_list(
-            &rows,
-            ["LAB", "ACCEPTED", "TIER", "QUOTA", "JOB LIMIT", "NEXT TIER"],
-            format_row,
-        )?;
+        context
+            .print_list(&rows, ["LAB", "ACCEPTED", "TIER", "QUOTA", "JOB LIMIT", "NEXT TIER"], format_row)
+            .or_else(ignore_closed_stdout)?;
         require_complete(&membership, &report)?;
         if let Some(path) = &arguments.export {
             let claim = export_tier_claim(&client, &report, selected_lab.unwrap_or(client.lab())).await?;
-            write_file(path, &claim.to_bytes(), FileMode::Public)?;
+            write_output_file(path, &claim.to_bytes())?;
         }
         Ok(())
     })

@@ -1,5 +1,9 @@
 //! `sync` in both directions.
 
+mod convergence;
+mod deletion;
+mod local_files;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;

@@ -1,9 +1,7 @@
-//! The file attributes that `sync` stores in an object's metadata, and the test for an unchanged file.
+//! The file attributes that `sync` stores in an object's metadata, and their comparison with a file's.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use jesper_client::{Metadata, ObjectInfo};
@@ -11,63 +9,96 @@ use jesper_client::{Metadata, ObjectInfo};
 const CHECKSUM_NAME: &str = "blake3";
 const MODIFIED_NAME: &str = "mtime-ns";
 const EXECUTABLE_NAME: &str = "executable";
+const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
+const MAX_TIME_NS: i128 = u64::MAX as i128;
+/// The resolutions to which file systems such as NTFS, exFAT and Lustre truncate a modification time.
+const TIME_RESOLUTIONS_NS: [i128; 5] = [1, 100, 1000, 10_000_000, NANOSECONDS_PER_SECOND];
 
-/// The optional fields are `None` for an object that `sync` did not write.
+/// The part of a local file's metadata that `sync` compares.
 #[derive(Clone, Copy)]
-pub struct FileAttributes {
+pub struct FileStatus {
+    pub inode: u64,
     pub size: u64,
-    pub checksum: Option<blake3::Hash>,
-    pub modified: Option<SystemTime>,
+    pub modified_ns: i128,
+    /// The ctime, which every write updates and no program can restore.
+    pub changed_ns: i128,
     pub is_executable: bool,
 }
 
-impl FileAttributes {
-    pub fn from_file(metadata: &fs::Metadata) -> Self {
-        let is_executable = metadata.permissions().mode() & 0o100 != 0;
-        Self { size: metadata.len(), checksum: None, modified: metadata.modified().ok(), is_executable }
-    }
+/// The optional fields are `None` for an object that `sync` did not write.
+#[derive(Clone, Copy)]
+pub struct ObjectAttributes {
+    pub size: u64,
+    pub checksum: Option<blake3::Hash>,
+    /// Identifies the contents: the checksum, or else the hash of the stored value.
+    pub content_hash: blake3::Hash,
+    pub modified_ns: i128,
+    pub is_executable: Option<bool>,
+}
 
+impl From<&fs::Metadata> for FileStatus {
+    fn from(metadata: &fs::Metadata) -> Self {
+        let count_nanoseconds =
+            |seconds: i64, fraction: i64| i128::from(seconds) * NANOSECONDS_PER_SECOND + i128::from(fraction);
+        Self {
+            inode: metadata.ino(),
+            size: metadata.len(),
+            modified_ns: clamp_time(count_nanoseconds(metadata.mtime(), metadata.mtime_nsec())),
+            changed_ns: count_nanoseconds(metadata.ctime(), metadata.ctime_nsec()),
+            is_executable: metadata.mode() & 0o100 != 0,
+        }
+    }
+}
+
+impl FileStatus {
+    pub fn to_metadata(self, checksum: blake3::Hash) -> Metadata {
+        let entries = [(CHECKSUM_NAME, checksum.to_string()), (MODIFIED_NAME, self.modified_ns.to_string())];
+        let executable = self.is_executable.then(|| (EXECUTABLE_NAME, "true".to_owned()));
+        let system = entries.into_iter().chain(executable).map(|(name, value)| (name.to_owned(), value));
+        Metadata { system: system.collect(), ..Metadata::default() }
+    }
+}
+
+impl From<&ObjectInfo> for ObjectAttributes {
     /// An object without a stored modification time gets that of its commit.
-    pub fn from_object(info: &ObjectInfo) -> Self {
+    fn from(info: &ObjectInfo) -> Self {
         let system = &info.metadata.system;
-        let nanoseconds = system.get(MODIFIED_NAME).and_then(|text| text.parse().ok());
+        let checksum = system.get(CHECKSUM_NAME).and_then(|text| text.parse().ok());
+        let stored_ns = system.get(MODIFIED_NAME).and_then(|text| text.parse().ok());
+        let commit_time = info.get_modified_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         // The nanoseconds distinguish versions that one commit wrote.
-        let commit_time = info.get_modified_time() + Duration::from_nanos(info.header.version % 1000);
+        let commit_ns = commit_time.as_nanos() as i128 + i128::from(info.header.version % 1000);
         Self {
             size: info.size,
-            checksum: system.get(CHECKSUM_NAME).and_then(|text| text.parse().ok()),
-            modified: Some(
-                nanoseconds.map_or(commit_time, |count| SystemTime::UNIX_EPOCH + Duration::from_nanos(count)),
-            ),
-            is_executable: system.contains_key(EXECUTABLE_NAME),
+            checksum,
+            content_hash: checksum.unwrap_or(info.header.value_hash.into()),
+            modified_ns: clamp_time(stored_ns.unwrap_or(commit_ns)),
+            is_executable: checksum.map(|_| system.contains_key(EXECUTABLE_NAME)),
         }
     }
+}
 
-    pub fn to_metadata(self) -> Metadata {
-        let modified = self.modified.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        let entries = [
-            (CHECKSUM_NAME, self.checksum.map(|checksum| checksum.to_string())),
-            (MODIFIED_NAME, modified.map(|elapsed| elapsed.as_nanos().to_string())),
-            (EXECUTABLE_NAME, self.is_executable.then(|| "true".to_owned())),
-        ];
-        let system =
-            entries.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect();
-        Metadata { system, ..Metadata::default() }
+impl ObjectAttributes {
+    pub fn get_modified_time(&self) -> SystemTime {
+        let offset = Duration::from_nanos(self.modified_ns.unsigned_abs() as u64);
+        if self.modified_ns < 0 { SystemTime::UNIX_EPOCH - offset } else { SystemTime::UNIX_EPOCH + offset }
     }
 
-    pub fn has_size_and_time(&self, size: u64, modified: Option<SystemTime>) -> bool {
-        (self.size, self.modified) == (size, modified)
+    pub fn matches_modified_time(&self, file: &FileStatus) -> bool {
+        let truncate_time = |resolution| self.modified_ns - self.modified_ns.rem_euclid(resolution);
+        TIME_RESOLUTIONS_NS.into_iter().any(|resolution| truncate_time(resolution) == file.modified_ns)
     }
 
-    /// Returns whether the file at `path`, which has the attributes `file`, holds this object's bytes.
-    pub fn matches_file(&self, path: &Path, file: &Self, compares_checksum: bool) -> io::Result<bool> {
-        if self.size != file.size {
-            return Ok(false);
+    /// Returns `mode` with this object's executable bit, which only the classes that can read the file gain.
+    pub fn adjust_mode(&self, mode: u32) -> u32 {
+        match (self.is_executable, mode & 0o100 != 0) {
+            (Some(true), false) => mode | 0o100 | ((mode & 0o044) >> 2),
+            (Some(false), true) => mode & !0o111,
+            _ => mode,
         }
-        if !compares_checksum && self.modified == file.modified {
-            return Ok(true);
-        }
-        let Some(checksum) = self.checksum else { return Ok(false) };
-        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize() == checksum)
     }
+}
+
+fn clamp_time(time_ns: i128) -> i128 {
+    time_ns.clamp(-MAX_TIME_NS, MAX_TIME_NS)
 }

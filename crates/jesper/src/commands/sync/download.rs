@@ -1,27 +1,32 @@
-//! Copies a key prefix to a local directory. A file gets its final name only when it is complete and verified.
+//! Copies a key prefix to a local directory. A file gets its final name only when it is verified and durable.
 
-use std::collections::HashSet;
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, File, Permissions};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use jesper_client::{Address, Client, ObjectInfo};
-use jesper_types::KeyRange;
+use jesper_types::{KeyRange, get_parent_directory, sync_directory};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-use super::attributes::FileAttributes;
-use super::paths::{create_directory, prepare_destination, validate_key_suffix};
+use super::attributes::{FileStatus, ObjectAttributes};
+use super::partial_file::PartialFile;
+use super::paths::{create_directory, find_existing_entry, parse_directory_marker, prepare_destination};
+use super::state::SyncState;
 use super::{Options, Outcome, TransferQueue, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
 use crate::exit::ExitCode;
-use crate::output_file::PARTIAL_FILE_PREFIX;
+
+/// Concurrent fsyncs share one commit of the file system's journal (journal/file-transfers.md).
+const MAX_OPEN_FILES: usize = 64;
 
 pub async fn download_prefix(
     context: &Context,
@@ -32,19 +37,19 @@ pub async fn download_prefix(
 ) -> Result<TransferQueue> {
     let client = context.connect()?;
     let owner = client.records().resolve_lab(&address.owner).await?;
-    let prefix = build_directory_prefix(&address.key)?;
-    let range = KeyRange::prefix(prefix.as_bytes());
+    let prefix = Address { key: build_directory_prefix(&address.key)?, ..address.clone() };
+    let range = KeyRange::prefix(prefix.key.as_bytes());
     let mut objects = match snapshot {
         Some(name) => client.open_snapshot(owner, &name).await?.list(range),
         None => client.list(owner, range, u64::MAX),
     };
     let mut next_object = objects.try_next().await?;
     if next_object.is_none() {
-        let prefix = Address { key: prefix, ..address.clone() };
         return Err(ExitCode::Absent.with_message(format!("no key starts with {prefix}")));
     }
     if !options.dry_run {
-        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        jesper_types::create_directory(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
     }
 
     let mut queue = TransferQueue::new(context, options, None);
@@ -53,162 +58,230 @@ pub async fn download_prefix(
         directory: directory.into(),
         options,
         progress: queue.progress.clone(),
+        state: SyncState::load(context, options, "download", directory, &prefix)?,
+        open_file_permits: Semaphore::new(MAX_OPEN_FILES),
+        changed_directories: Mutex::default(),
+        deferred: Mutex::default(),
     });
     let mut key_suffixes = HashSet::new();
     while let Some(info) = next_object {
-        let key_suffix: Arc<[u8]> = info.key().name()[prefix.name().len()..].into();
-        queue
-            .start_transfer(
-                &key_suffix,
-                info.size,
-                downloader.clone().download_file(info, key_suffix.clone()),
-            )
-            .await?;
+        let key_suffix: Arc<[u8]> = info.key().name()[prefix.key.name().len()..].into();
+        let download = Download { info, key_suffix: key_suffix.clone(), can_defer: options.delete };
+        downloader.start_download(&mut queue, download).await?;
         if options.delete {
             key_suffixes.insert(key_suffix);
         }
         next_object = objects.try_next().await?;
     }
     queue.join_all_transfers().await?;
+    downloader.sync_directories()?;
+    downloader.finish_deferred_downloads(&mut queue, &key_suffixes).await?;
     if queue.should_delete() && directory.exists() {
-        delete_extra_files(&mut queue, directory, &key_suffixes).await?;
+        let parents = downloader.delete_extra_files(&mut queue, directory, &key_suffixes).await?;
+        downloader
+            .remove_empty_directories(parents.iter().flat_map(|parent| parent.ancestors()), &key_suffixes);
     }
+    downloader.state.save(&BTreeSet::new())?;
     Ok(queue)
 }
+
+type KeySuffixes = HashSet<Arc<[u8]>>;
 
 struct Downloader {
     client: Client,
     directory: PathBuf,
     options: Options,
     progress: ProgressBar,
+    state: SyncState,
+    open_file_permits: Semaphore,
+    /// The directories with renames that are not yet durable.
+    changed_directories: Mutex<HashSet<PathBuf>>,
+    /// The downloads that wait for the deletion of a conflicting path.
+    deferred: Mutex<Vec<(PathBuf, Download)>>,
 }
 
-/// An unfinished download. Its name is derived from the object's version, so a later run continues it.
-struct PartialFile {
-    file: File,
-    path: PathBuf,
-    destination: PathBuf,
-    attributes: FileAttributes,
-    hasher: blake3::Hasher,
+struct Download {
+    info: ObjectInfo,
+    key_suffix: Arc<[u8]>,
+    can_defer: bool,
+}
+
+enum DestinationState {
+    /// No transfer is needed.
+    Current(Outcome),
+    Outdated,
+    /// The path is a file where a directory is needed, or the reverse.
+    Conflict(PathBuf),
 }
 
 impl Downloader {
-    async fn download_file(self: Arc<Self>, info: ObjectInfo, key_suffix: Arc<[u8]>) -> Result<Outcome> {
-        let attributes = FileAttributes::from_object(&info);
-        let (downloader, suffix) = (self.clone(), key_suffix.clone());
-        if run_blocking(info.size, move || downloader.is_up_to_date(&suffix, &attributes)).await? {
-            return Ok(Outcome::Unchanged);
+    async fn start_download(self: &Arc<Self>, queue: &mut TransferQueue, download: Download) -> Result<()> {
+        let (key_suffix, size) = (download.key_suffix.clone(), download.info.size);
+        queue.start_transfer(&key_suffix, size, self.clone().download_object(download)).await
+    }
+
+    async fn download_object(self: Arc<Self>, download: Download) -> Result<Outcome> {
+        let attributes = ObjectAttributes::from(&download.info);
+        let (downloader, key_suffix) = (self.clone(), download.key_suffix.clone());
+        match run_blocking(attributes.size, move || downloader.inspect_destination(&key_suffix, &attributes))
+            .await?
+        {
+            DestinationState::Current(outcome) => Ok(outcome),
+            DestinationState::Conflict(path) if !download.can_defer => {
+                anyhow::bail!("{} is needed both as a file and as a directory", path.display())
+            }
+            _ if self.options.dry_run => Ok(Outcome::Copied { byte_count: attributes.size }),
+            DestinationState::Conflict(path) => {
+                self.deferred.lock().push((path, Download { can_defer: false, ..download }));
+                Ok(Outcome::Deferred)
+            }
+            DestinationState::Outdated => self.download_file(download, attributes).await,
         }
-        if self.options.dry_run {
-            return Ok(Outcome::Copied { byte_count: attributes.size });
-        }
+    }
+
+    async fn download_file(
+        self: Arc<Self>,
+        download: Download,
+        attributes: ObjectAttributes,
+    ) -> Result<Outcome> {
+        let Download { info, key_suffix, .. } = download;
         let version_id = hex::encode(&info.header.compute_hash()[..16]);
         let object = self.client.open_object(info).await?;
-        let runtime = tokio::runtime::Handle::current();
-        run_blocking(attributes.size, move || {
-            let mut partial = PartialFile::open(
-                prepare_destination(&self.directory, &key_suffix)?,
-                &version_id,
-                attributes,
-            )?;
-            let offset = partial.hasher.count();
+        let _permit = self.open_file_permits.acquire().await?;
+        let (downloader, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let (partial, offset) = run_blocking(attributes.size, move || {
+            let destination = prepare_destination(&downloader.directory, &key_suffix)?;
+            let mut partial = PartialFile::open(destination, &version_id, attributes)?;
+            let offset = partial.get_size();
             let mut pieces = object.stream_range(offset..attributes.size);
             while let Some(piece) = runtime.block_on(pieces.try_next())? {
-                partial.file.write_all(&piece)?;
-                partial.hasher.update(&piece);
-                self.progress.inc(piece.len() as u64);
+                partial.append_bytes(&piece)?;
+                downloader.progress.inc(piece.len() as u64);
             }
-            partial.commit()?;
-            Ok(Outcome::Copied { byte_count: attributes.size - offset })
+            Ok((partial, offset))
         })
-        .await
+        .await?;
+        self.changed_directories.lock().insert(get_parent_directory(&partial.destination).into());
+        let status = tokio::task::spawn_blocking(|| partial.commit()).await??;
+        self.state.record_file(&status, attributes.content_hash);
+        Ok(Outcome::Copied { byte_count: attributes.size - offset })
     }
 
-    /// An empty object whose key ends in `/` is how S3 clients store a directory, which is created here.
-    fn is_up_to_date(&self, key_suffix: &[u8], attributes: &FileAttributes) -> Result<bool> {
-        if attributes.size == 0 && key_suffix.last().is_none_or(|&byte| byte == b'/') {
-            if let Some(name) = key_suffix.strip_suffix(b"/").filter(|_| !self.options.dry_run) {
-                create_directory(&prepare_destination(&self.directory, name)?)?;
-            }
-            return Ok(true);
+    /// Compares an object with its destination, and makes the changes that need no transfer.
+    fn inspect_destination(&self, key_suffix: &[u8], object: &ObjectAttributes) -> Result<DestinationState> {
+        if let Some(name) = parse_directory_marker(key_suffix, object.size) {
+            return self.create_marked_directory(name);
         }
-        validate_key_suffix(key_suffix)?;
-        let path = self.directory.join(OsStr::from_bytes(key_suffix));
-        let Some(metadata) = path.symlink_metadata().ok().filter(fs::Metadata::is_file) else {
-            return Ok(false);
+        let entry = find_existing_entry(&self.directory, key_suffix)?;
+        let Some((path, metadata)) = entry.filter(|(_, metadata)| metadata.is_file() || metadata.is_dir())
+        else {
+            return Ok(DestinationState::Outdated);
         };
-        Ok(attributes.matches_file(&path, &FileAttributes::from_file(&metadata), self.options.checksum)?)
-    }
-}
-
-impl PartialFile {
-    fn open(destination: PathBuf, version_id: &str, attributes: FileAttributes) -> Result<Self> {
-        let path = destination.with_file_name(format!("{PARTIAL_FILE_PREFIX}{version_id}"));
-        let mut file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .mode(if attributes.is_executable { 0o777 } else { 0o666 })
-            .custom_flags(libc::O_NOFOLLOW)
-            .open(&path)
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        if let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
-            bail!("another process is downloading this file");
+        if metadata.is_dir() || self.get_key_suffix(&path) != key_suffix {
+            return Ok(DestinationState::Conflict(path));
         }
-        let mut hasher = blake3::Hasher::new();
-        match file.metadata()?.len() {
-            0 => {}
-            // Only the checksum can show that the bytes from an earlier run are still intact.
-            length if length <= attributes.size && attributes.checksum.is_some() => {
-                file.rewind()?;
-                hasher.update_reader(&file)?;
+        let status = FileStatus::from(&metadata);
+        if !self.state.compare_contents(&path, &status, object)? {
+            return Ok(DestinationState::Outdated);
+        }
+        if object.matches_modified_time(&status) && object.adjust_mode(metadata.mode()) == metadata.mode() {
+            return Ok(DestinationState::Current(Outcome::Unchanged));
+        }
+        // Another hard link can be outside the directory, and only the file's owner can set attributes.
+        if metadata.nlink() == 1 && (self.options.dry_run || self.update_attributes(&path, object).is_ok()) {
+            return Ok(DestinationState::Current(Outcome::AttributesUpdated { byte_count: 0 }));
+        }
+        Ok(DestinationState::Outdated)
+    }
+
+    fn create_marked_directory(&self, name: &[u8]) -> Result<DestinationState> {
+        if !name.is_empty() {
+            match find_existing_entry(&self.directory, name)? {
+                Some((path, metadata)) if metadata.is_file() => return Ok(DestinationState::Conflict(path)),
+                _ if self.options.dry_run => {}
+                _ => create_directory(&prepare_destination(&self.directory, name)?)?,
             }
-            _ => file.set_len(0)?,
         }
-        Ok(Self { file, path, destination, attributes, hasher })
+        Ok(DestinationState::Current(Outcome::Unchanged))
     }
 
-    fn commit(self) -> Result<()> {
-        let result = self.verify_and_rename();
-        if result.is_err() {
-            fs::remove_file(&self.path)?;
-        }
-        result
+    /// It records no fingerprint, because the new ctime would hide a write since the comparison.
+    fn update_attributes(&self, path: &Path, object: &ObjectAttributes) -> io::Result<()> {
+        let file = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+        file.set_modified(object.get_modified_time())?;
+        file.set_permissions(Permissions::from_mode(object.adjust_mode(file.metadata()?.mode())))
     }
 
-    fn verify_and_rename(&self) -> Result<()> {
-        if self.attributes.checksum.is_some_and(|checksum| checksum != self.hasher.finalize()) {
-            let message =
-                "the downloaded file does not match the object's blake3 attribute and was discarded";
-            return Err(ExitCode::VerificationFailed.with_message(message));
+    /// Deletes the conflicting paths that the source lacks, and runs the downloads that waited for that.
+    async fn finish_deferred_downloads(
+        self: &Arc<Self>,
+        queue: &mut TransferQueue,
+        key_suffixes: &KeySuffixes,
+    ) -> Result<()> {
+        let (paths, downloads): (BTreeSet<_>, Vec<_>) = self.deferred.lock().drain(..).unzip();
+        for path in paths {
+            if queue.should_delete() && path.exists() {
+                self.delete_extra_files(queue, &path, key_suffixes).await?;
+                let entries = walkdir::WalkDir::new(path).contents_first(true).into_iter().flatten();
+                self.remove_empty_directories(entries.map(walkdir::DirEntry::into_path), key_suffixes);
+            }
         }
-        if let Some(time) = self.attributes.modified {
-            self.file.set_modified(time)?;
+        for download in downloads {
+            self.start_download(queue, download).await?;
         }
-        fs::rename(&self.path, &self.destination)
-            .with_context(|| format!("cannot write {}", self.destination.display()))
+        queue.join_all_transfers().await?;
+        self.sync_directories()
     }
-}
 
-async fn delete_extra_files(
-    queue: &mut TransferQueue,
-    directory: &Path,
-    key_suffixes: &HashSet<Arc<[u8]>>,
-) -> Result<()> {
-    let is_dry_run = queue.options.dry_run;
-    for entry in walkdir::WalkDir::new(directory).min_depth(1) {
-        let entry = entry?;
-        let name = entry.path().strip_prefix(directory)?.as_os_str().as_bytes();
-        if entry.file_type().is_file() && !key_suffixes.contains(name) {
-            let path = entry.path().to_owned();
+    /// Deletes the regular files at and below `root` that have no key. Returns their directories.
+    async fn delete_extra_files(
+        &self,
+        queue: &mut TransferQueue,
+        root: &Path,
+        key_suffixes: &KeySuffixes,
+    ) -> Result<BTreeSet<PathBuf>> {
+        let mut paths = Vec::new();
+        for entry in walkdir::WalkDir::new(root) {
+            let entry = entry?;
+            let key_suffix = self.get_key_suffix(entry.path());
+            if entry.file_type().is_file() && !key_suffix.is_empty() && !key_suffixes.contains(key_suffix) {
+                paths.push(entry.into_path());
+            }
+        }
+        let is_dry_run = self.options.dry_run;
+        for path in &paths {
+            let deleted_path = path.clone();
             let deletion = run_blocking(0, move || {
                 if !is_dry_run {
-                    fs::remove_file(path)?;
+                    fs::remove_file(deleted_path)?;
                 }
                 Ok(Outcome::Deleted)
             });
-            queue.start_transfer(name, 0, deletion).await?;
+            queue.start_transfer(self.get_key_suffix(path), 0, deletion).await?;
+        }
+        queue.join_all_transfers().await?;
+        Ok(paths.iter().map(|path| get_parent_directory(path).into()).collect())
+    }
+
+    /// Removes, in order, those of `paths` that are empty directories below the destination and have no marker.
+    fn remove_empty_directories(&self, paths: impl Iterator<Item: AsRef<Path>>, key_suffixes: &KeySuffixes) {
+        for path in paths.filter(|_| !self.options.dry_run) {
+            let name = self.get_key_suffix(path.as_ref());
+            if !name.is_empty() && !key_suffixes.contains(&*[name, b"/"].concat()) {
+                // It fails for every other entry.
+                let _ = fs::remove_dir(&path);
+            }
         }
     }
-    queue.join_all_transfers().await
+
+    fn sync_directories(&self) -> Result<()> {
+        self.changed_directories.lock().drain().try_for_each(|path| {
+            sync_directory(&path).with_context(|| format!("cannot write the directory {}", path.display()))
+        })
+    }
+
+    /// Returns `path` relative to the destination directory. It is empty unless `path` is below it.
+    fn get_key_suffix<'a>(&self, path: &'a Path) -> &'a [u8] {
+        path.strip_prefix(&self.directory).map_or(&[], |suffix| suffix.as_os_str().as_bytes())
+    }
 }

@@ -1,11 +1,13 @@
 //! `jesper sync`: copies a directory to or from the pool.
 //!
-//! It keeps no journal. Each object carries its file's checksum and modification time, so a second run
-//! skips what the first one finished.
+//! Each object carries its file's checksum, so a second run skips what the first one finished.
 
 mod attributes;
+mod deletion_guard;
 mod download;
+mod partial_file;
 mod paths;
+mod state;
 mod upload;
 
 use std::ffi::{OsStr, OsString};
@@ -49,10 +51,13 @@ struct Options {
     /// Also delete what the source does not have, unless a file fails
     #[arg(long)]
     delete: bool,
+    /// With --delete, also delete the keys of an empty or unmounted source directory
+    #[arg(long, requires = "delete")]
+    force: bool,
     /// Print what would change, and change nothing
     #[arg(short = 'n', long)]
     dry_run: bool,
-    /// Compare checksums even if size and modification time are equal
+    /// Also read the files that have not changed since the last run
     #[arg(short, long)]
     checksum: bool,
     /// Also upload the targets of symbolic links that leave the source directory
@@ -65,16 +70,27 @@ struct Options {
 
 /// What a transfer did, or with `--dry-run` would do.
 enum Outcome {
-    Copied { byte_count: u64 },
+    Copied {
+        byte_count: u64,
+    },
+    /// The contents were equal, and the modification time or the executable bit was copied.
+    AttributesUpdated {
+        byte_count: u64,
+    },
     Unchanged,
     Deleted,
+    /// The transfer runs again later.
+    Deferred,
 }
 
 #[derive(Default, Serialize)]
 struct Summary {
     copied_count: u64,
     copied_bytes: u64,
+    /// The files whose contents were equal.
     unchanged_count: u64,
+    /// Those of the unchanged files whose attributes were copied.
+    attributes_updated_count: u64,
     deleted_count: u64,
     ignored_count: u64,
     failed_count: u64,
@@ -157,6 +173,13 @@ impl TransferQueue {
                 self.summary.copied_bytes += byte_count;
                 "copy"
             }
+            Ok(Outcome::AttributesUpdated { byte_count }) => {
+                self.summary.unchanged_count += 1;
+                self.summary.attributes_updated_count += 1;
+                self.summary.copied_bytes += byte_count;
+                "update"
+            }
+            Ok(Outcome::Deferred) => return Ok(()),
             Ok(Outcome::Deleted) => {
                 self.summary.deleted_count += 1;
                 "delete"
@@ -202,13 +225,18 @@ impl TransferQueue {
             copied_count,
             copied_bytes,
             unchanged_count,
+            attributes_updated_count,
             deleted_count,
             ignored_count,
             failed_count,
             dry_run,
         } = self.summary;
+        let updated = match attributes_updated_count {
+            0 => String::new(),
+            count => format!(" ({count} with updated attributes)"),
+        };
         let text = format!(
-            "{}{copied_count} copied ({}), {unchanged_count} unchanged, {deleted_count} deleted, \
+            "{}{copied_count} copied ({}), {unchanged_count} unchanged{updated}, {deleted_count} deleted, \
              {ignored_count} ignored, {failed_count} failed",
             if dry_run { "dry run: " } else { "" },
             format_bytes(copied_bytes),

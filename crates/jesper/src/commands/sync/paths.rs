@@ -5,10 +5,11 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, bail, ensure};
+use jesper_types::{get_parent_directory, sync_directory};
 
+use super::attributes::FileStatus;
 use crate::output_file::PARTIAL_FILE_PREFIX;
 
 /// A regular file below a source directory.
@@ -16,15 +17,17 @@ pub struct SourceFile {
     pub path: PathBuf,
     /// The path relative to the source directory.
     pub key_suffix: Vec<u8>,
-    pub size: u64,
-    pub modified: Option<SystemTime>,
+    pub status: FileStatus,
 }
 
 /// The result of [`scan_directory`].
 #[derive(Default)]
 pub struct Scan {
+    /// The canonical path of the source directory, with which all other paths start.
+    pub root: PathBuf,
     /// Sorted by `key_suffix`.
     pub files: Vec<SourceFile>,
+    pub directories: Vec<(PathBuf, fs::Metadata)>,
     /// Each entry that is not copied, with the reason.
     pub ignored: Vec<(PathBuf, &'static str)>,
     pub errors: Vec<anyhow::Error>,
@@ -35,7 +38,7 @@ pub struct Scan {
 pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan> {
     let root = root.canonicalize().with_context(|| format!("cannot open {}", root.display()))?;
     ensure!(root.is_dir(), "{} is not a directory; use `jesper put` for one file", root.display());
-    let mut scan = Scan::default();
+    let mut scan = Scan { root: root.clone(), ..Scan::default() };
     let mut entries = walkdir::WalkDir::new(&root).follow_links(true).into_iter();
     while let Some(entry) = entries.next() {
         let entry = match entry {
@@ -60,16 +63,20 @@ pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan>
             let reason = "the symbolic link leaves the source directory; pass --follow-symlinks to copy it";
             scan.ignored.push((entry.into_path(), reason));
         } else if entry.file_type().is_dir() {
-            continue;
+            match entry.metadata() {
+                Ok(metadata) => scan.directories.push((entry.into_path(), metadata)),
+                Err(error) => scan.errors.push(anyhow::anyhow!("{error}")),
+            }
         } else if !entry.file_type().is_file() {
             scan.ignored.push((entry.into_path(), "it is not a regular file"));
         } else if entry.file_name().as_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()) {
             scan.ignored.push((entry.into_path(), "it is an unfinished download"));
         } else {
             let key_suffix = entry.path().strip_prefix(&root)?.as_os_str().as_bytes().to_vec();
-            let (size, modified) =
-                entry.metadata().map_or((0, None), |metadata| (metadata.len(), metadata.modified().ok()));
-            scan.files.push(SourceFile { path: entry.into_path(), key_suffix, size, modified });
+            match entry.metadata().as_ref().map(FileStatus::from) {
+                Ok(status) => scan.files.push(SourceFile { path: entry.into_path(), key_suffix, status }),
+                Err(error) => scan.errors.push(anyhow::anyhow!("{error}")),
+            }
         }
     }
     scan.files.sort_unstable_by(|left, right| left.key_suffix.cmp(&right.key_suffix));
@@ -90,6 +97,29 @@ pub fn prepare_destination(root: &Path, key_suffix: &[u8]) -> Result<PathBuf> {
     Ok(path)
 }
 
+/// Returns the entry of `key_suffix` below `root`, or else its first ancestor that is not a directory.
+/// It follows no symbolic link.
+pub fn find_existing_entry(root: &Path, key_suffix: &[u8]) -> Result<Option<(PathBuf, fs::Metadata)>> {
+    validate_key_suffix(key_suffix)?;
+    let mut path = root.to_owned();
+    let mut segments = key_suffix.split(|&byte| byte == b'/').peekable();
+    while let Some(segment) = segments.next() {
+        path.push(OsStr::from_bytes(segment));
+        match path.symlink_metadata() {
+            Ok(metadata) if metadata.is_dir() && segments.peek().is_some() => {}
+            Err(error) if error.kind() == ErrorKind::NotFound => break,
+            result => return Ok(Some((path, result?))),
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the name of the directory that an object of `size` bytes marks. S3 clients store a directory
+/// as an empty object whose key ends in `/`.
+pub fn parse_directory_marker(key_suffix: &[u8], size: u64) -> Option<&[u8]> {
+    if key_suffix.is_empty() { Some(key_suffix) } else { key_suffix.strip_suffix(b"/") }.filter(|_| size == 0)
+}
+
 /// Fails unless `key_suffix` is a relative path without special segments.
 pub fn validate_key_suffix(key_suffix: &[u8]) -> Result<()> {
     for segment in key_suffix.split(|&byte| byte == b'/') {
@@ -101,7 +131,7 @@ pub fn validate_key_suffix(key_suffix: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// Creates the directory `path` unless it exists. A symbolic link is not accepted as a directory.
+/// Durably creates the directory `path` unless it exists. A symbolic link is not accepted as a directory.
 pub fn create_directory(path: &Path) -> Result<()> {
     let is_directory = || path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
     if is_directory() {
@@ -112,7 +142,7 @@ pub fn create_directory(path: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             Err(io::Error::other("a file or symbolic link has that name"))
         }
-        result => result,
+        result => result.and_then(|()| sync_directory(get_parent_directory(path))),
     }
     .with_context(|| format!("cannot create the directory {}", path.display()))
 }

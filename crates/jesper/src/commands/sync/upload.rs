@@ -1,22 +1,24 @@
 //! Copies a local directory to a key prefix.
 
-use std::fs::File;
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use jesper_client::{Address, Client, PutOptions};
 use jesper_types::{Key, KeyRange};
-use tokio_util::io::InspectReader;
 
-use super::attributes::FileAttributes;
+use super::attributes::{FileStatus, ObjectAttributes};
+use super::deletion_guard::{DeletionGuard, SourceState};
 use super::paths::{SourceFile, scan_directory};
+use super::state::SyncState;
 use super::{Options, Outcome, TransferQueue, is_small_file, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
+use crate::input_file::InputFile;
 
 pub async fn upload_directory(
     context: &Context,
@@ -28,146 +30,197 @@ pub async fn upload_directory(
     let prefix = build_directory_prefix(&address.key)?;
     client.get_visibility(prefix.namespace()).await?;
     let scan = scan_directory(directory, options.follow_symlinks)?;
-    let mut queue = TransferQueue::new(context, options, Some(scan.files.iter().map(|file| file.size).sum()));
+    let address = Address { key: prefix.clone(), ..address.clone() };
+    let state = SyncState::load(context, options, "upload", directory, &address)?;
+    let mut guard = DeletionGuard::new(&scan, &state, options.force);
+    let total_bytes = scan.files.iter().map(|file| file.status.size).sum();
+    let mut queue = TransferQueue::new(context, options, Some(total_bytes));
     for (path, reason) in &scan.ignored {
         queue.print_warning(&format!("ignored {}: {reason}", path.display()));
         queue.summary.ignored_count += 1;
     }
     scan.errors.into_iter().try_for_each(|error| queue.record_failure(error))?;
 
-    let uploader = Arc::new(Uploader { client: client.clone(), options, progress: queue.progress.clone() });
+    let uploader =
+        Arc::new(Uploader { client: client.clone(), options, progress: queue.progress.clone(), state });
     // Both sides are sorted by key, so one pass pairs them.
     let mut objects = client.list(client.lab(), KeyRange::prefix(prefix.as_bytes()), u64::MAX);
     let mut next_object = objects.try_next().await?;
-    let mut extra_keys = Vec::new();
-    for SourceFile { path, key_suffix, size, modified } in scan.files {
+    let mut extra_objects = Vec::new();
+    for SourceFile { path, key_suffix, status } in scan.files {
         let name = [prefix.name(), &key_suffix].concat();
         let mut existing = None;
         while let Some(object) = next_object.take_if(|object| *object.key().name() <= *name) {
             if object.key().name() == name {
-                existing = Some(FileAttributes::from_object(&object));
+                existing = Some(ObjectAttributes::from(&object));
             } else if options.delete {
-                extra_keys.push(object.header.key);
+                extra_objects.push((object.header.key, object.size));
             }
             next_object = objects.try_next().await?;
         }
-        if !options.checksum && existing.is_some_and(|object| object.has_size_and_time(size, modified)) {
-            queue.progress.dec_length(size);
+        if existing.is_some_and(|object| {
+            has_attributes(&object, &status) && uploader.state.is_known_copy(&status, &object)
+        }) {
+            queue.progress.dec_length(status.size);
             queue.summary.unchanged_count += 1;
             continue;
         }
         let (uploader, key) = (uploader.clone(), Key::new(prefix.namespace(), name));
-        let transfer = async move { uploader.upload_file(path, size, key?, existing).await };
-        queue.start_transfer(&key_suffix, size, transfer).await?;
+        let transfer = async move { uploader.upload_file(path, status.size, key?, existing).await };
+        queue.start_transfer(&key_suffix, status.size, transfer).await?;
     }
     queue.join_all_transfers().await?;
 
     if queue.should_delete() {
         while let Some(object) = next_object {
-            extra_keys.push(object.header.key);
+            extra_objects.push((object.header.key, object.size));
             next_object = objects.try_next().await?;
         }
-        for key in extra_keys {
-            let (client, name) = (client.clone(), key.name()[prefix.name().len()..].to_vec());
-            let deletion = async move {
-                if !options.dry_run {
-                    client.delete(&key).await?;
-                }
-                Ok(Outcome::Deleted)
-            };
-            queue.start_transfer(&name, 0, deletion).await?;
-        }
-        queue.join_all_transfers().await?;
+        delete_extra_objects(&mut queue, &client, &guard, &prefix, extra_objects).await?;
     }
+    if !queue.should_delete() {
+        // Keys can remain below a former mount point.
+        guard.mount_points.extend(uploader.state.previous_mount_points.iter().cloned());
+    }
+    uploader.state.save(&guard.mount_points)?;
     Ok(queue)
+}
+
+/// Deletes the `objects`, each a key with its size, whose source is absent. An unread source is a failure.
+async fn delete_extra_objects(
+    queue: &mut TransferQueue,
+    client: &Client,
+    guard: &DeletionGuard,
+    prefix: &Key,
+    objects: Vec<(Key, u64)>,
+) -> Result<()> {
+    let is_dry_run = queue.options.dry_run;
+    let mut kept_counts = BTreeMap::<_, u64>::new();
+    for (key, size) in objects {
+        let key_suffix = key.name()[prefix.name().len()..].to_vec();
+        match guard.classify_key(&key_suffix, size) {
+            SourceState::Directory => {}
+            SourceState::Unread { path, reason } => *kept_counts.entry((path, reason)).or_default() += 1,
+            SourceState::Absent => {
+                let client = client.clone();
+                let deletion = async move {
+                    if !is_dry_run {
+                        client.delete(&key).await?;
+                    }
+                    Ok(Outcome::Deleted)
+                };
+                queue.start_transfer(&key_suffix, 0, deletion).await?;
+            }
+        }
+    }
+    queue.join_all_transfers().await?;
+    kept_counts.into_iter().try_for_each(|((path, reason), key_count)| {
+        queue.record_failure(anyhow!("kept {key_count} keys of {}: {reason}", path.display()))
+    })
 }
 
 struct Uploader {
     client: Client,
     options: Options,
     progress: ProgressBar,
+    state: SyncState,
+}
+
+/// A file that differs from its object.
+struct ChangedFile {
+    status: FileStatus,
+    contents: Contents,
+    /// Whether only the attributes differ. Versions share no chunks, so the contents are uploaded anyway.
+    has_equal_contents: bool,
 }
 
 enum Contents {
     /// A small file is read at once, which saves two thread switches and keeps no descriptor open.
     Small(Vec<u8>),
-    Large(File),
+    Large(Box<InputFile>),
 }
 
 impl Uploader {
     async fn upload_file(
-        &self,
+        self: Arc<Self>,
         path: PathBuf,
         size: u64,
         key: Key,
-        existing: Option<FileAttributes>,
+        existing: Option<ObjectAttributes>,
     ) -> Result<Outcome> {
-        let compares_checksum = self.options.checksum;
-        let opened = run_blocking(size, move || open_if_changed(&path, existing, compares_checksum)).await?;
-        let Some((attributes, contents)) = opened else {
+        let uploader = self.clone();
+        let opened = run_blocking(size, move || uploader.open_if_changed(&path, existing)).await?;
+        let Some(ChangedFile { status, contents, has_equal_contents }) = opened else {
             self.progress.dec_length(size);
             return Ok(Outcome::Unchanged);
         };
+        if !self.options.dry_run {
+            let checksum = self.save_contents(&key, status, contents).await?;
+            self.state.record_file(&status, checksum);
+        }
+        Ok(match has_equal_contents {
+            true => Outcome::AttributesUpdated { byte_count: status.size },
+            false => Outcome::Copied { byte_count: status.size },
+        })
+    }
+
+    /// Returns the checksum of the saved bytes.
+    async fn save_contents(&self, key: &Key, status: FileStatus, contents: Contents) -> Result<blake3::Hash> {
+        let build_options =
+            |checksum| PutOptions { metadata: status.to_metadata(checksum), ..PutOptions::default() };
         match contents {
-            _ if self.options.dry_run => {}
             Contents::Small(bytes) => {
-                let options = build_put_options(attributes, blake3::hash(&bytes));
-                self.client.put_with(&key, bytes, options).await?;
-                self.progress.inc(attributes.size);
+                let checksum = blake3::hash(&bytes);
+                self.client.put_with(key, bytes, build_options(checksum)).await?;
+                self.progress.inc(status.size);
+                Ok(checksum)
             }
-            Contents::Large(file) => Box::pin(self.stream_file(file, &key, attributes)).await?,
+            Contents::Large(input) => {
+                let mut hasher = Box::new(blake3::Hasher::new());
+                let inspect = |bytes: &[u8]| {
+                    hasher.update(bytes);
+                    self.progress.inc(bytes.len() as u64);
+                };
+                let staged =
+                    Box::pin(input.stage_value(&self.client, key, &PutOptions::default(), inspect)).await?;
+                Box::pin(staged.commit(build_options(hasher.finalize()))).await?;
+                Ok(hasher.finalize())
+            }
         }
-        Ok(Outcome::Copied { byte_count: attributes.size })
     }
 
-    async fn stream_file(&self, file: File, key: &Key, attributes: FileAttributes) -> Result<()> {
-        let mut hasher = blake3::Hasher::new();
-        let reader = InspectReader::new(tokio::fs::File::from_std(file.try_clone()?), |bytes| {
-            hasher.update(bytes);
-            self.progress.inc(bytes.len() as u64);
-        });
-        let staged = self.client.stage_stream(key, reader, &PutOptions::default()).await?;
-        if let Err(error) = require_unmodified(&file, &attributes, staged.size()) {
-            staged.discard().await?;
-            return Err(error);
+    /// Returns `None` if the file at `path` has the contents and attributes of the `existing` object.
+    fn open_if_changed(
+        &self,
+        path: &Path,
+        existing: Option<ObjectAttributes>,
+    ) -> Result<Option<ChangedFile>> {
+        let input = InputFile::open(path)?;
+        let status = FileStatus::from(&input.metadata);
+        let has_equal_contents =
+            existing.map_or(Ok(false), |object| self.state.compare_contents(path, &status, &object))?;
+        if has_equal_contents && existing.is_some_and(|object| has_attributes(&object, &status)) {
+            return Ok(None);
         }
-        staged.commit(build_put_options(attributes, hasher.finalize())).await?;
-        Ok(())
+        if !is_small_file(status.size) {
+            return Ok(Some(ChangedFile {
+                status,
+                contents: Contents::Large(input.into()),
+                has_equal_contents,
+            }));
+        }
+        let mut bytes = Vec::with_capacity(status.size as usize + 1);
+        let byte_count = (&input.file).take(status.size + 1).read_to_end(&mut bytes)?;
+        input.require_unmodified()?;
+        ensure!(
+            byte_count as u64 == status.size,
+            "the file does not have its reported size of {} bytes",
+            status.size
+        );
+        Ok(Some(ChangedFile { status, contents: Contents::Small(bytes), has_equal_contents }))
     }
 }
 
-/// Returns `None` if the file at `path` holds the bytes of the `existing` object.
-fn open_if_changed(
-    path: &Path,
-    existing: Option<FileAttributes>,
-    compares_checksum: bool,
-) -> Result<Option<(FileAttributes, Contents)>> {
-    let file = File::open(path)?;
-    let attributes = FileAttributes::from_file(&file.metadata()?);
-    if existing.map_or(Ok(false), |object| object.matches_file(path, &attributes, compares_checksum))? {
-        return Ok(None);
-    }
-    if !is_small_file(attributes.size) {
-        return Ok(Some((attributes, Contents::Large(file))));
-    }
-    let mut bytes = Vec::with_capacity(attributes.size as usize + 1);
-    (&file).take(attributes.size + 1).read_to_end(&mut bytes)?;
-    require_unmodified(&file, &attributes, bytes.len() as u64)?;
-    Ok(Some((attributes, Contents::Small(bytes))))
-}
-
-/// Fails unless `file`, from which `read_bytes` were read, still has `attributes`.
-fn require_unmodified(file: &File, attributes: &FileAttributes, read_bytes: u64) -> Result<()> {
-    ensure!(
-        attributes.has_size_and_time(read_bytes, file.metadata()?.modified().ok()),
-        "the file changed while it was read"
-    );
-    Ok(())
-}
-
-fn build_put_options(attributes: FileAttributes, checksum: blake3::Hash) -> PutOptions {
-    PutOptions {
-        metadata: FileAttributes { checksum: Some(checksum), ..attributes }.to_metadata(),
-        ..PutOptions::default()
-    }
+fn has_attributes(object: &ObjectAttributes, file: &FileStatus) -> bool {
+    object.matches_modified_time(file) && object.is_executable.unwrap_or(false) == file.is_executable
 }

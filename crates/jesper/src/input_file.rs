@@ -1,0 +1,124 @@
+//! Input files, which are saved only if they did not change while they were read.
+
+use std::fs::{File, Metadata};
+use std::io::{self, Seek};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use jesper_client::{Client, PutOptions, StagedValue};
+use jesper_types::Key;
+use tokio_util::io::InspectReader;
+
+/// The longest tick of the kernel clock that sets file timestamps.
+const KERNEL_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(10);
+/// Applies to a file system whose timestamps have no fraction of a second.
+const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+
+pub struct InputFile {
+    pub file: File,
+    /// The metadata before the first read.
+    pub metadata: Metadata,
+}
+
+impl InputFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::new(File::open(path)?)
+    }
+
+    /// Blocks until the clock tick of the last change of `file` has ended, so that every later write
+    /// changes its timestamps.
+    pub fn new(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let changed_at = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let resolution = match changed_at.subsec_nanos() {
+            0 => COARSE_TIMESTAMP_RESOLUTION,
+            _ => KERNEL_TIMESTAMP_RESOLUTION,
+        };
+        if metadata.is_file()
+            && let Some(age) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().checked_sub(changed_at)
+        {
+            std::thread::sleep(resolution.saturating_sub(age));
+        }
+        Ok(Self { file, metadata })
+    }
+
+    /// Uploads the rest of the file without making it visible under `key`, and passes each piece to `inspect`.
+    pub async fn stage_value(
+        &self,
+        client: &Client,
+        key: &Key,
+        options: &PutOptions,
+        inspect: impl FnMut(&[u8]),
+    ) -> Result<StagedValue> {
+        let reader = InspectReader::new(tokio::fs::File::from_std(self.file.try_clone()?), inspect);
+        let staged = client.stage_stream(key, reader, options).await?;
+        if let Err(error) = self.require_unmodified() {
+            staged.discard().await?;
+            return Err(error);
+        }
+        Ok(staged)
+    }
+
+    /// Fails if a regular file has changed since it was opened, or was not read to its end.
+    pub fn require_unmodified(&self) -> Result<()> {
+        if !self.metadata.is_file() {
+            return Ok(());
+        }
+        let (before, after) = (&self.metadata, self.file.metadata()?);
+        // A new link or an atomic replacement changes the ctime, but not the contents of the open file.
+        let has_same_ctime = (before.ctime(), before.ctime_nsec()) == (after.ctime(), after.ctime_nsec())
+            || before.nlink() != after.nlink();
+        // A file system without blocks, such as /proc, reports arbitrary sizes.
+        let is_at_end =
+            (&self.file).stream_position()? == after.len() || rustix::fs::fstatvfs(&self.file)?.f_blocks == 0;
+        ensure!(
+            is_at_end
+                && has_same_ctime
+                && (before.len(), before.modified()?) == (after.len(), after.modified()?),
+            "the file changed while it was read"
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn is_accepted_after(change: impl FnOnce(&Path, &InputFile)) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("input");
+        fs::write(&path, "first").unwrap();
+        let input = InputFile::open(&path).unwrap();
+        change(&path, &input);
+        io::copy(&mut &input.file, &mut io::sink()).unwrap();
+        input.require_unmodified().is_ok()
+    }
+
+    #[test]
+    fn every_write_is_detected_and_an_atomic_replacement_is_accepted() {
+        assert!(is_accepted_after(|_, _| {}));
+        for contents in ["", "other", "first and more"] {
+            assert!(!is_accepted_after(|path, _| fs::write(path, contents).unwrap()), "{contents:?}");
+        }
+        assert!(!is_accepted_after(|path, input| {
+            fs::write(path, "other").unwrap();
+            input.file.set_modified(input.metadata.modified().unwrap()).unwrap();
+        }));
+        assert!(is_accepted_after(|path, _| {
+            fs::write(path.with_extension("new"), "other").unwrap();
+            fs::rename(path.with_extension("new"), path).unwrap();
+        }));
+    }
+
+    #[test]
+    fn a_file_in_proc_is_accepted() {
+        let input = InputFile::open(Path::new("/proc/version")).unwrap();
+        assert!(io::copy(&mut &input.file, &mut io::sink()).unwrap() > 0);
+        input.require_unmodified().unwrap();
+    }
+}

@@ -1,0 +1,102 @@
+//! `sync --delete` deletes only what it has read the source to lack.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use serde_json::json;
+
+use super::{run_sync, write_file};
+use crate::harness::{EXECUTABLE, TestPool, run_command};
+
+const UPLOAD: &str = "sync source lab-00:raw --delete";
+
+#[test]
+fn an_empty_directory_deletes_its_keys_only_if_it_held_the_files() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["disk/run/a", "emptied/b", "kept"] {
+        write_file(pool.get_path("source").join(name), name);
+    }
+    pool.run_line(0, UPLOAD).assert_success();
+    fs::remove_file(pool.get_path("source/emptied/b")).unwrap();
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw"), [0, 2, 0]);
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw --delete"), [0, 2, 1]);
+
+    for (mount_point, expected_keys) in
+        [("source/disk", json!(["disk/run/a", "kept"])), ("source", json!(["kept"]))]
+    {
+        let unmounted = pool.get_path(&format!("unmounted-{}", mount_point.len()));
+        fs::rename(pool.get_path(mount_point), unmounted).unwrap();
+        fs::create_dir_all(pool.get_path(mount_point).join("run")).unwrap();
+        for _ in 0..2 {
+            pool.run_line(0, UPLOAD).assert_failure(1, "kept 1 keys");
+        }
+        assert_eq!(pool.list_field("ls lab-00:raw", "key"), expected_keys);
+        assert_eq!(run_sync(&pool, 0, "source lab-00:raw --delete --force")[2], 1);
+    }
+}
+
+#[test]
+fn an_unmounted_disk_keeps_its_keys_although_its_mount_point_has_files() {
+    let pool = TestPool::start_with_namespaces();
+    write_file(pool.get_path("source/disk/run/stray"), "written while unmounted");
+    for (source, namespace) in [("source", "lab-00:raw"), ("source/disk/run", "lab-00:notes")] {
+        let script = r#"mkdir source/disk/run && echo 1 > source/disk/run/a && exec "$@""#;
+        let mut command = Command::new("bwrap");
+        command.current_dir(pool.get_path("")).env("JESPER_CONFIG", pool.get_client_config_path(0));
+        command.args(["--dev-bind", "/", "/", "--tmpfs"]).arg(pool.get_path("source/disk"));
+        command.args(["sh", "-c", script, "sh", EXECUTABLE, "sync", source, namespace]);
+        run_command(&mut command, &[]).assert_success();
+
+        assert_eq!(run_sync(&pool, 0, &format!("{source} {namespace}")), [1, 0, 0]);
+        for _ in 0..2 {
+            pool.run(0, &["sync", source, namespace, "--delete"]).assert_failure(1, "is not mounted");
+        }
+        assert_eq!(run_sync(&pool, 0, &format!("{source} {namespace} --delete --force")), [0, 1, 1]);
+    }
+}
+
+#[test]
+fn ignored_links_and_existing_directories_keep_their_keys() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["disk/a", "source/directory/b", "source/link2"] {
+        write_file(pool.get_path(name), name);
+    }
+    symlink("../disk", pool.get_path("source/link")).unwrap();
+    pool.put_value("raw/directory/", "");
+    pool.put_value("raw/removed/", "");
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw --delete -L"), [3, 0, 1]);
+
+    fs::remove_file(pool.get_path("source/link2")).unwrap();
+    pool.run_line(0, UPLOAD).assert_failure(1, "kept 1 keys");
+    fs::rename(pool.get_path("disk"), pool.get_path("unmounted")).unwrap();
+    pool.run_line(0, &format!("{UPLOAD} -L --force")).assert_failure(1, "kept 1 keys");
+    fs::create_dir(pool.get_path("disk")).unwrap();
+    pool.run_line(0, &format!("{UPLOAD} -L")).assert_failure(1, "kept 1 keys");
+    assert_eq!(pool.list_field("ls lab-00:raw", "key"), json!(["directory/", "directory/b", "link/a"]));
+}
+
+#[test]
+fn a_download_does_not_delete_a_file_that_it_reached_through_a_link() {
+    let pool = TestPool::start_with_namespaces();
+    pool.put_value("raw/latest/a", "value");
+    run_sync(&pool, 0, "lab-00:raw copy");
+    fs::rename(pool.get_path("copy/latest"), pool.get_path("copy/run1")).unwrap();
+    symlink("run1", pool.get_path("copy/latest")).unwrap();
+    pool.run_line(0, "sync lab-00:raw copy --delete").assert_failure(1, "symbolic link");
+    assert_eq!(fs::read(pool.get_path("copy/latest/a")).unwrap(), b"value");
+}
+
+#[test]
+fn a_download_deletes_nothing_if_an_object_is_unreadable() {
+    let pool = TestPool::start_with_namespaces();
+    for path in ["raw/a/b", "raw/purged", "notes/private"] {
+        pool.put_value(path, "value");
+    }
+    pool.run_line(0, "snapshot create cited --namespace raw").assert_success();
+    pool.run_line(0, "rm --purge lab-00:raw/purged").assert_success();
+    write_file(pool.get_path("copy/a"), "local");
+    pool.run_line(1, "sync lab-00:raw copy --delete --snapshot cited").assert_failure(3, "purged");
+    pool.run_line(1, "sync lab-00:notes copy --delete").assert_exit_code(8);
+    assert_eq!(fs::read(pool.get_path("copy/a")).unwrap(), b"local");
+}
