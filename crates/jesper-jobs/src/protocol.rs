@@ -40,7 +40,10 @@ pub enum ServiceRequest {
     ReloadQueue,
     /// Returns the job's progress if this node schedules it.
     GetProgress(JobId),
-    GetTally,
+    /// Returns the tally after scanning for at most `timeout_ms`.
+    GetTally {
+        timeout_ms: u32,
+    },
     GetTiers,
     ListPenalizedLabs,
 }

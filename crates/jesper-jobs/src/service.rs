@@ -158,7 +158,9 @@ impl JobService {
                 Vec::new()
             }
             ServiceRequest::GetProgress(job) => encode(&self.scheduler.get_progress(job)),
-            ServiceRequest::GetTally => encode(&self.tally.create_current_report().await?),
+            ServiceRequest::GetTally { timeout_ms } => {
+                encode(&self.tally.create_current_report(Duration::from_millis(timeout_ms.into())).await?)
+            }
             ServiceRequest::GetTiers => encode(&self.tally.handle_poll()),
             ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
         })

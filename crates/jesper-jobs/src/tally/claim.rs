@@ -40,16 +40,24 @@ pub struct VerifiedTierClaim {
 }
 
 /// Exports the receipts behind the tier that `report` gives `lab`. For the base tier it exports
-/// the progress towards tier 1.
+/// the progress towards tier 1. It omits requesters with unread shards, and fails if the tier needs them.
 pub async fn export_tier_claim(client: &RecordClient, report: &TallyReport, lab: LabId) -> Result<ProofFile> {
     let membership = client.get_membership();
     let table = membership.tier_table();
-    let tier = table.compute_tier(&report.list_requester_counts(lab)).max(1);
+    let earned_tier = table.compute_tier(&report.list_requester_counts(lab));
+    let mut counts = report.counts.get(&lab).cloned().unwrap_or_default();
+    counts.retain(|requester, _| report.unread_shards.iter().all(|unread| unread.owner != *requester));
+    if table.compute_tier(&Vec::from_iter(counts.values().copied())) < earned_tier {
+        return Err(JobError::Unavailable(format!(
+            "a claim of tier {earned_tier} needs the receipts of a requester with unread shards"
+        )));
+    }
+    let tier = earned_tier.max(1);
     let mut claim = TierClaim { lab, lineages: BTreeMap::new(), groups: Vec::new() };
     let mut exported_counts = Vec::new();
     // The scan has raised the session's watermarks, so a stale read cannot miss these receipts.
     let options = ReadOptions { consistency: Consistency::AllowStale, ..Default::default() };
-    for (&requester, &count) in report.counts.get(&lab).into_iter().flatten() {
+    for (requester, count) in counts {
         let limit =
             count.min(table.get_requester_cap(tier)).min(table.count_missing_results(tier, &exported_counts));
         let keys = find_receipt_keys(client, requester, lab, limit as usize).await?;

@@ -2,6 +2,7 @@
 //! empty cursor or from a saved one. Neither keeps receipts in memory.
 
 mod claim;
+mod progress;
 mod scan;
 mod service;
 
@@ -37,14 +38,16 @@ pub struct TallyReport {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UnreadShard {
     pub owner: LabId,
-    /// `None` if the owner's shards could not be listed either.
+    /// `None` stands for all of the owner's unread shards that no other entry names.
     pub shard: Option<ShardId>,
     pub cause: String,
 }
 
-/// Returns the tally of the client's own lab, after that lab has brought it up to date.
+/// Returns the tally of the client's own lab, after that lab has brought it up to date. An owner whose scan
+/// exceeds two thirds of the client's timeout is reported in `unread_shards`.
 pub async fn fetch_tally(client: &RecordClient) -> Result<TallyReport> {
-    call_directory_node(client, ServiceRequest::GetTally).await
+    let timeout_ms = (client.timeout().as_millis() * 2 / 3).try_into().unwrap_or(u32::MAX);
+    call_directory_node(client, ServiceRequest::GetTally { timeout_ms }).await
 }
 
 /// Returns the earned tiers as of the last scan of the client's own lab, without waiting for a scan.

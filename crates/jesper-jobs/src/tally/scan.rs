@@ -4,34 +4,28 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     num::NonZero,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+    sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use jesper_client::{ChangeCursor, Consistency, Error, ProvedPage, ReadOptions, RecordClient, Verified};
 use jesper_types::{
     Key, KeyRange, LabId, Membership, RECEIPTS_NAMESPACE, ShardId, Verifier, WorkReceipt, WorkReceiptError,
     wire::{MAX_PAGE_ENTRIES, Record},
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep_until},
-};
+use rand::seq::SliceRandom;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{TallyReport, UnreadShard};
+use super::{
+    TallyReport, UnreadShard,
+    progress::{MAX_CONCURRENT_SHARDS_AFTER_FAILURE, ScanProgress},
+};
 use crate::Result;
 
-const MAX_CONCURRENT_OWNERS: usize = 32;
+pub(super) const MAX_CONCURRENT_OWNERS: usize = 32;
 const MAX_CONCURRENT_SHARDS: usize = 4;
-/// A background pass reads an idle requester from one replica, but from a quorum in one of this many passes. A replica
-/// that hides new receipts thus delays a tier by at most that many passes, and never affects a requested count.
-const PASSES_PER_IDLE_QUORUM: usize = 6;
 /// So small a page needs no bulk connection.
 const IDLE_PAGE_ENTRIES: u32 = 16;
 
@@ -39,15 +33,14 @@ const IDLE_PAGE_ENTRIES: u32 = 16;
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct TallyState(BTreeMap<LabId, RequesterTally>);
 
-/// Advances `state` by one pass over all labs' receipts at a time. A pass can be dropped at any point.
+/// Advances `state`. Each owner's scan is independent of the others, and can be dropped at any point.
 pub(super) struct Scanner {
     client: RecordClient,
     pub state: Mutex<TallyState>,
     /// Replaces `client` for each requester whose tally was reset.
     sessions: Mutex<BTreeMap<LabId, RecordClient>>,
-    /// Whether a pass fetches each requester's shards and reads them concurrently.
+    /// Whether every scan fetches its requester's shards and reads them concurrently.
     lists_shards: bool,
-    pass_count: AtomicUsize,
     thread_count: usize,
     threads: Arc<Semaphore>,
 }
@@ -56,7 +49,8 @@ pub(super) struct Scanner {
 pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     client.refresh_membership().await?;
     let scanner = Scanner { lists_shards: true, ..Scanner::new(client.clone(), TallyState::default()) };
-    scanner.scan_pool(Duration::ZERO).await;
+    let scan_owner = |owner| scanner.scan_owner(owner, ScanMode::Requested);
+    stream::iter(scanner.list_owners()).for_each_concurrent(MAX_CONCURRENT_OWNERS, scan_owner).await;
     Ok(scanner.state.into_inner().create_report())
 }
 
@@ -100,6 +94,14 @@ pub(super) async fn read_receipt_page(
     client.read_changes(owner, range, cursor, limit, ReadOptions { consistency, ..Default::default() }).await
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum ScanMode {
+    /// A caller waits for the counts. Every read has a quorum, and a scan that stalls after a failed read ends.
+    Requested,
+    /// The scan tries every shard, and reads an idle requester with this consistency.
+    Background(Consistency),
+}
+
 /// What a read will probably find.
 #[derive(Clone, Copy)]
 pub(super) enum Expectation {
@@ -117,7 +119,7 @@ struct RequesterTally {
     /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
     needs_reset: bool,
     unread_shards: Vec<UnreadShard>,
-    /// Whether the latest pass found a receipt or could not read a shard.
+    /// Whether the latest scan found a receipt or could not read a shard.
     is_active: bool,
 }
 
@@ -144,45 +146,50 @@ impl Scanner {
             state: Mutex::new(state),
             sessions: Mutex::default(),
             lists_shards: false,
-            pass_count: AtomicUsize::new(0),
             thread_count,
             threads,
         }
     }
 
-    /// Starts the labs' scans at even intervals over `duration`. If that is zero, every read has a quorum.
-    pub async fn scan_pool(&self, duration: Duration) {
+    /// Returns all labs, from the client's own, so that labs whose passes start together read different shards.
+    pub fn list_owners(&self) -> Vec<LabId> {
         let mut owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
-        // Labs whose passes start together then read different shards.
         let own_index = owners.iter().position(|&lab| lab == self.client.lab()).unwrap_or(0);
         owners.rotate_left(own_index);
-        let (started_at, interval) = (Instant::now(), duration / owners.len() as u32);
-        let idle_expectation = match self.pass_count.fetch_add(1, Ordering::Relaxed) % PASSES_PER_IDLE_QUORUM
-        {
-            _ if duration.is_zero() => Expectation::Receipts,
-            0 => Expectation::Idle(Consistency::Saved),
-            _ => Expectation::Idle(Consistency::AllowStale),
-        };
-        let scan_when_due = |(index, owner)| async move {
-            sleep_until(started_at + interval * index).await;
-            self.scan_owner(owner, idle_expectation).await;
-        };
-        stream::iter((0..).zip(owners)).for_each_concurrent(MAX_CONCURRENT_OWNERS, scan_when_due).await;
+        owners
     }
 
-    async fn scan_owner(&self, owner: LabId, idle_expectation: Expectation) {
-        let was_active = std::mem::take(&mut self.state.lock().0.entry(owner).or_default().is_active);
-        let expectation = if was_active { Expectation::Receipts } else { idle_expectation };
+    /// Counts the new receipts of `owner`. Two scans of one owner must not overlap.
+    pub async fn scan_owner(&self, owner: LabId, mode: ScanMode) {
+        let (was_active, had_unread_shards) = {
+            let mut state = self.state.lock();
+            let tally = state.0.entry(owner).or_default();
+            (std::mem::take(&mut tally.is_active), !tally.unread_shards.is_empty())
+        };
+        let expectation = match mode {
+            ScanMode::Background(consistency) if !was_active => Expectation::Idle(consistency),
+            _ => Expectation::Receipts,
+        };
+        let shard_concurrency = if had_unread_shards {
+            MAX_CONCURRENT_SHARDS_AFTER_FAILURE
+        } else if self.lists_shards {
+            MAX_CONCURRENT_SHARDS.min(self.thread_count)
+        } else {
+            1
+        };
         loop {
-            let scans = stream::iter(self.partition_receipts(owner).await)
-                .map(|range| self.scan_range(owner, range, expectation));
-            let unread_shards =
-                scans.buffer_unordered(MAX_CONCURRENT_SHARDS.min(self.thread_count)).concat().boxed().await;
+            let progress = ScanProgress::new(owner, shard_concurrency);
+            let ranges = self.partition_receipts(owner, shard_concurrency).await;
+            tokio::select! {
+                biased;
+                () = self.scan_ranges(&progress, ranges, expectation) => {}
+                () = progress.wait_until_stalled(), if matches!(mode, ScanMode::Requested) => {}
+            }
             let mut state = self.state.lock();
             let tally = state.0.entry(owner).or_default();
             if !tally.needs_reset {
-                tally.is_active |= !unread_shards.is_empty();
-                tally.unread_shards = unread_shards;
+                tally.unread_shards = progress.into_unread_shards();
+                tally.is_active |= !tally.unread_shards.is_empty();
                 return;
             }
             *tally = RequesterTally {
@@ -194,11 +201,10 @@ impl Scanner {
         }
     }
 
-    /// Returns ranges that tile the namespace: one per shard if several threads can use them.
-    async fn partition_receipts(&self, owner: LabId) -> Vec<KeyRange> {
+    /// Returns ranges that tile the namespace: one per shard if `shard_concurrency` is above 1.
+    async fn partition_receipts(&self, owner: LabId, shard_concurrency: usize) -> Vec<KeyRange> {
         let range = Key::get_namespace_range(RECEIPTS_NAMESPACE);
-        if self.lists_shards
-            && self.thread_count > 1
+        if shard_concurrency > 1
             && let Ok(shards) = self.client.list_shards(owner, &range).await
         {
             return shards.iter().map(|shard| shard.descriptor.range.intersect(&range)).collect();
@@ -206,56 +212,87 @@ impl Scanner {
         vec![range]
     }
 
-    /// Reads the pages of `range` in order while earlier ones are verified.
-    async fn scan_range(&self, owner: LabId, range: KeyRange, expectation: Expectation) -> Vec<UnreadShard> {
-        let cursor = &self.state.lock().0.entry(owner).or_default().cursor.clone();
-        let session = &self.sessions.lock().get(&owner).unwrap_or(&self.client).clone();
-        let pages = stream::unfold((Some(range), expectation), |(range, mut expectation)| async move {
-            let range = range.filter(|range| !range.is_empty())?;
-            let (next_start, page) =
-                match read_receipt_page(session, owner, &range, cursor, expectation).await {
-                    Ok(page) => (page.next_start.clone(), Ok(page)),
-                    Err(error) => {
-                        let shard = self
-                            .client
-                            .list_shards(owner, &KeyRange::point(&range.start))
-                            .await
-                            .unwrap_or_default()
-                            .pop();
-                        shard.iter().for_each(|shard| self.record_forced_seals(owner, &shard.id));
-                        let unread = UnreadShard {
-                            owner,
-                            shard: shard.as_ref().map(|shard| shard.id),
-                            cause: error.to_string(),
-                        };
-                        (shard.and_then(|shard| shard.descriptor.range.end.clone()), Err(unread))
-                    }
-                };
-            if page.as_ref().is_ok_and(|page| !page.records.is_empty()) {
-                expectation = Expectation::Receipts;
+    fn scan_ranges<'a>(
+        &'a self,
+        progress: &'a ScanProgress,
+        mut ranges: Vec<KeyRange>,
+        expectation: Expectation,
+    ) -> BoxFuture<'a, ()> {
+        // Scans that end early must not always omit the same shards.
+        ranges.shuffle(&mut rand::rng());
+        let scan_range = move |range| async move {
+            if let Some((remainder, error)) = self.scan_until_failure(progress, range, expectation).await {
+                let later_ranges = self.skip_first_shard(progress, &remainder, &error).await;
+                self.scan_ranges(progress, later_ranges, expectation).await;
             }
-            // Waiting here, before the next read, bounds the number of pages in memory.
-            let thread = self.threads.clone().acquire_owned().await;
-            Some(((page, thread), (next_start.map(|start| KeyRange { start, end: range.end }), expectation)))
-        });
-        let counted_pages = pages.map(|(page, thread)| async move {
-            let _thread = thread;
-            self.count_page(page?).await
-        });
-        counted_pages
-            .buffer_unordered(self.thread_count + 1)
-            .filter_map(|result| std::future::ready(result.err()))
-            .boxed()
-            .collect()
-            .await
+        };
+        stream::iter(ranges).for_each_concurrent(MAX_CONCURRENT_SHARDS_AFTER_FAILURE, scan_range).boxed()
     }
 
-    async fn count_page(&self, page: Verified<ProvedPage>) -> Result<(), UnreadShard> {
+    /// Records the first shard of `range` as unread, and returns the part of `range` in each later shard.
+    async fn skip_first_shard(
+        &self,
+        progress: &ScanProgress,
+        range: &KeyRange,
+        error: &Error,
+    ) -> Vec<KeyRange> {
+        let shards = self.client.list_shards(progress.owner, range).await.unwrap_or_default();
+        let unread_shard = shards.first().map(|shard| shard.id);
+        unread_shard.iter().for_each(|shard| self.record_forced_seals(progress.owner, shard));
+        progress.record_failure(unread_shard, error);
+        shards.iter().skip(1).map(|shard| shard.descriptor.range.intersect(range)).collect()
+    }
+
+    /// Reads the pages of `range` in order while earlier ones are verified. After a failed read it returns
+    /// the unread remainder of `range`.
+    async fn scan_until_failure(
+        &self,
+        progress: &ScanProgress,
+        range: KeyRange,
+        expectation: Expectation,
+    ) -> Option<(KeyRange, Error)> {
+        let (_permit, owner) = (progress.shard_permits.acquire().await, progress.owner);
+        let cursor = &self.state.lock().0.entry(owner).or_default().cursor.clone();
+        let session = &self.sessions.lock().get(&owner).unwrap_or(&self.client).clone();
+        let failure = &Mutex::new(None);
+        let pages = stream::unfold((Some(range), expectation), |(range, expectation)| async move {
+            let range = range.filter(|range| !range.is_empty())?;
+            let page = match read_receipt_page(session, owner, &range, cursor, expectation).await {
+                Ok(page) => page,
+                Err(error) => {
+                    *failure.lock() = Some((range, error));
+                    return None;
+                }
+            };
+            progress.record_page();
+            let expectation = if page.records.is_empty() { expectation } else { Expectation::Receipts };
+            let remainder = page.next_start.clone().map(|start| KeyRange { start, end: range.end });
+            // Waiting here, before the next read, bounds the number of pages in memory.
+            let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+            Some(((page, thread), (remainder, expectation)))
+        });
+        let count_page = |(page, thread): (Verified<ProvedPage>, _)| async move {
+            let shard = page.shard.id;
+            if let Err(error) = self.count_page(page, thread).await {
+                progress.record_failure(Some(shard), &error);
+            }
+        };
+        pages.for_each_concurrent(self.thread_count + 1, count_page).boxed().await;
+        failure.lock().take()
+    }
+
+    async fn count_page(
+        &self,
+        page: Verified<ProvedPage>,
+        thread: OwnedSemaphorePermit,
+    ) -> Result<(), Error> {
         let (owner, shard) = (page.owner(), page.shard.id);
         let (mut page, mut workers) = self.verify_page(page).await;
+        // All owners share the threads, so no permit is held during a request.
+        drop(thread);
         if workers.iter().any(|worker| matches!(worker, Err(WorkReceiptError::UnknownSigner(_)))) {
-            let refresh = self.client.refresh_membership().await;
-            refresh.map_err(|error| UnreadShard { owner, shard: Some(shard), cause: error.to_string() })?;
+            self.client.refresh_membership().await?;
+            let _thread = self.threads.acquire().await;
             (page, workers) = self.verify_page(page).await;
         }
         self.record_forced_seals(owner, &shard);

@@ -3,35 +3,41 @@
 //! Both files are caches: without them the next scan starts from the beginning.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    pin::pin,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{FutureExt, future::select};
-use jesper_client::RecordClient;
+use futures::{FutureExt, StreamExt, stream};
+use jesper_client::{Consistency, RecordClient};
 use jesper_types::{FileMode, Hash, LabId, NodeId, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Notify};
+use tokio::{
+    runtime::Handle,
+    sync::Notify,
+    time::{Instant, sleep_until, timeout_at},
+};
 
 use super::{
-    TallyReport, Tiers, check_job_size,
-    scan::{Scanner, TallyState},
+    TallyReport, Tiers, UnreadShard, check_job_size,
+    scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner, TallyState},
 };
 use crate::{
     JobError, Result,
     protocol::{ServiceRequest, call_any_node},
 };
 
-/// The interval between two scans that nobody waits for, each of which is spread over that interval.
+/// The interval between two background passes over all owners, each of which is spread over that interval.
 const SCAN_INTERVAL_PER_LAB: Duration = Duration::from_secs(1);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
 /// A directory node that nobody polls still scans this often, which bounds its work after a failover.
 const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
-/// An unavailable shard delays a scan by this much.
+/// A background pass reads an idle requester from one replica, but from a quorum in one of this many passes. A replica
+/// that hides new receipts thus delays a tier by at most that many passes, and never affects a requested count.
+const PASSES_PER_IDLE_QUORUM: usize = 6;
+/// A shard counts as unread after this time.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const PENALTY_CACHE_DURATION: Duration = Duration::from_secs(5);
 const STATE_FILE_NAME: &str = "tally";
@@ -44,14 +50,24 @@ pub(crate) struct TallyService {
     state_directory: PathBuf,
     scanner: Scanner,
     scan_runtime: Handle,
-    /// Ends a spread scan, so that a full-speed one can start.
-    report_requested: Arc<Notify>,
-    /// Held during a scan.
-    last_scan_start: Arc<tokio::sync::Mutex<Instant>>,
+    owner_scans: Mutex<BTreeMap<LabId, Arc<OwnerScans>>>,
+    /// The start of the latest background pass, and the number of passes so far.
+    last_pass: Mutex<(Instant, usize)>,
+    /// The report of the state in the cache file. It is locked during a save.
+    saved_report: tokio::sync::Mutex<TallyReport>,
     earned_tiers: Mutex<Tiers>,
     /// The penalized labs with the time at which the node reported them.
     penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
     on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+}
+
+/// Serializes the scans of one owner. No scan waits for that of another owner.
+#[derive(Default)]
+struct OwnerScans {
+    /// The start of the latest finished scan for a request. It is locked during every scan.
+    last_requested_start: tokio::sync::Mutex<Option<Instant>>,
+    /// Ends a background scan, so that a requested one can start.
+    report_requested: Notify,
 }
 
 impl TallyService {
@@ -67,13 +83,14 @@ impl TallyService {
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
+            saved_report: state.create_report().into(),
             scanner: Scanner::new(client.new_session(), state),
             scan_runtime,
-            report_requested: Arc::default(),
+            owner_scans: Mutex::default(),
             client,
             node,
             state_directory,
-            last_scan_start: Arc::new(Instant::now().into()),
+            last_pass: Mutex::new((Instant::now(), 0)),
             earned_tiers: Mutex::new(earned_tiers),
             penalties: Mutex::default(),
             on_tiers,
@@ -84,7 +101,7 @@ impl TallyService {
     pub async fn poll_tiers(self: &Arc<Self>) {
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
         if nodes.contains(&self.node) {
-            self.start_scan_if_older(STANDBY_SCAN_INTERVAL);
+            self.start_pass_if_older(STANDBY_SCAN_INTERVAL);
             self.publish_counts().await;
         }
         if let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await {
@@ -94,21 +111,20 @@ impl TallyService {
 
     /// Answers a poll without waiting for the scan that it may start.
     pub fn handle_poll(self: &Arc<Self>) -> Tiers {
-        self.start_scan_if_older(self.compute_scan_interval());
+        self.start_pass_if_older(self.compute_scan_interval());
         self.earned_tiers.lock().clone()
     }
 
-    /// Returns the result of a scan that started after this call. Concurrent calls share one scan.
-    pub async fn create_current_report(self: &Arc<Self>) -> Result<TallyReport> {
+    /// Returns the result of scans that started after this call. Concurrent calls share them.
+    pub async fn create_current_report(self: &Arc<Self>, timeout: Duration) -> Result<TallyReport> {
         let (requested_at, service) = (Instant::now(), self.clone());
         let scan = self.scan_runtime.spawn(async move {
-            service.report_requested.notify_waiters();
-            let mut last_scan_start = service.last_scan_start.lock().await;
-            if *last_scan_start < requested_at {
-                *last_scan_start = Instant::now();
-                service.scan_receipts(service.scanner.scan_pool(Duration::ZERO)).await;
-            }
-            service.scanner.state.lock().create_report()
+            let scans = stream::iter(service.scanner.list_owners())
+                .map(|owner| service.scan_for_request(owner, requested_at, timeout));
+            let results: Vec<_> = scans.buffer_unordered(MAX_CONCURRENT_OWNERS).collect().boxed().await;
+            let mut report = service.publish_and_save_counts().await;
+            report.unread_shards.extend(results.into_iter().filter_map(Result::err));
+            report
         });
         scan.await.map_err(|error| JobError::Unavailable(error.to_string()))
     }
@@ -144,28 +160,75 @@ impl TallyService {
             .min(SCAN_INTERVAL_PER_LAB * self.client.get_membership().list_all_labs().count() as u32)
     }
 
-    fn start_scan_if_older(self: &Arc<Self>, max_age: Duration) {
-        if let Ok(mut last_scan_start) = self.last_scan_start.clone().try_lock_owned()
-            && last_scan_start.elapsed() > max_age
-        {
-            *last_scan_start = Instant::now();
-            let (service, report_requested) = (self.clone(), self.report_requested.clone().notified_owned());
-            self.scan_runtime.spawn(async move {
-                let pass = service.scanner.scan_pool(service.compute_scan_interval());
-                service.scan_receipts(select(pin!(pass), pin!(report_requested)).map(drop)).await;
-                drop(last_scan_start);
-            });
+    fn get_owner_scans(&self, owner: LabId) -> Arc<OwnerScans> {
+        self.owner_scans.lock().entry(owner).or_default().clone()
+    }
+
+    /// A scan that exceeds `timeout` keeps its counts, and the next one continues from them.
+    async fn scan_for_request(
+        &self,
+        owner: LabId,
+        requested_at: Instant,
+        timeout: Duration,
+    ) -> Result<(), UnreadShard> {
+        let scans = self.get_owner_scans(owner);
+        let scan = async {
+            scans.report_requested.notify_waiters();
+            let mut last_start = scans.last_requested_start.lock().await;
+            if *last_start < Some(requested_at) {
+                let started_at = Instant::now();
+                self.scanner.scan_owner(owner, ScanMode::Requested).await;
+                *last_start = Some(started_at);
+            }
+        };
+        timeout_at(requested_at + timeout, scan).await.map_err(|_| UnreadShard {
+            owner,
+            shard: None,
+            cause: format!("the scan did not finish within {timeout:.1?}; the next one continues it"),
+        })
+    }
+
+    fn start_pass_if_older(self: &Arc<Self>, max_age: Duration) {
+        let (started_at, pass_count) = &mut *self.last_pass.lock();
+        if started_at.elapsed() > max_age {
+            let needs_quorum = pass_count.is_multiple_of(PASSES_PER_IDLE_QUORUM);
+            let consistency = if needs_quorum { Consistency::Saved } else { Consistency::AllowStale };
+            (*started_at, *pass_count) = (Instant::now(), *pass_count + 1);
+            self.scan_runtime.spawn(self.clone().run_background_pass(consistency));
         }
     }
 
-    /// Awaits `pass` of the scanner, then publishes and saves its counts.
-    async fn scan_receipts(&self, pass: impl Future<Output = ()>) {
-        let previous_counts = self.scanner.state.lock().create_report().counts;
-        pass.await;
-        if self.publish_counts().await.counts != previous_counts {
+    /// Starts the owners' scans at even intervals, and waits for none of them.
+    async fn run_background_pass(self: Arc<Self>, idle_consistency: Consistency) {
+        let owners = self.scanner.list_owners();
+        let (started_at, interval) = (Instant::now(), self.compute_scan_interval() / owners.len() as u32);
+        for (started_count, owner) in (1..).zip(owners) {
+            tokio::spawn(self.clone().scan_in_background(owner, idle_consistency));
+            sleep_until(started_at + interval * started_count).await;
+        }
+        self.publish_and_save_counts().await;
+    }
+
+    /// Does nothing if an earlier scan of `owner` is still running.
+    async fn scan_in_background(self: Arc<Self>, owner: LabId, idle_consistency: Consistency) {
+        let scans = self.get_owner_scans(owner);
+        let report_requested = scans.report_requested.notified();
+        let Ok(_guard) = scans.last_requested_start.try_lock() else { return };
+        tokio::select! {
+            () = self.scanner.scan_owner(owner, ScanMode::Background(idle_consistency)) => {}
+            () = report_requested => {}
+        }
+    }
+
+    async fn publish_and_save_counts(&self) -> TallyReport {
+        let mut saved_report = self.saved_report.lock().await;
+        let report = self.publish_counts().await;
+        if report.counts != saved_report.counts {
             let state = self.scanner.state.lock().clone();
             save_cache(self.state_directory.join(STATE_FILE_NAME), state).await;
+            saved_report.clone_from(&report);
         }
+        report
     }
 
     /// Raises the tiers to those of the scanner's current counts, which it returns.
