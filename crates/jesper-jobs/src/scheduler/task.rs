@@ -1,13 +1,19 @@
 //! Runs one task until a result passes the job's acceptance policy or its attempts are used up.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
-use jesper_types::{LabId, NodeId, wire::Condition};
+use jesper_types::{NodeId, wire::Condition};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
-use super::job::{JobAbort, JobRun, retry_until_success};
+use super::{
+    job::{JobAbort, JobRun, retry_until_success},
+    workers::{Health, Placement},
+};
 use crate::{
     JobProgress, Program, TaskFailure,
     backoff::compute_backoff,
@@ -19,16 +25,26 @@ use crate::{
 
 /// This many lost leases count as one failed attempt, so a task that crashes its workers ends too.
 const MAX_LOST_LEASES: u32 = 8;
+/// At most this many failed runs of a task cost no attempt because their workers may be at fault.
+const MAX_UNCOUNTED_FAILURES: usize = 5;
+/// While no other worker is known to run the program, only a failure within this time is repeated without cost.
+const MAX_EARLY_FAILURE_TIME: Duration = Duration::from_secs(10);
 /// An attempt fails when this many labs have all returned different outputs.
 const MAX_DISAGREEING_LABS: usize = 3;
 const NONDETERMINISM_ADVICE: &str = "labs return different outputs, so the program is probably not deterministic; \
-    fix its random seeds, or submit with --validator or --verify none";
+    fix its random seeds and omit timestamps from its output, or submit with --validator or --verify none";
 
 /// The result of leasing a task once.
 enum Run {
     Succeeded(Box<VerifiedResult>),
     Failed(FailedRun),
     AlreadyAccepted,
+}
+
+/// The circumstances at the start of a run.
+struct RunStart {
+    time: Instant,
+    worker_health: Health,
 }
 
 struct FailedRun {
@@ -64,20 +80,25 @@ impl Drop for RunningTask<'_> {
 impl JobRun {
     pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
         let (mut candidates, mut failed_labs) = (Vec::<VerifiedResult>::new(), Vec::new());
+        let mut attempt_count = 0;
         loop {
             let candidate_labs: Vec<_> =
                 candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
-            let verdict =
-                match (self.lease_task(index, &candidate_labs, &failed_labs).await, &self.spec.policy) {
-                    (Run::AlreadyAccepted, _) => break,
-                    (Run::Failed(failure), _) => Verdict::Reject(failure),
-                    (Run::Succeeded(run), AcceptancePolicy::Rerun { percent }) => {
-                        self.compare_outputs(run, &mut candidates, *percent).await?
-                    }
-                    (Run::Succeeded(run), AcceptancePolicy::Validator(validator)) => {
-                        self.validate_output(run, validator).await?
-                    }
-                };
+            let placement = Placement { forbidden_labs: &candidate_labs, avoided_labs: &failed_labs };
+            let (run, start) = self.lease_task(index, placement).await;
+            let verdict = match (run, &self.spec.policy) {
+                (Run::AlreadyAccepted, _) => break,
+                (Run::Failed(failure), _) => {
+                    self.workers.record_run(failure.worker, true);
+                    Verdict::Reject(failure)
+                }
+                (Run::Succeeded(run), AcceptancePolicy::Rerun { percent }) => {
+                    self.compare_outputs(run, &mut candidates, *percent).await?
+                }
+                (Run::Succeeded(run), AcceptancePolicy::Validator(validator)) => {
+                    self.validate_output(run, validator).await?
+                }
+            };
             match verdict {
                 Verdict::NeedsAnotherLab => {}
                 Verdict::Accept { run, is_confirmed } => {
@@ -90,7 +111,14 @@ impl JobRun {
                 }
                 Verdict::Reject(failure) => {
                     failed_labs.push(failure.worker.lab);
-                    let attempt_count = failed_labs.len() as u32;
+                    let placement = Placement { forbidden_labs: &candidate_labs, avoided_labs: &failed_labs };
+                    if !failure.is_disagreement
+                        && failed_labs.len() - attempt_count as usize <= MAX_UNCOUNTED_FAILURES
+                        && self.may_be_worker_fault(&start, placement)
+                    {
+                        continue;
+                    }
+                    attempt_count += 1;
                     if attempt_count >= self.summary.options.attempt_limit {
                         return self.record_failure(index, failure, attempt_count).await;
                     }
@@ -104,6 +132,16 @@ impl JobRun {
         Ok(())
     }
 
+    /// Returns whether a failed run was on a worker that is not known to run the program, while a better one exists.
+    fn may_be_worker_fault(&self, start: &RunStart, placement: Placement) -> bool {
+        start.worker_health != Health::Passing
+            && match self.workers.get_retry_health(placement) {
+                Health::Passing => true,
+                Health::Untested => start.time.elapsed() < MAX_EARLY_FAILURE_TIME,
+                Health::Failing => false,
+            }
+    }
+
     fn create_lease(&self, index: u32) -> Lease {
         let task_input = self.spec.task_inputs.get(index as usize).cloned();
         Lease {
@@ -115,12 +153,13 @@ impl JobRun {
         }
     }
 
-    /// Runs the task once, outside `forbidden_labs` and if possible outside `avoided_labs`.
-    async fn lease_task(&self, index: u32, forbidden_labs: &[LabId], avoided_labs: &[LabId]) -> Run {
+    /// Runs the task once.
+    async fn lease_task(&self, index: u32, placement: Placement<'_>) -> (Run, RunStart) {
         let client = self.scheduler.store.client.records();
         let (mut lost_lease_count, mut was_refused) = (0, false);
         loop {
-            let slot = self.workers.acquire_slot(forbidden_labs, avoided_labs).await;
+            let slot = self.workers.acquire_slot(placement).await;
+            let start = RunStart { time: Instant::now(), worker_health: slot.health };
             let (worker, lease) = (slot.node, self.create_lease(index));
             // After a refusal, the task counts as running only once a worker says so.
             let mut running = (!was_refused).then(|| RunningTask::register(&self.progress));
@@ -134,12 +173,12 @@ impl JobRun {
             let run = run_lease(client, worker, &lease, &self.scheduler.scratch_directory, on_first_reply);
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
-            slot.release(matches!(result, Err(LeaseError::NotStarted(_) | LeaseError::Lost(_))));
+            slot.release(result.as_ref().err());
             if acceptor.find_recent_receipt(task).await.is_some() {
-                return Run::AlreadyAccepted;
+                return (Run::AlreadyAccepted, start);
             }
             let error = match result.and_then(|delivered| delivered.verify_signature(client)) {
-                Ok(run) => return Run::Succeeded(Box::new(run)),
+                Ok(run) => return (Run::Succeeded(Box::new(run)), start),
                 Err(error) => error,
             };
             let failure =
@@ -147,8 +186,10 @@ impl JobRun {
             lost_lease_count += u32::from(matches!(error, LeaseError::Lost(_)));
             was_refused = true;
             match error {
-                LeaseError::TaskFailed { log, .. } => return Run::Failed(FailedRun { log, ..failure }),
-                _ if lost_lease_count >= MAX_LOST_LEASES => return Run::Failed(failure),
+                LeaseError::TaskFailed { log, .. } => {
+                    return (Run::Failed(FailedRun { log, ..failure }), start);
+                }
+                _ if lost_lease_count >= MAX_LOST_LEASES => return (Run::Failed(failure), start),
                 _ => {
                     self.progress.lock().waiting_reason =
                         Some(format!("{}: {error}", client.get_membership().get_node_name(&worker)))
@@ -165,6 +206,7 @@ impl JobRun {
         percent: u8,
     ) -> Result<Verdict, JobAbort> {
         let worker = run.result.worker;
+        self.workers.record_run(worker, false);
         let is_sampled =
             percent > 0 && (!self.workers.is_confirmed(worker) || rand::random_range(0..100) < percent);
         if candidates.is_empty() && !is_sampled {
@@ -222,6 +264,7 @@ impl JobRun {
             executor.execute_task(&lease, output.into()).await
         })
         .await;
+        self.workers.record_run(run.result.worker, execution.output.is_err());
         let Err(error) = execution.output else { return Ok(Verdict::Accept { run, is_confirmed: true }) };
         let cause = format!("the validator rejected the output: {error}");
         Ok(Verdict::Reject(FailedRun {

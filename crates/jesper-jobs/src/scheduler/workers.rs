@@ -1,4 +1,7 @@
 //! One job's view of the other labs' nodes: free slots, backoff, the cap per lab and exclusions.
+//!
+//! A node on which the program fails at once always has a free slot, so it would receive most leases. Retries
+//! therefore wait for the nodes with the best [`Health`], and failing nodes get first runs only with backoff.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -11,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 
-use crate::backoff::compute_backoff;
+use crate::{backoff::compute_backoff, dispatch::LeaseError};
 
 /// One lab holds at most `max_parallel / LAB_SHARE_DIVISOR` of a job's leases.
 const LAB_SHARE_DIVISOR: u32 = 3;
@@ -29,6 +32,24 @@ pub(super) struct WorkerPool {
 pub(super) struct Slot<'a> {
     pool: &'a WorkerPool,
     pub node: NodeId,
+    /// The node's health when the slot was reserved.
+    pub health: Health,
+}
+
+/// The outcome of a node's latest run of this job, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Failing,
+    Untested,
+    Passing,
+}
+
+/// The labs that the next run of one task must not use, and those that it uses only as a last resort.
+#[derive(Clone, Copy)]
+pub(super) struct Placement<'a> {
+    pub forbidden_labs: &'a [LabId],
+    /// The labs in which the task has failed.
+    pub avoided_labs: &'a [LabId],
 }
 
 #[derive(Default)]
@@ -46,8 +67,15 @@ struct NodeState {
     lease_count: u32,
     /// Zero until the node has announced it.
     slot_count: u32,
+    /// Consecutive leases that did not start or were lost.
     failure_count: u32,
     retry_at: Option<Instant>,
+    /// Consecutive runs that failed. It is `None` before the first run ends.
+    failed_run_count: Option<u32>,
+    /// The earliest next lease while the node is [`Health::Failing`] and better nodes exist.
+    probe_at: Option<Instant>,
+    /// Whether the latest lease found all slots taken.
+    is_busy: bool,
     /// Whether another lab has returned the same output as this node in this job.
     is_confirmed: bool,
 }
@@ -66,22 +94,35 @@ impl WorkerPool {
         }
     }
 
-    /// Waits for a slot outside `forbidden_labs`. It uses `avoided_labs` only if all other nodes are failing.
-    pub async fn acquire_slot(&self, forbidden_labs: &[LabId], avoided_labs: &[LabId]) -> Slot<'_> {
+    /// Waits for a slot. It uses the avoided labs only if all other nodes are unreachable or decline.
+    pub async fn acquire_slot(&self, placement: Placement<'_>) -> Slot<'_> {
         let mut wait_count = 0;
         loop {
-            if let Some(node) =
-                self.lock_current_state().reserve_node(forbidden_labs, avoided_labs, self.max_leases_per_lab)
+            if let Some((node, health)) =
+                self.lock_current_state().reserve_node(placement, self.max_leases_per_lab)
             {
                 // More than one slot may have become free.
                 self.slot_released.notify_one();
-                return Slot { pool: self, node };
+                return Slot { pool: self, node, health };
             }
             tokio::select! {
                 () = self.slot_released.notified() => {}
                 () = tokio::time::sleep(compute_backoff(wait_count)) => wait_count = MAX_WAIT_DOUBLINGS.min(wait_count + 1),
             }
         }
+    }
+
+    pub fn record_run(&self, node: NodeId, has_failed: bool) {
+        let mut state = self.state.lock();
+        let node = state.nodes.entry(node).or_default();
+        node.failed_run_count =
+            Some(if has_failed { node.failed_run_count.unwrap_or(0).saturating_add(1) } else { 0 });
+        node.delay_next_probe();
+    }
+
+    /// Returns the health that a retry with `placement` waits for.
+    pub fn get_retry_health(&self, placement: Placement) -> Health {
+        self.lock_current_state().find_retry_health(placement).unwrap_or(Health::Failing)
     }
 
     pub fn is_confirmed(&self, node: NodeId) -> bool {
@@ -119,31 +160,74 @@ impl PoolState {
         self.nodes.get(&node).copied().unwrap_or_default()
     }
 
-    fn reserve_node(
-        &mut self,
-        forbidden_labs: &[LabId],
-        avoided_labs: &[LabId],
-        max_leases_per_lab: u32,
-    ) -> Option<NodeId> {
-        let (before, after) = self.candidates.split_at(rand::random_range(0..=self.candidates.len()));
-        let mut allowed =
-            after.iter().chain(before).copied().filter(|node| {
-                !forbidden_labs.contains(&node.lab) && !self.excluded_labs.contains(&node.lab)
-            });
-        let can_avoid = allowed
-            .clone()
-            .any(|node| !avoided_labs.contains(&node.lab) && self.get_node(node).failure_count == 0);
-        let now = Instant::now();
-        let node = allowed.find(|&node| {
+    fn is_allowed(&self, node: NodeId, placement: Placement) -> bool {
+        !placement.forbidden_labs.contains(&node.lab) && !self.excluded_labs.contains(&node.lab)
+    }
+
+    /// Returns the best health that is worth waiting for, or `None` if only avoided labs have available nodes.
+    fn find_retry_health(&self, placement: Placement) -> Option<Health> {
+        let (mut available_labs, mut untested_labs, mut can_avoid) = (HashSet::new(), HashSet::new(), false);
+        for &node in self.candidates.iter().filter(|&&node| self.is_allowed(node, placement)) {
             let state = self.get_node(node);
-            state.lease_count < state.slot_count.max(1)
+            if state.failure_count > 0 {
+                continue;
+            }
+            available_labs.insert(node.lab);
+            if placement.avoided_labs.contains(&node.lab) {
+                continue;
+            }
+            can_avoid = true;
+            match state.get_health() {
+                Health::Passing if !state.is_busy => return Some(Health::Passing),
+                Health::Passing | Health::Untested => _ = untested_labs.insert(node.lab),
+                Health::Failing => {}
+            }
+        }
+        // A few labs that are always busy must not keep a program that fails everywhere else from failing.
+        let has_untested_labs = untested_labs.len() > (available_labs.len() / 3).max(1);
+        can_avoid.then_some(if has_untested_labs { Health::Untested } else { Health::Failing })
+    }
+
+    fn reserve_node(&mut self, placement: Placement, max_leases_per_lab: u32) -> Option<(NodeId, Health)> {
+        let (before, after) = self.candidates.split_at(rand::random_range(0..=self.candidates.len()));
+        let (now, mut cached_retry_health) = (Instant::now(), None);
+        let mut is_suitable = |node: NodeId, state: NodeState| {
+            let is_first_run = placement.avoided_labs.is_empty();
+            if is_first_run && state.probe_at.is_none_or(|probe_at| probe_at <= now) {
+                return true;
+            }
+            cached_retry_health.get_or_insert_with(|| self.find_retry_health(placement)).is_none_or(
+                |health| state.get_health() >= health && !placement.avoided_labs.contains(&node.lab),
+            )
+        };
+        let node = after.iter().chain(before).copied().find(|&node| {
+            let state = self.get_node(node);
+            self.is_allowed(node, placement)
+                && state.lease_count < state.slot_count.max(1)
                 && state.retry_at.is_none_or(|retry_at| retry_at <= now)
                 && self.lease_counts.get(&node.lab).is_none_or(|&count| count < max_leases_per_lab)
-                && !(can_avoid && avoided_labs.contains(&node.lab))
+                && is_suitable(node, state)
         })?;
-        self.nodes.entry(node).or_default().lease_count += 1;
         *self.lease_counts.entry(node.lab).or_default() += 1;
-        Some(node)
+        let state = self.nodes.entry(node).or_default();
+        state.lease_count += 1;
+        state.delay_next_probe();
+        Some((node, state.get_health()))
+    }
+}
+
+impl NodeState {
+    fn get_health(&self) -> Health {
+        match self.failed_run_count {
+            None => Health::Untested,
+            Some(0) => Health::Passing,
+            Some(_) => Health::Failing,
+        }
+    }
+
+    fn delay_next_probe(&mut self) {
+        let failed_run_count = self.failed_run_count.filter(|&count| count > 0);
+        self.probe_at = failed_run_count.map(|count| Instant::now() + compute_backoff(count));
     }
 }
 
@@ -158,10 +242,12 @@ impl Slot<'_> {
         }
     }
 
-    /// Frees the slot. If `has_node_failed`, the node gets one lease at a time, with backoff.
-    pub fn release(self, has_node_failed: bool) {
+    /// Frees the slot. If the lease did not start or was lost, the node gets one lease at a time, with backoff.
+    pub fn release(self, error: Option<&LeaseError>) {
+        let has_node_failed = matches!(error, Some(LeaseError::NotStarted(_) | LeaseError::Lost(_)));
         let mut state = self.pool.state.lock();
         let node = state.nodes.entry(self.node).or_default();
+        node.is_busy = matches!(error, Some(LeaseError::Busy));
         node.failure_count = if has_node_failed { node.failure_count.saturating_add(1) } else { 0 };
         if has_node_failed {
             node.slot_count = 0;
