@@ -29,6 +29,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} fetched corrupt values again. Check its disk."
+      - alert: JesperDataQuarantined
+        expr: jesper_quarantined_bytes > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps quarantined data. Run `jesper status` and check its disk."
       - alert: JesperPeerFailsAudits
         expr: jesper_audit_failing_peers > 0
         for: 30m

@@ -24,6 +24,7 @@ use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 
 /// The unrestricted user whose config is `client.toml`.
 pub const ADMIN_USER_NAME: &str = "admin";
+const LOCK_FILE_NAME: &str = "lab.lock";
 const ROOT_FILE_NAME: &str = "root.toml";
 const LAB_FILE_NAME: &str = "lab.toml";
 
@@ -67,8 +68,11 @@ impl LabDirectory {
 
     /// Opens and locks the directory. If `lab.toml` is lost, the node list comes from the pool.
     pub fn open(path: &Path) -> Result<Self, AdminError> {
+        // A mistyped path must not get a lock file.
+        let root_path = path.join(ROOT_FILE_NAME);
+        fs::metadata(&root_path).map_err(AdminError::wrap_io("read", &root_path))?;
         let lock = lock_directory(path)?;
-        let secrets: RootSecrets = read_toml(&path.join(ROOT_FILE_NAME))?;
+        let secrets: RootSecrets = read_toml(&root_path)?;
         let lab_path = path.join(LAB_FILE_NAME);
         let file = lab_path.exists().then(|| LabFile::load(&lab_path)).transpose()?;
         let has_joined = file.as_ref().is_none_or(|file| file.pool != NO_POOL);
@@ -258,6 +262,6 @@ fn compute_list_hash(list: &NodeList) -> Hash {
 }
 
 fn lock_directory(path: &Path) -> Result<File, AdminError> {
-    let directory = File::open(path).and_then(|directory| directory.lock().map(|()| directory));
-    directory.map_err(AdminError::wrap_io("open lab directory", path))
+    let file = jesper_store::open_lock_file(&path.join(LOCK_FILE_NAME));
+    file.and_then(|file| file.lock().map(|()| file)).map_err(AdminError::wrap_io("open lab directory", path))
 }

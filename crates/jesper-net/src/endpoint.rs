@@ -104,6 +104,14 @@ impl Endpoint {
         self.shared.counters.has_backlog.swap(false, std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// Closes every link that this endpoint sends on. A later send dials again.
+    pub fn close_links(&self) {
+        let slots = std::mem::take(&mut *self.shared.slots.write());
+        for link in slots.values().filter_map(Slot::get_link).flatten() {
+            link.close(NetError::ConnectionLost("the local endpoint closed its links".into()));
+        }
+    }
+
     pub fn read_statistics(&self) -> Statistics {
         self.shared.counters.read_statistics()
     }
@@ -144,10 +152,7 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
-        let slots = std::mem::take(&mut *self.shared.slots.write());
-        for link in slots.values().filter_map(Slot::get_link).flatten() {
-            link.close(NetError::ConnectionLost("the local endpoint was dropped".into()));
-        }
+        self.close_links();
     }
 }
 

@@ -13,6 +13,7 @@ use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
 use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_epoch_duration, read_cpu_wait};
+use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
 use crate::inbox::{Event, Inbox};
@@ -38,6 +39,7 @@ pub struct Driver<I> {
     metrics: Metrics,
     pacer: BatchPacer,
     cpu_monitor: CpuMonitor,
+    clone_detector: CloneDetector,
     disk_threads: DiskThreads,
     /// The unanswered requests by token, with their labs and arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (Responder, LabId, Timestamp)>,
@@ -61,6 +63,7 @@ impl<I: Interceptor> Driver<I> {
         Ok(Self {
             disk_threads: DiskThreads::spawn(&inbox, metrics.clone())?,
             membership_generation: core.membership().generation(),
+            clone_detector: CloneDetector::new(core.member()),
             core,
             endpoint,
             inbox,
@@ -136,10 +139,15 @@ impl<I: Interceptor> Driver<I> {
         for node in self.failed_sends.drain(..) {
             self.core.handle_link_down(now, node);
         }
+        self.core.set_has_clone(self.clone_detector.has_recent_clone());
         for event in events {
+            self.clone_detector.record_event(&event);
             self.handle_event(now, event)?;
         }
         self.core.flush(now);
+        if self.clone_detector.record_incarnation(self.core.member().incarnation) {
+            self.endpoint.close_links();
+        }
         if !self.core.is_gathering_commits() {
             self.disk_threads.submit_batches(self.core.ledger_mut());
             // A full disk has no write to wait for, and the core rejects the commits.
@@ -214,6 +222,9 @@ impl<I: Interceptor> Driver<I> {
     }
 
     fn send_message(&mut self, node: NodeId, message: PeerMessage) {
+        if self.clone_detector.is_passive() {
+            return;
+        }
         let Some(message) = self.interceptor.intercept_outgoing_message(node, message) else { return };
         let address = std::fmt::from_fn(|formatter| {
             formatter.write_str(self.core.membership().get_node_address(&node).unwrap_or_default())

@@ -6,6 +6,7 @@
 
 mod admission;
 mod batching;
+mod clones;
 mod cpu_monitor;
 mod disk_threads;
 mod driver;
@@ -24,12 +25,12 @@ pub use interceptor::Interceptor;
 use jesper_admin::NodeConfig;
 use jesper_net::{Endpoint, Identity, bind_listener};
 use jesper_protocol::Core;
-use jesper_store::{FileDisk, Ledger, StoreConfig, StoreError};
+use jesper_store::{FileDisk, Ledger, StoreConfig, StoreError, quarantine_store};
 use jesper_types::{ConfigError, get_system_time};
 
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
-use crate::services::Services;
+use crate::services::{JOBS_DIRECTORY, Services};
 use crate::sessions::Authenticator;
 
 /// The runtime polls for I/O when it has no ready task, or after this many tasks. One round of the event loop
@@ -45,6 +46,10 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error(
+        "a process with this node's key already runs at {0}; create a second node with `jesper node add`"
+    )]
+    Cloned(String),
     #[error("cannot start the node's threads and services: {0}")]
     Start(#[from] io::Error),
 }
@@ -79,16 +84,22 @@ impl Node {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         let core = open_core(&config)?;
-        let inbox = Arc::new(Inbox::default());
-        let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
-        let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
-        let identity = Identity::new(config.secret_key.seed(), core.membership().pool_id().0, config.lab.0);
-        let endpoint = Endpoint::new_node(identity, Arc::new(authenticator.clone()));
-
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(TASKS_PER_IO_POLL)
             .build()?;
+        let (node, pool_id) = (config.get_node_id(), core.membership().pool_id());
+        let create_identity = || Identity::new(config.secret_key.seed(), pool_id.0, config.lab.0);
+        if let Some(address) = core.membership().get_node_address(&node)
+            && runtime.block_on(clones::is_node_running(create_identity(), node, address))
+        {
+            return Err(NodeError::Cloned(address.into()));
+        }
+        let inbox = Arc::new(Inbox::default());
+        let (services, _services_runtime) = Services::start(&config, directory, &core, inbox.clone())?;
+        let authenticator = Authenticator::new(core.membership().clone(), inbox.clone(), services.clone());
+        let endpoint = Endpoint::new_node(create_identity(), Arc::new(authenticator.clone()));
+
         runtime.block_on(async {
             let bind = |address| bind_listener(address).map_err(|cause| NodeError::Listen { address, cause });
             if let Some(address) = config.metrics_address {
@@ -123,11 +134,18 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
             // The node has forgotten its receipts and promises, so it must never vote as the same member again.
             let incarnation = get_system_time().max(membership.get_member(&node).incarnation + 1);
-            tracing::warn!(%error, incarnation, "formatting the data directory; the node rejoins as a learner");
-            Ledger::format(disk, store_config, incarnation)?
+            tracing::warn!(%error, incarnation, "creating a new store; the node rejoins as a learner");
+            if let StoreError::Damaged(cause) = error {
+                quarantine_store(&*disk, &cause).map_err(StoreError::Io)?;
+            }
+            Ledger::format(disk.clone(), store_config, incarnation)?
         }
         result => result?,
     };
+    for entry in ledger.list_quarantined_data() {
+        tracing::warn!(entry.directory, entry.cause, "data is quarantined until an operator deletes it");
+    }
+    disk.create_subdirectory(JOBS_DIRECTORY).map_err(StoreError::Io)?;
     Ok(Core::new(
         node,
         config.secret_key.clone(),

@@ -20,6 +20,8 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::inbox::{Event, Inbox};
 
+/// The subdirectory of the data directory that the job service owns.
+pub const JOBS_DIRECTORY: &str = "jobs";
 /// An open call takes one permit of its lab, and one more per [`BYTES_PER_PERMIT`] of payload.
 const CALL_PERMITS_PER_LAB: usize = 8192;
 const BYTES_PER_PERMIT: usize = 4096;
@@ -65,7 +67,7 @@ impl Services {
         let jobs = JobService::new(ServiceContext {
             client: client.clone(),
             key: config.secret_key.clone(),
-            state_directory: config.data_directory.join("jobs"),
+            state_directory: config.data_directory.join(JOBS_DIRECTORY),
             settings: config.jobs.clone(),
             protected_paths: vec![node_directory, config.data_directory.clone()],
             on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),

@@ -14,13 +14,10 @@ use crate::{
 };
 
 const POSITION_PREFIX: &[u8] = b"position/";
-/// Without a limit, two processes with one node key would supersede each other's incarnations forever.
-const MAX_NEW_INCARNATIONS: u64 = 4;
 const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 const PERSISTENCE_INTERVAL: u64 = 10 * SECOND;
 
 pub(crate) struct RollbackDetector {
-    new_incarnation_count: u64,
     own: Arc<Signed<LogPosition>>,
     signed_at: Timestamp,
     announced_at: foldhash::HashMap<NodeId, Timestamp>,
@@ -34,7 +31,6 @@ impl RollbackDetector {
         let process_nonce = context.rng.random();
         let own = sign_position(context, process_nonce, context.ledger.durable_position());
         Self {
-            new_incarnation_count: 0,
             own,
             signed_at: context.now,
             announced_at: Default::default(),
@@ -83,12 +79,6 @@ impl RollbackDetector {
             && context.verifier.verify(&context.me.node.key, position).is_ok()
             && sabotage::is_enforced(sabotage::Rule::DetectRollback);
         is_proof.then_some(position.member.incarnation)
-    }
-
-    /// Returns whether this process may take another incarnation.
-    pub fn admit_new_incarnation(&mut self) -> bool {
-        self.new_incarnation_count += 1;
-        self.new_incarnation_count <= MAX_NEW_INCARNATIONS
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {

@@ -7,10 +7,17 @@ use std::path::PathBuf;
 pub enum StoreError {
     #[error("the data directory is not formatted")]
     Empty,
-    /// Synced data other than a value is missing or corrupt. The node needs a new incarnation.
+    /// Synced data other than a value is missing or corrupt. The node quarantines the store.
     #[error("the data directory is damaged: {0}")]
     Damaged(String),
-    #[error("the data directory has format version {found}; this program supports version {supported}")]
+    /// The disk returns what was written, so a program is at fault, and every replica may have the same entry.
+    #[error(
+        "cannot decode {0}, although its checksums are valid; run the program version that wrote the data directory"
+    )]
+    Undecodable(String),
+    #[error("data_directory is neither empty nor a node's data directory: it contains {0}")]
+    ForeignFile(PathBuf),
+    #[error("the data directory has format version {found}; this program supports versions 1 to {supported}")]
     UnsupportedVersion { found: u32, supported: u32 },
     #[error("data directory {0} is locked by another process")]
     Locked(PathBuf),
@@ -18,10 +25,10 @@ pub enum StoreError {
     Io(#[from] io::Error),
 }
 
-/// A tree that was valid when it was stored can fail to rebuild only if the stored data has changed.
+/// A tree that was valid when it was stored can fail to rebuild from intact entries only if their format has changed.
 impl From<jesper_tree::UpdateError> for StoreError {
     fn from(error: jesper_tree::UpdateError) -> Self {
-        Self::Damaged(error.to_string())
+        Self::Undecodable(format!("a stored tree ({error})"))
     }
 }
 

@@ -9,6 +9,9 @@ pub struct NodeStatus {
     pub member: Member,
     pub disk_bytes: u64,
     pub is_disk_full: bool,
+    pub quarantine: Vec<QuarantinedData>,
+    /// Whether another process with this node's key has recently run or tried to start.
+    pub has_clone: bool,
     pub shards: Vec<ShardStatus>,
     /// Retained bytes per owner, as used for quotas.
     pub usage: Vec<(LabId, u64)>,
@@ -19,6 +22,15 @@ pub struct NodeStatus {
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: Vec<LabId>,
     pub counters: Counters,
+}
+
+/// Data that the node cannot use and that only its operator deletes.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct QuarantinedData {
+    /// Relative to the data directory.
+    pub directory: String,
+    pub byte_count: u64,
+    pub cause: String,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,6 +91,7 @@ pub struct Counters {
     pub passed_audits: u64,
     pub failed_audits: u64,
     pub repaired_values: u64,
+    pub disk_read_errors: u64,
     pub checkpoints: u64,
     pub compactions: u64,
 }

@@ -136,7 +136,7 @@ impl Core {
 
     /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
     pub(super) fn take_new_incarnation(&mut self, lower_bound: u64) {
-        if !self.rollback.admit_new_incarnation() || !sabotage::is_enforced(sabotage::Rule::NewIncarnation) {
+        if !sabotage::is_enforced(sabotage::Rule::NewIncarnation) {
             return;
         }
         let context = &mut self.context;

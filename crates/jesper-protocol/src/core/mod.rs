@@ -62,6 +62,7 @@ pub struct Core {
     /// When the first of the `dirty` shards can commit or export again.
     shard_deadline: Option<Timestamp>,
     has_background_work: bool,
+    has_clone: bool,
 }
 
 impl Core {
@@ -101,6 +102,7 @@ impl Core {
             memory_released_at: 0,
             shard_deadline: None,
             has_background_work: false,
+            has_clone: false,
         };
         core.open_stored_shards();
         core
@@ -176,6 +178,10 @@ impl Core {
             .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
 
+    pub fn member(&self) -> Member {
+        self.context.me
+    }
+
     pub fn ledger(&self) -> &Ledger {
         &self.context.ledger
     }
@@ -208,6 +214,11 @@ impl Core {
     /// Sets the machine's CPU utilization. A busy node makes fewer, larger commits and delegates writers.
     pub fn set_cpu_percent(&mut self, cpu_percent: u8) {
         self.context.cpu_percent = cpu_percent;
+    }
+
+    /// Sets whether the status reports another process with this node's key.
+    pub fn set_has_clone(&mut self, has_clone: bool) {
+        self.has_clone = has_clone;
     }
 
     /// Sets the length of a commit epoch, at whose start all queued writes are committed. A long queue does not wait.
@@ -253,6 +264,8 @@ impl Core {
             member: context.me,
             disk_bytes: context.ledger.disk_bytes(),
             is_disk_full: !context.ledger.has_space(1),
+            quarantine: context.ledger.list_quarantined_data(),
+            has_clone: self.has_clone,
             shards: self.shards.values().map(|local| local.get_status(context)).collect(),
             usage: self.gossip.list_usage(),
             evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
@@ -261,6 +274,7 @@ impl Core {
             counters: Counters {
                 checkpoints: statistics.checkpoint_count,
                 compactions: statistics.compaction_count,
+                disk_read_errors: statistics.read_error_count,
                 ..context.counters
             },
         }

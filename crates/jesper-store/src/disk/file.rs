@@ -1,4 +1,4 @@
-//! A data directory on the local file system, locked against other processes.
+//! A data directory on a file system, locked against other processes.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
@@ -9,17 +9,19 @@ use std::sync::Arc;
 
 use rustix::fs::FallocateFlags;
 
+use super::ownership::{LOCK_FILE, SUBDIRECTORY_MARKER, find_foreign_entry, open_lock_file};
 use super::{Disk, DiskFile, FileInfo};
 use crate::StoreError;
 
 pub struct FileDisk {
     path: PathBuf,
-    /// Holds the lock until it is closed.
+    /// Locked too, which still excludes local processes if the lock file is deleted.
     directory: File,
+    _lock_file: File,
 }
 
 impl FileDisk {
-    /// Creates the directory `path` if necessary, and locks it.
+    /// Creates the directory `path` if necessary, and locks it. A directory of foreign files is refused.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let path = std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
@@ -27,12 +29,42 @@ impl FileDisk {
         for parent in path.ancestors().skip(1).take(missing_count) {
             File::open(parent)?.sync_all()?;
         }
-        let directory = File::open(&path)?;
-        match directory.try_lock() {
-            Ok(()) => Ok(Self { path, directory }),
-            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
-            Err(TryLockError::Error(error)) => Err(error.into()),
+        if let Some(entry) = find_foreign_entry(&path)? {
+            return Err(StoreError::ForeignFile(entry));
         }
+        let acquire_lock = |file: File| match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.clone())),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        };
+        let directory = acquire_lock(File::open(&path)?)?;
+        let lock_file = acquire_lock(open_lock_file(&path.join(LOCK_FILE))?)?;
+        // After an interrupted format, only the lock file shows that this is a data directory.
+        directory.sync_all()?;
+        Ok(Self { path, directory, _lock_file: lock_file })
+    }
+
+    /// Creates the subdirectory `name` for other state of the node, unless it exists.
+    pub fn create_subdirectory(&self, name: &str) -> io::Result<()> {
+        self.create_file(&format!("{name}/{SUBDIRECTORY_MARKER}")).map(drop)
+    }
+
+    /// Lists the entries of `directory` whose metadata satisfies `is_selected`, sorted by name.
+    fn list_entries(
+        &self,
+        directory: &str,
+        is_selected: fn(&fs::Metadata) -> bool,
+    ) -> io::Result<Vec<FileInfo>> {
+        let mut entries = Vec::new();
+        for entry in fs::read_dir(self.path.join(directory))? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            if let (true, Ok(name)) = (is_selected(&metadata), entry.file_name().into_string()) {
+                entries.push(FileInfo { name, length: metadata.len() });
+            }
+        }
+        entries.sort();
+        Ok(entries)
     }
 
     fn open_with_mode(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -47,20 +79,21 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
-    fn list_files(&self) -> io::Result<Vec<FileInfo>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            let metadata = entry.metadata()?;
-            if let (true, Ok(name)) = (metadata.is_file(), entry.file_name().into_string()) {
-                files.push(FileInfo { name, length: metadata.len() });
-            }
+    fn list_files_in(&self, directory: &str) -> io::Result<Vec<FileInfo>> {
+        self.list_entries(directory, fs::Metadata::is_file)
+    }
+
+    fn list_subdirectories(&self, directory: &str) -> io::Result<Vec<String>> {
+        if !self.path.join(directory).exists() {
+            return Ok(Vec::new());
         }
-        files.sort();
-        Ok(files)
+        Ok(self.list_entries(directory, fs::Metadata::is_dir)?.into_iter().map(|entry| entry.name).collect())
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if let Some((parent, _)) = name.rsplit_once('/') {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(parent))?;
+        }
         self.open_with_mode(name, true)
     }
 
@@ -78,6 +111,10 @@ impl Disk for FileDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn sync_subdirectory(&self, directory: &str) -> io::Result<()> {
+        Path::new(directory).ancestors().try_for_each(|path| File::open(self.path.join(path))?.sync_all())
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {

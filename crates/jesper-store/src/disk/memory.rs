@@ -1,16 +1,16 @@
 //! A seeded in-memory disk with fault injection, for tests and the simulator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile, FileInfo, SECTOR_BYTES};
-use crate::log::normalize_extents;
+use super::bad_blocks::BLOCK_BYTES;
+use super::memory_file::{Inode, MemoryFile, SharedInode};
+use super::{Disk, DiskFile, FileInfo};
 
 /// Clones are handles to the same disk; [`MemoryDisk::copy_disk`] makes an independent one.
 #[derive(Clone)]
@@ -25,6 +25,7 @@ impl MemoryDisk {
             unsynced_changes: Vec::new(),
             capacity: u64::MAX,
             remaining_operations: None,
+            fails_next_sync: false,
         })))
     }
 
@@ -42,7 +43,8 @@ impl MemoryDisk {
         // New inodes detach the handles that were opened before the crash.
         for inode in files.values_mut() {
             let bytes = inode.lock().get_crashed_bytes(&mut state.random, survival_probability);
-            *inode = Inode::new_shared(bytes);
+            let bad_blocks = inode.lock().bad_blocks.clone();
+            *inode = Inode::new_shared(bytes, bad_blocks);
         }
         state.replace_files(files);
         state.remaining_operations = None;
@@ -53,7 +55,10 @@ impl MemoryDisk {
         let mut state = self.0.lock();
         let copy = Self::new(state.random.random());
         let files = state.files.iter();
-        let files = files.map(|(name, inode)| (name.clone(), Inode::new_shared(inode.lock().bytes.clone())));
+        let files = files.map(|(name, inode)| {
+            let inode = inode.lock();
+            (name.clone(), Inode::new_shared(inode.bytes.clone(), inode.bad_blocks.clone()))
+        });
         copy.0.lock().replace_files(files.collect());
         copy
     }
@@ -81,6 +86,13 @@ impl MemoryDisk {
         true
     }
 
+    /// Makes the block around `offset` of the file `name` fail with `EIO` until it is overwritten whole.
+    pub fn add_bad_block(&self, name: &str, offset: u64) -> io::Result<()> {
+        self.0.lock().get_inode(name)?.lock().bad_blocks.insert(offset / BLOCK_BYTES);
+        Ok(())
+    }
+
+    /// Returns whether a file outside the subdirectories contains `pattern`.
     pub fn contains_bytes(&self, pattern: &[u8]) -> bool {
         self.find_bytes(pattern).is_some()
     }
@@ -100,8 +112,33 @@ impl MemoryDisk {
         self.0.lock().remaining_operations = Some(operation_count);
     }
 
+    /// Fails the next sync of a file as Linux does: its dirty sectors stay readable, and no later sync writes them.
+    pub fn fail_next_sync(&self) {
+        self.0.lock().fails_next_sync = true;
+    }
+
+    pub(super) fn take_sync_failure(&self) -> bool {
+        std::mem::take(&mut self.0.lock().fails_next_sync)
+    }
+
+    pub(super) fn count_operation(&self) -> io::Result<()> {
+        self.0.lock().count_operation()
+    }
+
+    /// Lists the files at any depth below `directory`, by their paths from it.
+    fn list_descendants(&self, directory: &str) -> Vec<FileInfo> {
+        let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+        let describe_file = |(name, inode): (&String, &SharedInode)| {
+            Some(FileInfo {
+                name: name.strip_prefix(&prefix)?.into(),
+                length: inode.lock().bytes.len() as u64,
+            })
+        };
+        self.0.lock().files.iter().filter_map(describe_file).collect()
+    }
+
     fn find_bytes(&self, pattern: &[u8]) -> Option<(SharedInode, usize)> {
-        self.0.lock().files.values().find_map(|inode| {
+        self.0.lock().files.iter().filter(|(name, _)| !name.contains('/')).find_map(|(_, inode)| {
             let offset = memchr::memmem::find(&inode.lock().bytes, pattern)?;
             Some((inode.clone(), offset))
         })
@@ -109,16 +146,18 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
-    fn list_files(&self) -> io::Result<Vec<FileInfo>> {
-        let describe_file = |(name, inode): (&String, &SharedInode)| FileInfo {
-            name: name.clone(),
-            length: inode.lock().bytes.len() as u64,
-        };
-        Ok(self.0.lock().files.iter().map(describe_file).collect())
+    fn list_files_in(&self, directory: &str) -> io::Result<Vec<FileInfo>> {
+        Ok(self.list_descendants(directory).into_iter().filter(|file| !file.name.contains('/')).collect())
+    }
+
+    fn list_subdirectories(&self, directory: &str) -> io::Result<Vec<String>> {
+        let files = self.list_descendants(directory);
+        let names = BTreeSet::from_iter(files.iter().filter_map(|file| Some(file.name.split_once('/')?.0)));
+        Ok(names.into_iter().map(Into::into).collect())
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let added = Some((name.into(), Inode::new_shared(Vec::new())));
+        let added = Some((name.into(), Inode::new_shared(Vec::new(), BTreeSet::new())));
         self.0.lock().change_directory(DirectoryChange { removed: None, added })?;
         self.open_file(name)
     }
@@ -147,6 +186,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn sync_subdirectory(&self, _directory: &str) -> io::Result<()> {
+        self.sync_directory()
+    }
+
     fn get_available_bytes(&self) -> io::Result<u64> {
         let state = self.0.lock();
         Ok(state.capacity.saturating_sub(state.get_used_bytes()))
@@ -157,7 +200,6 @@ impl Disk for MemoryDisk {
     }
 }
 
-type SharedInode = Arc<Mutex<Inode>>;
 type Directory = BTreeMap<String, SharedInode>;
 
 struct DiskState {
@@ -167,6 +209,7 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     capacity: u64,
     remaining_operations: Option<u64>,
+    fails_next_sync: bool,
 }
 
 impl DiskState {
@@ -211,136 +254,5 @@ impl DirectoryChange {
             files.remove(name);
         }
         files.extend(self.added.clone());
-    }
-}
-
-struct Inode {
-    bytes: Vec<u8>,
-    synced_length: usize,
-    /// The synced contents of each sector that has changed since, by file offset.
-    synced_sectors: BTreeMap<usize, Vec<u8>>,
-    /// Sorted and disjoint. A crash allocates them again.
-    holes: Vec<Range<u64>>,
-}
-
-impl Inode {
-    fn new_shared(bytes: Vec<u8>) -> SharedInode {
-        Arc::new(Mutex::new(Self {
-            synced_length: bytes.len(),
-            bytes,
-            synced_sectors: BTreeMap::new(),
-            holes: Vec::new(),
-        }))
-    }
-
-    fn count_allocated_bytes(&self) -> u64 {
-        self.bytes.len() as u64 - self.holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()
-    }
-
-    fn count_data_bits(&self) -> usize {
-        self.bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| (index + 1) * 8)
-    }
-
-    fn save_sectors(&mut self, changed: Range<usize>) {
-        for start in (changed.start / SECTOR_BYTES * SECTOR_BYTES..changed.end).step_by(SECTOR_BYTES) {
-            let end = (start + SECTOR_BYTES).min(self.bytes.len());
-            self.synced_sectors.entry(start).or_insert_with(|| self.bytes[start.min(end)..end].to_vec());
-        }
-    }
-
-    fn get_crashed_bytes(&self, random: &mut ChaCha8Rng, survival_probability: f64) -> Vec<u8> {
-        let mut bytes = self.bytes.clone();
-        if !random.random_bool(survival_probability) {
-            let longest = self.synced_length.max(bytes.len());
-            bytes.resize(random.random_range(self.synced_length..=longest), 0);
-        }
-        for (&start, synced) in self.synced_sectors.range(..bytes.len()) {
-            if !random.random_bool(survival_probability) {
-                for (index, byte) in bytes[start..].iter_mut().take(SECTOR_BYTES).enumerate() {
-                    *byte = synced.get(index).copied().unwrap_or(0);
-                }
-            }
-        }
-        bytes
-    }
-}
-
-struct MemoryFile {
-    disk: MemoryDisk,
-    inode: SharedInode,
-}
-
-impl DiskFile for MemoryFile {
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let inode = self.inode.lock();
-        let source = inode.bytes.get(offset as usize..offset as usize + buffer.len());
-        buffer.copy_from_slice(source.ok_or(ErrorKind::UnexpectedEof)?);
-        Ok(())
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.disk.0.lock().count_operation()?;
-        let available_bytes = self.disk.get_available_bytes()? as usize;
-        let mut inode = self.inode.lock();
-        let start = offset as usize;
-        let max_end = inode.bytes.len().saturating_add(available_bytes);
-        // A file system allocates whole blocks, so a write that finds it full ends at a sector boundary.
-        let end = if start + bytes.len() <= max_end {
-            start + bytes.len()
-        } else {
-            max_end - max_end % SECTOR_BYTES
-        };
-        if start < end {
-            inode.save_sectors(start..end);
-            if inode.bytes.len() < end {
-                inode.bytes.resize(end, 0);
-            }
-            inode.bytes[start..end].copy_from_slice(&bytes[..end - start]);
-        }
-        if end < start + bytes.len() {
-            return Err(ErrorKind::StorageFull.into());
-        }
-        Ok(())
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.disk.0.lock().count_operation()?;
-        let mut inode = self.inode.lock();
-        let removed = length as usize..inode.bytes.len();
-        inode.save_sectors(removed);
-        inode.bytes.truncate(length as usize);
-        Ok(())
-    }
-
-    fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
-        let available_bytes = self.disk.get_available_bytes()?;
-        let bytes = &mut self.inode.lock().bytes;
-        assert!(
-            offsets.start <= bytes.len() as u64,
-            "{offsets:?} leaves a hole, which a full disk cannot fill"
-        );
-        if offsets.end.saturating_sub(bytes.len() as u64) > available_bytes {
-            return Err(ErrorKind::StorageFull.into());
-        }
-        bytes.resize(bytes.len().max(offsets.end as usize), 0);
-        Ok(())
-    }
-
-    fn punch_hole(&self, offsets: Range<u64>) -> io::Result<()> {
-        self.disk.0.lock().count_operation()?;
-        let (mut inode, indexes) = (self.inode.lock(), offsets.start as usize..offsets.end as usize);
-        inode.save_sectors(indexes.clone());
-        inode.bytes[indexes].fill(0);
-        inode.holes.push(offsets);
-        normalize_extents(&mut inode.holes);
-        Ok(())
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.disk.0.lock().count_operation()?;
-        let mut inode = self.inode.lock();
-        inode.synced_length = inode.bytes.len();
-        inode.synced_sectors.clear();
-        Ok(())
     }
 }

@@ -1,31 +1,44 @@
-//! One flat data directory, real or simulated.
+//! One data directory, real or simulated. A file's name is its path within that directory.
 //!
 //! File contents are durable after [`DiskFile::sync`]. Creations, renames and removals are durable
 //! after [`Disk::sync_directory`].
 
+mod bad_blocks;
 mod file;
 mod memory;
+mod memory_file;
+mod ownership;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use bad_blocks::{is_media_error, read_with_filler, replace_bad_block};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
+pub use ownership::open_lock_file;
 
 /// The unit that a power loss keeps or loses whole.
 pub(crate) const SECTOR_BYTES: usize = 512;
 
 pub trait Disk: Send + Sync {
-    /// Lists the files, sorted by name.
-    fn list_files(&self) -> io::Result<Vec<FileInfo>>;
-    /// Creates an empty file, replacing any file named `name`.
+    /// Lists the files outside subdirectories, sorted by name.
+    fn list_files(&self) -> io::Result<Vec<FileInfo>> {
+        self.list_files_in("")
+    }
+    /// Lists the files of `directory` by their names in it, sorted.
+    fn list_files_in(&self, directory: &str) -> io::Result<Vec<FileInfo>>;
+    /// Lists the names of the subdirectories of `directory`, which need not exist, sorted.
+    fn list_subdirectories(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Creates an empty file and its missing parents, replacing any file named `name`.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Atomically replaces `destination` with `source`.
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+    /// Like `sync_directory`, for `directory` and then each of its parents.
+    fn sync_subdirectory(&self, directory: &str) -> io::Result<()>;
     /// Returns the free space of the file system.
     fn get_available_bytes(&self) -> io::Result<u64>;
     /// Returns a number that the authors of stored values cannot predict.

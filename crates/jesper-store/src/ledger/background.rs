@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use jesper_types::Timestamp;
+use jesper_types::status::QuarantinedData;
 
 use super::Ledger;
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
@@ -48,6 +49,8 @@ pub struct StoreStatistics {
     pub compaction_count: u64,
     pub scrub_pass_count: u64,
     pub repaired_value_count: u64,
+    /// The reads that found an unreadable block.
+    pub read_error_count: u64,
 }
 
 #[derive(Default)]
@@ -66,7 +69,8 @@ pub(super) struct Background {
     busy_until: Duration,
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
-    is_marking_damage: bool,
+    /// The cause that the operation in flight writes to the damage marker.
+    marked_damage: Option<String>,
 }
 
 enum Task {
@@ -112,10 +116,10 @@ impl Ledger {
             Err(error @ StoreError::Damaged(_)) => self.note_damage(&error),
             result => result?,
         }
-        let is_damage_marked =
-            self.background.is_marking_damage && self.log.operation_status() != OperationStatus::Pending;
-        match self.damage.get() {
-            Some(reason) if is_damage_marked => Err(StoreError::Damaged(reason.clone())),
+        match &self.background.marked_damage {
+            Some(cause) if self.log.operation_status() != OperationStatus::Pending => {
+                Err(StoreError::Damaged(cause.clone()))
+            }
             _ => Ok(()),
         }
     }
@@ -150,8 +154,13 @@ impl Ledger {
             replay_bytes: self.appended_position() - self.background.last_checkpoint.position,
             index_bytes: self.forest.get_used_bytes() as u64,
             queued_release_count: self.state.releases.len() as u64,
+            read_error_count: self.log.read_error_count(),
             ..self.background.statistics
         }
+    }
+
+    pub fn list_quarantined_data(&self) -> Vec<QuarantinedData> {
+        self.log.list_quarantined_data().cloned().collect()
     }
 
     fn measure_log_growth(&mut self) {
@@ -163,9 +172,15 @@ impl Ledger {
     }
 
     fn advance_task(&mut self) {
-        if self.damage.get().is_some() {
-            self.background.is_marking_damage = true;
-            return self.log.submit_operation(FileOperation::MarkDamaged);
+        match self.damage.get() {
+            Some(StoreError::Undecodable(entry)) => {
+                return self.log.submit_operation(FileOperation::ReportUndecodable(entry.clone()));
+            }
+            Some(StoreError::Damaged(cause)) => {
+                self.background.marked_damage = Some(cause.clone());
+                return self.log.submit_operation(FileOperation::MarkDamaged(cause.clone()));
+            }
+            _ => {}
         }
         self.background.task = self.background.task.take().and_then(|task| self.continue_task(task));
         let is_idle =

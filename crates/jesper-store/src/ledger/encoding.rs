@@ -13,7 +13,7 @@ use jesper_types::{
 use super::shard::{StoredBody, TailCommit};
 use super::{Ledger, RecordLocation, StoredRecord};
 use crate::StoreError;
-use crate::log::{FRAME_HEADER_BYTES, describe_corrupt_entry};
+use crate::log::{FRAME_HEADER_BYTES, describe_undecodable_entry};
 
 const IS_LIVE: u8 = 1;
 const IS_AMENDMENT: u8 = 2;
@@ -110,7 +110,7 @@ impl Ledger {
     /// Decodes the entry at `location` as the next commit of its shard.
     pub(super) fn decode_put_commit(&self, location: u64, payload: &[u8]) -> Result<TailCommit, StoreError> {
         let (mut commit, only_record) =
-            self.parse_put_commit(location, payload).ok_or_else(|| describe_corrupt_entry(location))?;
+            self.parse_put_commit(location, payload).ok_or_else(|| describe_undecodable_entry(location))?;
         if let Some(record) = only_record {
             let digest = self.load_record(record)?.header.compute_hash();
             commit.head.payload.batch_root = MerkleLog::from_iter([digest]).get_root();

@@ -57,8 +57,8 @@ pub struct Ledger {
     next_export_id: u64,
     background: background::Background,
     scrubber: scrub::Scrubber,
-    /// The first damage that a read found. It ends the ledger's use.
-    damage: OnceCell<String>,
+    /// The first damaged or undecodable entry that a read found. It ends the ledger's use.
+    damage: OnceCell<StoreError>,
 }
 
 /// What a checkpoint stores besides the trees' leaves, and what events change.
@@ -135,11 +135,14 @@ impl Ledger {
         entries.map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 
-    /// Remembers `error` if it is damage, so that the next background batch stops the node.
+    /// Remembers `error` if a retry cannot succeed, so that the next background batch stops the node.
     fn note_damage(&self, error: &StoreError) {
-        if let StoreError::Damaged(reason) = error {
-            self.damage.get_or_init(|| reason.clone());
-        }
+        let error = match error {
+            StoreError::Damaged(cause) => StoreError::Damaged(cause.clone()),
+            StoreError::Undecodable(entry) => StoreError::Undecodable(entry.clone()),
+            _ => return,
+        };
+        self.damage.get_or_init(|| error);
     }
 }
 

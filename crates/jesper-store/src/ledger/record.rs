@@ -7,7 +7,7 @@ use jesper_types::RecordHeader;
 use super::Ledger;
 use super::encoding::{decode_record, encode_record};
 use crate::log::frame::decode_payload;
-use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_corrupt_entry};
+use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_undecodable_entry};
 use crate::{ReadError, StoreError};
 
 /// Covers a record with a key and metadata of about 250 bytes. A longer one takes a second read.
@@ -73,7 +73,7 @@ impl Ledger {
         self.log
             .read_entry(location, EntryKind::Record, LONG_RECORD_HINT)
             .and_then(|payload| {
-                self.decode_record(location, &payload).ok_or_else(|| describe_corrupt_entry(location))
+                self.decode_record(location, &payload).ok_or_else(|| describe_undecodable_entry(location))
             })
             .inspect_err(|error| self.note_damage(error))
     }

@@ -15,7 +15,7 @@ use super::event::Event;
 use super::record::create_leaf;
 use super::{DurableState, Ledger, StoredRecord};
 use crate::log::identity::{ROLLBACK_FILE, read_identity};
-use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_corrupt_entry, format_disk};
+use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_undecodable_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
 const MAX_PENDING_LEAVES: usize = 1 << 17;
@@ -42,14 +42,14 @@ impl PendingLeaves {
 }
 
 impl Ledger {
-    /// Deletes any earlier contents of `disk` and returns an empty ledger.
+    /// Moves any earlier store on `disk` to the quarantine, and returns an empty ledger.
     pub fn format(disk: Arc<dyn Disk>, config: StoreConfig, incarnation: u64) -> Result<Self, StoreError> {
         format_disk(&*disk, incarnation)?;
         Self::open(disk, config)
     }
 
     /// Recovers the ledger on `disk`. All recovered state is durable. If the last batch is damaged, the ledger
-    /// keeps the rest under a new incarnation.
+    /// keeps the rest under a new incarnation. A store that is damaged elsewhere or undecodable stays unchanged.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
         let identity = read_identity(&*disk)?;
         let initial_state = DurableState { incarnation: identity.incarnation, ..Default::default() };
@@ -59,7 +59,7 @@ impl Ledger {
             initial_state,
             Default::default(),
         ));
-        let mut log = SegmentLog::open(disk.clone(), config, checkpoint.position)?;
+        let (mut log, recovery) = SegmentLog::load(disk.clone(), config, checkpoint.position)?;
         garbage.into_iter().for_each(|garbage| log.release_garbage(garbage));
         let mut ledger = Self {
             log,
@@ -76,6 +76,7 @@ impl Ledger {
         ledger.replay_events(checkpoint.position)?;
         ledger.rebuild_tails()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
+        ledger.log.finish_recovery(recovery)?;
         ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));
         if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
             ledger.replace_incarnation(&*disk)?;
@@ -109,14 +110,14 @@ impl Ledger {
         while let Some((extent, kind, payload)) = cursor.read_next(&mut self.log)? {
             let mut event = match kind {
                 EntryKind::PutCommit => Event::AppendCommit(self.decode_put_commit(extent.start, payload)?),
-                _ => borsh::from_slice(payload).map_err(|_| describe_corrupt_entry(extent.start))?,
+                _ => borsh::from_slice(payload).map_err(|_| describe_undecodable_entry(extent.start))?,
             };
             self.collect_leaves(&mut event, &mut pending)?;
             self.apply_event(event);
             position = extent.end;
         }
-        if position < self.durable_position() {
-            self.record_event(Event::Discard(position..self.durable_position()));
+        if position < self.appended_position() {
+            self.record_event(Event::Discard(position..self.appended_position()));
         }
         self.insert_leaves(pending)
     }
@@ -200,7 +201,9 @@ impl Ledger {
             return Ok(());
         }
         let (shard_id, sequence) = (head.shard, head.counter.sequence);
-        Err(StoreError::Damaged(format!("shard {shard_id} has a wrong tree at sequence {sequence}")))
+        Err(StoreError::Undecodable(format!(
+            "shard {shard_id}, whose records do not produce the tree_root of sequence {sequence}"
+        )))
     }
 }
 

@@ -94,8 +94,10 @@ impl SegmentLog {
             }
             Outcome::Operation(Err(error)) => {
                 self.operation_status = OperationStatus::Failed;
-                if let OperationError::Read(damage @ StoreError::Damaged(_)) = error {
-                    return Err(damage);
+                if let OperationError::Read(error @ (StoreError::Damaged(_) | StoreError::Undecodable(_))) =
+                    error
+                {
+                    return Err(error);
                 }
             }
         }

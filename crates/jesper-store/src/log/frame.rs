@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{crc32_iscsi, crc64_nvme};
 
+use crate::disk::is_media_error;
 use crate::{DiskFile, StoreError};
 
 pub const FRAME_HEADER_BYTES: usize = 17;
@@ -69,6 +70,17 @@ impl FrameHeader {
         let payload = bytes.get(FRAME_HEADER_BYTES..self.get_frame_length())?;
         (crc64_nvme(payload) == self.payload_checksum).then_some(payload)
     }
+}
+
+/// Returns whether the header at the start of `bytes` has a valid checksum and a kind that this program lacks.
+pub(crate) fn has_unknown_kind(bytes: &[u8], position: u64) -> bool {
+    bytes.get(..FRAME_HEADER_BYTES).is_some_and(|header| {
+        let (fields, checksum) = header.split_at(CHECKED_HEADER_BYTES);
+        // Unwritten space has a valid checksum at one position in 2^32.
+        header != [0; FRAME_HEADER_BYTES]
+            && checksum == compute_header_checksum(fields, position)
+            && FrameHeader::decode(bytes, position).is_none()
+    })
 }
 
 /// Returns the payload of the frame at the start of `bytes`, if that is complete, intact and of `kind`.
@@ -143,20 +155,25 @@ pub(crate) fn read_file_part<T: BorshDeserialize>(
 ) -> Result<T, StoreError> {
     let start = *offset;
     let describe_damage = || StoreError::Damaged(format!("file {name} is corrupt at offset {start}"));
+    let describe_format_error = || StoreError::Undecodable(format!("file {name} at offset {start}"));
     let read_bytes = |length| {
         let mut bytes = vec![0; length];
         match file.read_at(&mut bytes, start) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => Err(describe_damage()),
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof || is_media_error(&error) => {
+                Err(describe_damage())
+            }
             result => Ok(result.map(|()| bytes)?),
         }
     };
-    let header = FrameHeader::decode(&read_bytes(FRAME_HEADER_BYTES)?, start).ok_or_else(describe_damage)?;
+    let header_bytes = read_bytes(FRAME_HEADER_BYTES)?;
+    if has_unknown_kind(&header_bytes, start) {
+        return Err(describe_format_error());
+    }
+    let header = FrameHeader::decode(&header_bytes, start).ok_or_else(describe_damage)?;
     let frame = read_bytes(header.get_frame_length())?;
     *offset += frame.len() as u64;
-    header
-        .check_payload(&frame)
-        .and_then(|payload| borsh::from_slice(payload).ok())
-        .ok_or_else(describe_damage)
+    let payload = header.check_payload(&frame).ok_or_else(describe_damage)?;
+    borsh::from_slice(payload).map_err(|_| describe_format_error())
 }
 
 /// A CRC is linear, so the change that one bit causes depends only on that bit's distance from the end.

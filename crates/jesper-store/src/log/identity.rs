@@ -5,41 +5,48 @@ use std::io::ErrorKind;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::frame::{encode_file_part, read_file_part};
-use super::operation::{FileOperation, TEMPORARY_FILE};
-use super::segment::SegmentName;
-use crate::{Disk, StoreError};
+use super::operation::FileOperation;
+use super::quarantine::quarantine_store;
+use crate::{Disk, DiskFile, StoreError};
 
+/// The version that this program writes. Each version only adds kinds of entries, so all earlier ones are readable.
 pub const FORMAT_VERSION: u32 = 1;
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint";
-/// An empty file that records damage found while the node ran.
+/// Marks the store as damaged, and holds the cause.
 pub(super) const DAMAGE_FILE: &str = "damaged";
 /// An empty file that records the loss of possibly synced entries, until a new incarnation is durable.
 pub(crate) const ROLLBACK_FILE: &str = "rollback";
-const IDENTITY_FILE: &str = "identity";
+pub(crate) const IDENTITY_FILE: &str = "identity";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Identity {
+    /// Stored in a frame of its own, which every version can decode.
+    #[borsh(skip)]
+    pub version: u32,
     pub incarnation: u64,
     /// Keeps a stored value from imitating a sync marker.
     pub salt: u64,
 }
 
-/// Deletes every file of the store and writes a new identity. Other files in the directory stay.
+/// Writes a new identity. The log and checkpoint of an earlier store move to the quarantine.
 pub fn format_disk(disk: &dyn Disk, incarnation: u64) -> Result<(), StoreError> {
-    let remove_files = |is_selected: fn(&str) -> bool| {
-        let names = disk.list_files()?.into_iter().map(|file| file.name);
-        FileOperation::Remove(names.filter(|name| is_selected(name)).collect()).execute(disk)
-    };
-    // The identity goes first, so that an interrupted format leaves an empty store and not a partial one.
-    remove_files(|name| name == IDENTITY_FILE)?;
-    remove_files(|name| {
-        [CHECKPOINT_FILE, DAMAGE_FILE, ROLLBACK_FILE, TEMPORARY_FILE].contains(&name)
-            || SegmentName::parse(name).is_some()
-    })?;
-    let mut bytes = encode_file_part(&FORMAT_VERSION, 0);
-    bytes.extend(encode_file_part(&Identity { incarnation, salt: disk.generate_salt() }, bytes.len() as u64));
+    quarantine_store(disk, "the identity file is missing")?;
+    write_identity(disk, &Identity { version: FORMAT_VERSION, incarnation, salt: disk.generate_salt() })?;
+    if disk.list_files()?.iter().any(|file| file.name == DAMAGE_FILE) {
+        FileOperation::Remove(vec![DAMAGE_FILE.into()]).execute(disk)?;
+    }
+    Ok(())
+}
+
+pub(super) fn write_identity(disk: &dyn Disk, identity: &Identity) -> Result<(), StoreError> {
+    let mut bytes = encode_file_part(&identity.version, 0);
+    bytes.extend(encode_file_part(identity, bytes.len() as u64));
     FileOperation::WriteTemporary { offset: 0, bytes }.execute(disk)?;
     Ok(FileOperation::PublishTemporary(IDENTITY_FILE.into()).execute(disk)?)
+}
+
+pub(crate) fn has_format_version(file: &dyn DiskFile) -> bool {
+    read_file_part::<u32>(file, IDENTITY_FILE, &mut 0).is_ok()
 }
 
 pub(crate) fn read_identity(disk: &dyn Disk) -> Result<Identity, StoreError> {
@@ -49,10 +56,10 @@ pub(crate) fn read_identity(disk: &dyn Disk) -> Result<Identity, StoreError> {
     };
     let mut offset = 0;
     let found = read_file_part(&*file, IDENTITY_FILE, &mut offset)?;
-    if found != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&found) {
         return Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION });
     }
-    read_file_part(&*file, IDENTITY_FILE, &mut offset)
+    Ok(Identity { version: found, ..read_file_part(&*file, IDENTITY_FILE, &mut offset)? })
 }
 
 #[cfg(test)]
@@ -62,10 +69,10 @@ mod tests {
     #[test]
     fn a_newer_format_is_not_damage() {
         let disk = crate::MemoryDisk::new(0);
-        disk.create_file(IDENTITY_FILE).unwrap().write_at(&encode_file_part(&2_u32, 0), 0).unwrap();
+        disk.create_file(IDENTITY_FILE).unwrap().write_at(&encode_file_part(&3_u32, 0), 0).unwrap();
         assert!(matches!(
             read_identity(&disk),
-            Err(StoreError::UnsupportedVersion { found: 2, supported: 1 })
+            Err(StoreError::UnsupportedVersion { found: 3, supported: FORMAT_VERSION })
         ));
     }
 }

@@ -12,13 +12,15 @@ mod garbage;
 mod holes;
 pub(crate) mod identity;
 mod operation;
+pub(crate) mod quarantine;
 mod read;
 mod recovery;
+mod replay;
 mod segment;
 mod space;
 mod torn_tail;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -28,11 +30,13 @@ pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::{Garbage, PendingGarbage};
 pub use holes::HolePunch;
 pub use identity::{FORMAT_VERSION, format_disk};
+use jesper_types::status::QuarantinedData;
 pub(crate) use operation::FileOperation;
-pub(crate) use read::describe_corrupt_entry;
-pub use recovery::ReplayCursor;
+pub use quarantine::quarantine_store;
+pub(crate) use read::describe_undecodable_entry;
+pub use replay::ReplayCursor;
 pub use segment::Extent;
-pub(crate) use segment::{normalize_extents, subtract_extents};
+pub(crate) use segment::{SegmentName, normalize_extents, subtract_extents};
 
 use crate::{Disk, StoreConfig};
 
@@ -53,8 +57,10 @@ pub struct SegmentLog {
     unpunched_starts: BTreeSet<u64>,
     can_punch_holes: bool,
     open_files: RefCell<read::FileCache>,
+    read_error_count: Cell<u64>,
+    quarantine: quarantine::Quarantine,
     durable_position: u64,
-    /// The bytes from `durable_position` on that a batch is writing.
+    /// The bytes from `durable_position` on that a batch is writing, or that recovery must write again.
     writing: Arc<Vec<u8>>,
     /// The bytes after `writing`.
     buffer: Vec<u8>,
@@ -116,6 +122,15 @@ impl SegmentLog {
 
     pub fn is_append_in_flight(&self) -> bool {
         self.is_append_in_flight
+    }
+
+    /// The reads that found an unreadable block since the log was opened.
+    pub fn read_error_count(&self) -> u64 {
+        self.read_error_count.get()
+    }
+
+    pub fn list_quarantined_data(&self) -> impl Iterator<Item = &QuarantinedData> {
+        self.quarantine.list_entries()
     }
 
     pub fn config(&self) -> &StoreConfig {

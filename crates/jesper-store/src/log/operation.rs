@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
+use super::quarantine::write_cause;
 use super::read::describe_read_error;
-use crate::disk::make_fatal;
+use crate::disk::{make_fatal, read_with_filler};
 use crate::{Disk, DiskFile, StoreError};
 
 pub(super) const TEMPORARY_FILE: &str = "temporary";
@@ -30,8 +31,10 @@ pub(crate) enum FileOperation {
         name: String,
         holes: Vec<Range<u64>>,
     },
-    /// Makes every later `open` fail with `Damaged`.
-    MarkDamaged,
+    /// Makes every later `open` fail with `Damaged` and this cause.
+    MarkDamaged(String),
+    /// Changes nothing. Its result reports an undecodable entry to the driver.
+    ReportUndecodable(String),
 }
 
 pub(super) enum OperationError {
@@ -85,7 +88,10 @@ impl FileOperation {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
                 disk.rename_file(TEMPORARY_FILE, &name)?;
             }
-            Self::MarkDamaged => drop(disk.create_file(DAMAGE_FILE)?),
+            Self::MarkDamaged(cause) => write_cause(disk, DAMAGE_FILE, &cause)?,
+            Self::ReportUndecodable(entry) => {
+                return Err(OperationError::Read(StoreError::Undecodable(entry)));
+            }
             Self::Remove(names) => names.iter().try_for_each(|name| disk.remove_file(name))?,
         }
         Ok(disk.sync_directory().map_err(make_fatal)?)
@@ -99,11 +105,12 @@ fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<Arc
     file.write_back().map(|()| file)
 }
 
-/// Returns the concatenated `ranges` of the file `name`, with one read.
+/// Returns the concatenated `ranges` of the file `name`, with one read. Like corrupt bytes, unreadable ones
+/// are copied as such, so that they do not prevent all later compactions and checkpoints.
 fn read_ranges(disk: &dyn Disk, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
     let block_start = ranges.first().map_or(0, |range| range.start);
     let mut block = vec![0; ranges.last().map_or(0, |range| range.end - block_start) as usize];
-    disk.open_file(name)?.read_at(&mut block, block_start)?;
+    read_with_filler(&*disk.open_file(name)?, &mut block, block_start)?;
     let mut length = 0;
     for range in ranges {
         let indexes = (range.start - block_start) as usize..(range.end - block_start) as usize;

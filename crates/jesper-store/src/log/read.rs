@@ -7,8 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::SegmentLog;
-use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame};
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind};
 use super::segment::{Extent, SegmentName};
+use crate::disk::{is_media_error, read_with_filler, replace_bad_block};
 use crate::{Disk, DiskFile, StoreError};
 
 const MAX_OPEN_SEGMENTS: usize = 256;
@@ -24,8 +25,10 @@ impl SegmentLog {
     ) -> Result<Bytes, StoreError> {
         let mut frame = Vec::new();
         self.read_bytes(location, FRAME_HEADER_BYTES + length_hint, &mut frame)?;
-        let header = FrameHeader::decode(&frame, location).filter(|header| header.kind == kind);
-        let header = header.ok_or_else(|| describe_corrupt_entry(location))?;
+        let header = decode_header(&frame, location)?;
+        if header.kind != kind {
+            return Err(describe_undecodable_entry(location));
+        }
         if frame.len() < header.get_frame_length() {
             self.read_bytes(location, header.get_frame_length(), &mut frame)?;
         }
@@ -46,11 +49,12 @@ impl SegmentLog {
         let mut location = extent.start;
         while location < extent.end {
             let frame = bytes.get((location - extent.start) as usize..).unwrap_or_default();
-            let header =
-                FrameHeader::decode(frame, location).ok_or_else(|| describe_corrupt_entry(location))?;
+            let header = decode_header(frame, location)?;
             if header.kind == kind {
-                let entry = header.check_payload(frame).and_then(|payload| decode_entry(location, payload));
-                entries.push(entry.ok_or_else(|| describe_corrupt_entry(location))?);
+                let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
+                entries.push(
+                    decode_entry(location, payload).ok_or_else(|| describe_undecodable_entry(location))?,
+                );
             }
             location += header.get_frame_length() as u64;
         }
@@ -64,7 +68,17 @@ impl SegmentLog {
         let Some((_, offset)) = segment.locate_position(location) else { return Ok(false) };
         let mut frame = Vec::new();
         append_frame(&mut frame, location, kind, |buffer| buffer.extend_from_slice(payload));
-        self.open_files.borrow_mut().open_file(&*self.disk, segment.name)?.write_at(&frame, offset)?;
+        let mut open_files = self.open_files.borrow_mut();
+        let file = open_files.open_file(&*self.disk, segment.name)?;
+        // A batch may be writing past the end of a plain segment.
+        let stored_length = match segment.name {
+            SegmentName::Plain { start } => segment.end - start,
+            SegmentName::Packed { .. } => segment.file_length,
+        };
+        for edge_offset in [offset, offset + frame.len() as u64 - 1] {
+            replace_bad_block(file, edge_offset, stored_length)?;
+        }
+        file.write_at(&frame, offset)?;
         Ok(true)
     }
 
@@ -97,8 +111,11 @@ impl SegmentLog {
         let output = &mut output[..(extent.end - extent.start) as usize];
         let mut open_files = self.open_files.borrow_mut();
         let file = open_files.open_file(&*self.disk, name);
-        file.and_then(|file| file.read_at(output, offset - (position - extent.start)))
-            .map_err(|error| describe_read_error(&name.to_string(), error))?;
+        let result = file.and_then(|file| read_with_filler(file, output, offset - (position - extent.start)));
+        if result.as_ref().map_or_else(is_media_error, |bad_blocks| !bad_blocks.is_empty()) {
+            self.read_error_count.set(self.read_error_count.get() + 1);
+        }
+        result.map_err(|error| describe_read_error(&name.to_string(), error))?;
         Ok(extent)
     }
 
@@ -121,11 +138,25 @@ pub(super) fn describe_read_error(segment_name: &str, error: std::io::Error) -> 
         ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
             StoreError::Damaged(format!("segment {segment_name} is truncated or missing"))
         }
+        _ if is_media_error(&error) => {
+            StoreError::Damaged(format!("segment {segment_name} is unreadable: {error}"))
+        }
         _ => error.into(),
     }
 }
 
-pub(crate) fn describe_corrupt_entry(location: u64) -> StoreError {
+pub(super) fn decode_header(bytes: &[u8], location: u64) -> Result<FrameHeader, StoreError> {
+    FrameHeader::decode(bytes, location).ok_or_else(|| match has_unknown_kind(bytes, location) {
+        true => describe_undecodable_entry(location),
+        false => describe_corrupt_entry(location),
+    })
+}
+
+pub(crate) fn describe_undecodable_entry(location: u64) -> StoreError {
+    StoreError::Undecodable(format!("the log entry at position {location}"))
+}
+
+pub(super) fn describe_corrupt_entry(location: u64) -> StoreError {
     StoreError::Damaged(format!("the log entry at position {location} is corrupt or missing"))
 }
 

@@ -1,25 +1,44 @@
-//! Opening the log after a shutdown or a crash, and replaying its entries.
+//! Opening the log after a shutdown or a crash.
+//!
+//! `load` only reads, so that a store which fails to replay stays as it is. `finish_recovery` then writes.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::append::{ActiveFile, write_sync_marker};
-use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
-use super::identity::{DAMAGE_FILE, ROLLBACK_FILE, read_identity};
+use super::frame::has_unknown_kind;
+use super::identity::{DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, read_identity, write_identity};
 use super::operation::TEMPORARY_FILE;
-use super::read::describe_corrupt_entry;
+use super::quarantine::{Quarantine, quarantine_tail, read_cause};
+use super::read::{describe_read_error, describe_undecodable_entry};
 use super::segment::{Extent, Segment, SegmentName};
-use super::space::RESERVE_FILE;
-use super::torn_tail::{TailScan, scan_tail};
+use super::space::{RESERVE_FILE, write_with_reserve};
+use super::torn_tail::scan_tail;
 use super::{FileOperation, OperationStatus, SegmentLog};
+use crate::disk::{make_fatal, read_with_filler, replace_bad_block};
 use crate::{Disk, FileInfo, StoreConfig, StoreError};
 
-const REPLAY_BLOCK_BYTES: usize = 128 << 10;
+/// The changes that `finish_recovery` must make.
+pub(crate) struct PendingRecovery {
+    obsolete_files: Vec<String>,
+    /// The bytes after the end of the log, if they may have been synced.
+    damaged_tail: Option<Vec<u8>>,
+}
 
 impl SegmentLog {
     /// Opens a formatted disk, cuts off a torn tail and makes the rest durable.
     /// `synced_position` is a position known to have been durable, such as a checkpoint's.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig, synced_position: u64) -> Result<Self, StoreError> {
+        let (mut log, recovery) = Self::load(disk, config, synced_position)?;
+        log.finish_recovery(recovery).map(|()| log)
+    }
+
+    /// Returns a log whose entries are readable, without changing `disk`.
+    pub(crate) fn load(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        synced_position: u64,
+    ) -> Result<(Self, PendingRecovery), StoreError> {
         let identity = read_identity(&*disk)?;
         let (segments, obsolete_files) = load_segments(&*disk)?;
         let mut log = Self {
@@ -33,6 +52,8 @@ impl SegmentLog {
             unpunched_starts: Default::default(),
             can_punch_holes: true,
             open_files: Default::default(),
+            read_error_count: Default::default(),
+            quarantine: Default::default(),
             durable_position: 0,
             writing: Arc::default(),
             buffer: Vec::new(),
@@ -46,91 +67,84 @@ impl SegmentLog {
             pending_garbage: Default::default(),
             disk,
         };
-        // After a process crash, the files that replace the obsolete ones may not be durable yet.
-        log.disk.sync_directory()?;
-        if !obsolete_files.is_empty() {
-            FileOperation::Remove(obsolete_files).execute(&*log.disk)?;
-        }
         let stored_end = log.segments.last().map_or(0, |segment| segment.end);
         if stored_end < synced_position {
             return Err(describe_gap(stored_end..synced_position));
         }
-        log.recover_active_segment(synced_position)?;
+        let damaged_tail = log.load_tail(synced_position)?;
         log.durable_position = log.segments.last().map_or(0, |segment| segment.end);
-        log.segment_file_bytes = log.segments.iter().map(|segment| segment.file_length).sum();
-        log.available_bytes = log.disk.get_available_bytes()?;
-        let reserve = FileInfo { name: RESERVE_FILE.into(), length: log.config.reserve_bytes };
-        log.has_reserve_file = log.disk.list_files()?.contains(&reserve);
-        Ok(log)
+        Ok((log, PendingRecovery { obsolete_files, damaged_tail }))
     }
 
-    fn recover_active_segment(&mut self, synced_position: u64) -> Result<(), StoreError> {
+    /// Raises the format version, cuts off the invalid tail and makes all loaded entries durable.
+    pub(crate) fn finish_recovery(&mut self, recovery: PendingRecovery) -> Result<(), StoreError> {
+        let disk = &*self.disk.clone();
+        // After a process crash, the files that replace the obsolete ones may not be durable yet.
+        disk.sync_directory()?;
+        if !recovery.obsolete_files.is_empty() {
+            FileOperation::Remove(recovery.obsolete_files).execute(disk)?;
+        }
+        // Version 1 programs take an unknown entry for damage and erase the store, but refuse a higher version.
+        if std::mem::replace(&mut self.identity.version, FORMAT_VERSION) < FORMAT_VERSION {
+            write_with_reserve(disk, || write_identity(disk, &self.identity))?;
+        }
+        if let Some(bytes) = recovery.damaged_tail {
+            disk.create_file(ROLLBACK_FILE)?;
+            let end = self.durable_position + self.writing.len() as u64;
+            write_with_reserve(disk, || Ok(quarantine_tail(disk, end, &bytes)?))?;
+        }
+        self.rewrite_tail()?;
+        self.segment_file_bytes = self.segments.iter().map(|segment| segment.file_length).sum();
+        self.available_bytes = disk.get_available_bytes()?;
+        let reserve = FileInfo { name: RESERVE_FILE.into(), length: self.config.reserve_bytes };
+        self.has_reserve_file = disk.list_files()?.contains(&reserve);
+        self.quarantine = Quarantine::load(disk)?;
+        Ok(())
+    }
+
+    /// Ends the last segment at its last sync marker, and puts the valid entries after that into `writing`.
+    /// Returns the remaining bytes if no crash explains them.
+    fn load_tail(&mut self, synced_position: u64) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some(segment) = self.segments.last_mut() else { return Ok(None) };
+        let SegmentName::Plain { start } = segment.name else { return Ok(None) };
+        let (name, scan_start) = (segment.name.to_string(), start.max(synced_position));
+        let mut bytes = vec![0; (segment.end - scan_start) as usize];
+        let bad_blocks = read_with_filler(&*self.disk.open_file(&name)?, &mut bytes, scan_start - start)
+            .map_err(|error| describe_read_error(&name, error))?;
+        let scan = scan_tail(&mut bytes, scan_start, scan_start - start, self.identity.salt);
+        let invalid_position = scan_start + scan.invalid_offset as u64;
+        if has_unknown_kind(&bytes[scan.invalid_offset..], invalid_position) {
+            return Err(describe_undecodable_entry(invalid_position));
+        }
+        segment.end = scan_start + scan.synced_offset as u64;
+        self.writing = Arc::new(bytes[scan.synced_offset..scan.end_offset].to_vec());
+        let is_damaged = scan.is_damaged || bad_blocks.iter().any(|block| block.end > scan.invalid_offset);
+        let rest = &bytes[scan.end_offset..];
+        Ok(is_damaged
+            .then(|| rest[..rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)].to_vec()))
+    }
+
+    /// After a failed fsync, Linux keeps the unwritten pages in its cache as clean ones. They read as intact, and a
+    /// second fsync succeeds without writing them, so only writing them again makes them durable.
+    fn rewrite_tail(&mut self) -> Result<(), StoreError> {
         let Some(segment) = self.segments.last_mut() else { return Ok(()) };
         let SegmentName::Plain { start } = segment.name else { return Ok(()) };
         let file = self.disk.open_file(&segment.name.to_string())?;
-        let scan_start = start.max(synced_position);
-        let mut bytes = vec![0; (segment.end - scan_start) as usize];
-        file.read_at(&mut bytes, scan_start - start)?;
-        let TailScan { end_offset, repaired_offsets, is_damaged } =
-            scan_tail(&mut bytes, scan_start, scan_start - start, self.identity.salt);
-        if is_damaged {
-            self.disk.create_file(ROLLBACK_FILE)?;
-            self.disk.sync_directory()?;
-        }
-        for offset in repaired_offsets {
-            file.write_at(&bytes[offset..=offset], scan_start - start + offset as u64)?;
-        }
-        segment.end = scan_start + end_offset as u64;
-        segment.file_length = segment.end - start;
-        // Intact entries after a torn one must not reappear behind entries that are appended later.
-        file.truncate(segment.file_length)?;
-        file.sync()?;
-        write_sync_marker(&*file, start, segment.file_length, self.identity.salt)?;
-        self.active_file = Some(ActiveFile::new(file, segment.file_length));
+        let (bytes, offset) = (std::mem::take(&mut self.writing), segment.end - start);
+        let end_offset = offset + bytes.len() as u64;
+        // A copy-on-write file system needs space even for an overwrite.
+        write_with_reserve(&*self.disk, || {
+            replace_bad_block(&*file, end_offset, segment.file_length)?;
+            // Intact entries after a torn one must not reappear behind entries that are appended later.
+            file.truncate(end_offset)?;
+            Ok(if bytes.is_empty() { Ok(()) } else { file.write_at(&bytes, offset) }?)
+        })?;
+        file.sync().map_err(make_fatal)?;
+        write_sync_marker(&*file, start, end_offset, self.identity.salt)?;
+        (segment.end, segment.file_length) = (start + end_offset, end_offset);
+        self.durable_position = segment.end;
+        self.active_file = Some(ActiveFile::new(file, end_offset));
         Ok(())
-    }
-}
-
-type ReplayedEvent<'a> = (Extent, EntryKind, &'a [u8]);
-
-/// Iterates over the events from a position to the end of the log.
-pub struct ReplayCursor {
-    position: u64,
-    block: Vec<u8>,
-    block_start: u64,
-}
-
-impl ReplayCursor {
-    pub fn new(position: u64) -> Self {
-        Self { position, block: Vec::new(), block_start: position }
-    }
-
-    /// Returns the next event's extent, kind and payload. Frees events and sync markers, as appending them did.
-    pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<ReplayedEvent<'_>>, StoreError> {
-        while self.position < log.durable_position {
-            let location = self.position;
-            let header = FrameHeader::decode(self.load_bytes(log, location, FRAME_HEADER_BYTES)?, location)
-                .ok_or_else(|| describe_corrupt_entry(location))?;
-            self.position += header.get_frame_length() as u64;
-            let extent = location..self.position;
-            if header.kind == EntryKind::SyncMarker || header.kind.is_event() {
-                log.free_extent(extent.clone());
-            }
-            if header.kind.is_event() {
-                let frame = self.load_bytes(log, location, header.get_frame_length())?;
-                let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
-                return Ok(Some((extent, header.kind, payload)));
-            }
-        }
-        Ok(None)
-    }
-
-    fn load_bytes(&mut self, log: &SegmentLog, position: u64, length: usize) -> Result<&[u8], StoreError> {
-        if (position - self.block_start) as usize + length > self.block.len() {
-            log.read_bytes(position, length.max(REPLAY_BLOCK_BYTES), &mut self.block)?;
-            self.block_start = position;
-        }
-        Ok(&self.block[(position - self.block_start) as usize..])
     }
 }
 
@@ -141,7 +155,7 @@ fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreEr
     for file in disk.list_files()? {
         match file.name.as_str() {
             DAMAGE_FILE => {
-                return Err(StoreError::Damaged("an earlier run found a corrupt log entry".into()));
+                return Err(StoreError::Damaged(read_cause(disk, Some(&file))));
             }
             TEMPORARY_FILE => obsolete_files.push(file.name),
             _ => files.extend(SegmentName::parse(&file.name).map(|name| (name, file))),

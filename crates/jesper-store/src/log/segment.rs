@@ -13,7 +13,7 @@ use crate::{Disk, FileInfo, StoreError};
 pub type Extent = Range<u64>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SegmentName {
+pub(crate) enum SegmentName {
     Plain {
         start: u64,
     },

@@ -6,14 +6,18 @@
 use std::io;
 
 use super::SegmentLog;
-use crate::Disk;
+use crate::disk::is_out_of_space;
+use crate::{Disk, StoreError};
 
 pub(super) const RESERVE_FILE: &str = "reserve";
 
 impl SegmentLog {
-    /// Returns the size of all segments, including entries that are not yet written.
+    /// Returns the size of all segments, the entries that are not yet written, and the quarantine.
     pub fn get_used_bytes(&self) -> u64 {
-        self.segment_file_bytes - self.get_preallocated_bytes() + self.get_unwritten_bytes()
+        let quarantined_bytes: u64 = self.list_quarantined_data().map(|entry| entry.byte_count).sum();
+        self.segment_file_bytes - self.get_preallocated_bytes()
+            + self.get_unwritten_bytes()
+            + quarantined_bytes
     }
 
     /// Returns whether the file system can take `byte_count` more bytes and keep `min_free_bytes`.
@@ -32,6 +36,7 @@ impl SegmentLog {
     pub fn refresh_available_space(&mut self) {
         self.available_bytes = self.disk.get_available_bytes().unwrap_or(self.available_bytes);
         self.is_waiting_for_space = false;
+        self.quarantine.remove_deleted_entries(&*self.disk);
     }
 
     fn can_write(&self, byte_count: u64, capacity: u64) -> bool {
@@ -46,6 +51,19 @@ impl SegmentLog {
     fn get_preallocated_bytes(&self) -> u64 {
         self.get_active_segment()
             .map_or(0, |active| active.file_length - (active.end - active.name.get_start()))
+    }
+}
+
+/// Runs `write_files`, and if the disk is full, runs it again with the space of the reserve.
+pub(super) fn write_with_reserve(
+    disk: &dyn Disk,
+    write_files: impl Fn() -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    match write_files() {
+        Err(StoreError::Io(error)) if is_out_of_space(&error) && disk.remove_file(RESERVE_FILE).is_ok() => {
+            write_files()
+        }
+        result => result,
     }
 }
 

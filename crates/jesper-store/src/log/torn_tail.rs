@@ -8,14 +8,18 @@ use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, repair_flipped_bi
 use crate::disk::SECTOR_BYTES;
 
 pub(super) struct TailScan {
+    /// The offset of the last sync marker, or 0. Later bytes may exist only in the page cache.
+    pub synced_offset: usize,
     /// The offset after the last entry to keep.
     pub end_offset: usize,
-    pub repaired_offsets: Vec<usize>,
+    /// The offset of the first invalid entry, which a sync marker can separate from `end_offset`.
+    pub invalid_offset: usize,
     /// No crash explains the first invalid entry, so it may have been synced.
     pub is_damaged: bool,
 }
 
 /// Scans the rest of the last segment: `bytes`, which begin at position `start` and at `file_offset`.
+/// Repairs flipped bits in `bytes`.
 pub(super) fn scan_tail(bytes: &mut [u8], start: u64, file_offset: u64, salt: u64) -> TailScan {
     let decode_frame =
         |bytes: &[u8], offset: usize| FrameHeader::decode_intact(&bytes[offset..], start + offset as u64);
@@ -24,21 +28,18 @@ pub(super) fn scan_tail(bytes: &mut [u8], start: u64, file_offset: u64, salt: u6
         .find(|&offset| {
             decode_frame(bytes, offset).is_some_and(|header| header.kind == EntryKind::SyncMarker)
         });
-    let mut offset = last_marker_offset.unwrap_or(0);
-    let mut end_offset = offset;
-    let mut repaired_offsets = Vec::new();
+    let synced_offset = last_marker_offset.unwrap_or(0);
+    let (mut offset, mut end_offset) = (synced_offset, synced_offset);
     loop {
         if let Some(header) = decode_frame(bytes, offset) {
             offset += header.get_frame_length();
             if header.kind != EntryKind::SyncMarker {
                 end_offset = offset;
             }
-        } else if let Some(index) = repair_flipped_bit(&mut bytes[offset..], start + offset as u64) {
-            repaired_offsets.push(offset + index);
-        } else {
+        } else if repair_flipped_bit(&mut bytes[offset..], start + offset as u64).is_none() {
             let is_damaged =
                 !may_be_torn(&bytes[offset..], start + offset as u64, file_offset + offset as u64);
-            return TailScan { end_offset, repaired_offsets, is_damaged };
+            return TailScan { synced_offset, end_offset, invalid_offset: offset, is_damaged };
         }
     }
 }

@@ -7,8 +7,12 @@ use jesper_store::{Disk, FileDisk, Ledger, MemoryDisk, StoreConfig, StoreError};
 use jesper_types::{KeyRange, Operation};
 
 use crate::harness::*;
+use crate::quarantine::read_files;
 
-const GOLDEN_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/format-1.hex");
+const FORMAT_1_FILES: &str = include_str!("format-1.hex");
+/// The first frame of the identity file, in versions 1 and 2.
+const VERSION_FRAMES: [&str; 2] =
+    ["04000000052233231b9905a9ef7668ac3b01000000", "04000000052233231b9905a9ef7668ac3b01000000"];
 
 #[test]
 fn a_real_directory_is_locked_compacted_and_reopened() {
@@ -36,6 +40,36 @@ fn a_real_directory_is_locked_compacted_and_reopened() {
     assert!(path.join("notes.txt").exists());
 }
 
+/// A process on another NFS client holds only the lock of the file, because the directory's lock is local.
+#[test]
+fn the_lock_file_alone_excludes_a_second_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock_file = jesper_store::open_lock_file(&directory.path().join("jesper.lock")).unwrap();
+    lock_file.lock().unwrap();
+    assert!(matches!(FileDisk::open(directory.path()), Err(StoreError::Locked(_))));
+    lock_file.unlock().unwrap();
+    let _disk = FileDisk::open(directory.path()).unwrap();
+    assert!(lock_file.try_lock().is_err());
+}
+
+#[test]
+fn a_directory_with_a_foreign_file_is_refused_and_unchanged() {
+    for name in ["checkpoint", "identity", "temporary", "reserve", "jobs/scratch/result.csv", "notes.txt"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, "foreign").unwrap();
+        assert!(matches!(FileDisk::open(directory.path()), Err(StoreError::ForeignFile(_))), "{name}");
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
+        assert_eq!(std::fs::read(path).unwrap(), b"foreign");
+    }
+    let mount_point = tempfile::tempdir().unwrap();
+    ["lost+found", ".snapshot"]
+        .iter()
+        .for_each(|name| std::fs::create_dir(mount_point.path().join(name)).unwrap());
+    FileDisk::open(mount_point.path()).unwrap();
+}
+
 #[test]
 fn a_power_loss_keeps_synced_bytes_and_any_subset_of_unsynced_sectors() {
     let read_after_crash = |seed| {
@@ -52,9 +86,9 @@ fn a_power_loss_keeps_synced_bytes_and_any_subset_of_unsynced_sectors() {
     assert_eq!(outcomes, [[1, 1, 1], [1, 1, 2], [1, 2, 1], [1, 2, 2]].into());
 }
 
-/// A change to these bytes needs a new `FORMAT_VERSION`. `UPDATE_GOLDEN=1` rewrites the file.
+/// These bytes are released and never change. Version 2 only adds kinds of entries.
 #[test]
-fn the_stored_bytes_match_format_1() {
+fn the_stored_bytes_match_format_1_and_opening_them_raises_only_the_version() {
     let (mut node, shard_id) = TestNode::with_shard(true);
     node.commit(&shard_id, vec![create_put("a", "one"), create_put("b", "two")]);
     node.commit(&shard_id, vec![create_mutation("a", Operation::Purge)]);
@@ -63,14 +97,16 @@ fn the_stored_bytes_match_format_1() {
     node.ledger.derive_successors(&shard_id, &[create_descriptor(1, KeyRange::full())]);
     node.flush();
 
-    let mut dump = String::new();
-    for file in node.disk.list_files().unwrap() {
-        let mut bytes = vec![0; file.length as usize];
-        node.disk.open_file(&file.name).unwrap().read_at(&mut bytes, 0).unwrap();
-        dump += &format!("{} {}\n", file.name, hex::encode(bytes).trim_end_matches("00"));
-    }
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
-        std::fs::write(GOLDEN_PATH, &dump).unwrap();
-    }
-    assert!(dump == std::fs::read_to_string(GOLDEN_PATH).unwrap(), "the bytes differ from {GOLDEN_PATH}");
+    let (expected, files) = (node.verify_contents(), read_files(&node.disk, ""));
+    assert_eq!(hex::encode(&files["identity"][..21]), VERSION_FRAMES[1]);
+    node.disk.open_file("identity").unwrap().write_at(&hex::decode(VERSION_FRAMES[0]).unwrap(), 0).unwrap();
+    assert!(dump_files(&node.disk) == FORMAT_1_FILES, "the bytes differ from format-1.hex");
+
+    assert_eq!(TestNode::open(node.disk.clone()).unwrap().verify_contents(), expected);
+    assert!(dump_files(&node.disk) == FORMAT_1_FILES.replace(VERSION_FRAMES[0], VERSION_FRAMES[1]));
+}
+
+fn dump_files(disk: &MemoryDisk) -> String {
+    let files = read_files(disk, "").into_iter();
+    files.map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes).trim_end_matches("00"))).collect()
 }

@@ -1,9 +1,12 @@
 //! Tests of the store through its public API.
 
+mod bad_blocks;
 mod commits;
 mod crashes;
 mod disks;
 mod harness;
+mod quarantine;
 mod reclaiming;
 mod recovery;
 mod transfers;
+mod undecodable;

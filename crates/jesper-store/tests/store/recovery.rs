@@ -5,9 +5,10 @@ use std::sync::Arc;
 use jesper_store::{Disk, Ledger, MemoryDisk, ReadError, StoreConfig, StoreError};
 
 use crate::harness::*;
+use crate::quarantine::read_files;
 
 /// Returns a node with a checkpoint, packed and plain segments, and events to replay.
-fn create_populated_node() -> TestNode {
+pub fn create_populated_node() -> TestNode {
     let (mut node, shard_id) = TestNode::with_shard(true);
     node.ledger.append_to_archive(b"first");
     for index in 0..8 {
@@ -20,7 +21,7 @@ fn create_populated_node() -> TestNode {
     node
 }
 
-fn flip_bit(disk: &MemoryDisk, file_name: &str, offset: u64) {
+pub fn flip_bit(disk: &MemoryDisk, file_name: &str, offset: u64) {
     let (file, mut byte) = (disk.open_file(file_name).unwrap(), [0]);
     file.read_at(&mut byte, offset).unwrap();
     file.write_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
@@ -245,6 +246,21 @@ fn a_failed_sync_is_fatal() {
 }
 
 #[test]
+fn entries_recovered_after_a_failed_sync_survive_a_power_loss() {
+    let mut node = create_populated_node();
+    let value = generate_value(1, 3000).to_vec();
+    node.ledger.put_metadata(b"key", value.clone());
+    node.disk.fail_next_sync();
+    node.write_batch().unwrap_err();
+
+    let mut node = TestNode::open(node.disk).unwrap();
+    assert_eq!(node.ledger.get_metadata(b"key"), Some(&value[..]));
+    assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+    node.restart_after_power_loss();
+    assert_eq!(node.ledger.get_metadata(b"key"), Some(&value[..]));
+}
+
+#[test]
 fn intact_entries_after_a_torn_one_are_removed() {
     let mut node = create_populated_node();
     let [torn, intact] = [1, 2].map(|seed| generate_value(100 + seed, 1000).to_vec());
@@ -258,4 +274,6 @@ fn intact_entries_after_a_torn_one_are_removed() {
     let recovered = TestNode::open(disk).unwrap();
     assert_eq!(recovered.ledger.list_metadata(b""), [(b"promise".to_vec(), vec![1])]);
     assert!(!recovered.disk.contains_bytes(&intact));
+    let quarantined = read_files(&recovered.disk, "quarantine/1");
+    assert!(quarantined.values().any(|bytes| bytes.windows(intact.len()).any(|window| window == intact)));
 }

@@ -1,0 +1,110 @@
+//! The quarantine: numbered subdirectories with data that the node cannot use. Only an operator deletes them.
+
+use std::io::{self, ErrorKind};
+
+use jesper_types::status::QuarantinedData;
+
+use super::identity::{CHECKPOINT_FILE, DAMAGE_FILE, IDENTITY_FILE, ROLLBACK_FILE};
+use super::segment::SegmentName;
+use super::space::RESERVE_FILE;
+use crate::{Disk, FileInfo};
+
+pub(crate) const QUARANTINE_DIRECTORY: &str = "quarantine";
+const CAUSE_FILE: &str = "cause";
+const MAX_SMALL_FILE_BYTES: u64 = 512;
+
+/// The subdirectories, each with the path of its largest file.
+#[derive(Default)]
+pub(super) struct Quarantine(Vec<(QuarantinedData, String)>);
+
+impl Quarantine {
+    pub fn load(disk: &dyn Disk) -> io::Result<Self> {
+        let mut entries = Vec::new();
+        for name in disk.list_subdirectories(QUARANTINE_DIRECTORY)? {
+            let directory = format!("{QUARANTINE_DIRECTORY}/{name}");
+            let mut files = disk.list_files_in(&directory)?;
+            files.iter_mut().for_each(|file| file.name = format!("{directory}/{}", file.name));
+            let Some(largest) = files.iter().max_by_key(|file| file.length) else { continue };
+            let cause = read_cause(disk, files.iter().find(|file| file.name.ends_with(CAUSE_FILE)));
+            let byte_count = files.iter().map(|file| file.length).sum();
+            entries.push((QuarantinedData { directory, byte_count, cause }, largest.name.clone()));
+        }
+        Ok(Self(entries))
+    }
+
+    /// Checks one file per subdirectory, because listing thousands of segments would delay the node.
+    pub fn remove_deleted_entries(&mut self, disk: &dyn Disk) {
+        self.0.retain(|(_, path)| {
+            !disk.open_file(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        });
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = &QuarantinedData> {
+        self.0.iter().map(|(entry, _)| entry)
+    }
+}
+
+/// Moves the log and the checkpoint, if there are any, to the quarantine. The damage marker stays until
+/// `format_disk` has written a new identity, so an interruption never leaves a partial store that opens.
+pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
+    let files = disk.list_files()?;
+    let find_file = |name| files.iter().find(|file| file.name == name);
+    let names = Vec::from_iter(files.iter().map(|file| file.name.as_str()).filter(|name| {
+        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(name) || SegmentName::parse(name).is_some()
+    }));
+    if names.is_empty() {
+        return Ok(());
+    }
+    // Nothing else frees space on a full disk.
+    if find_file(RESERVE_FILE).is_some() {
+        disk.remove_file(RESERVE_FILE)?;
+    }
+    if find_file(DAMAGE_FILE).is_none() {
+        write_cause(disk, DAMAGE_FILE, cause)?;
+    }
+    let directory = create_entry(disk, cause)?;
+    if let Some(bytes) = find_file(IDENTITY_FILE).and_then(|file| read_small_file(disk, file)) {
+        write_durable_file(disk, &directory, IDENTITY_FILE, &bytes)?;
+    }
+    disk.sync_subdirectory(&directory)?;
+    names.iter().try_for_each(|name| disk.rename_file(name, &format!("{directory}/{name}")))?;
+    disk.sync_subdirectory(&directory)
+}
+
+/// Keeps the `bytes` from log position `start` on, which recovery is about to cut off.
+pub(super) fn quarantine_tail(disk: &dyn Disk, start: u64, bytes: &[u8]) -> io::Result<()> {
+    let directory = create_entry(disk, &format!("the last batch is corrupt at log position {start}"))?;
+    write_durable_file(disk, &directory, &format!("{start:016x}.tail"), bytes)
+}
+
+/// Creates the next subdirectory, and returns its path.
+pub(super) fn create_entry(disk: &dyn Disk, cause: &str) -> io::Result<String> {
+    let names = disk.list_subdirectories(QUARANTINE_DIRECTORY)?;
+    let number = names.iter().filter_map(|name| name.parse::<u32>().ok()).max().map_or(0, u64::from) + 1;
+    let directory = format!("{QUARANTINE_DIRECTORY}/{number}");
+    write_cause(disk, &format!("{directory}/{CAUSE_FILE}"), cause).map(|()| directory)
+}
+
+/// Creates the file `path`. Its text is only for the operator, and a full disk must not fail the caller.
+pub(super) fn write_cause(disk: &dyn Disk, path: &str, cause: &str) -> io::Result<()> {
+    let file = disk.create_file(path)?;
+    let _ = file.write_at(cause.as_bytes(), 0).and_then(|()| file.sync());
+    Ok(())
+}
+
+pub(super) fn read_cause(disk: &dyn Disk, file: Option<&FileInfo>) -> String {
+    let text = file.and_then(|file| String::from_utf8(read_small_file(disk, file)?).ok());
+    text.filter(|text| !text.is_empty()).unwrap_or("an earlier run found damage".into())
+}
+
+fn read_small_file(disk: &dyn Disk, file: &FileInfo) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; file.length.min(MAX_SMALL_FILE_BYTES) as usize];
+    disk.open_file(&file.name).and_then(|file| file.read_at(&mut bytes, 0)).ok().map(|()| bytes)
+}
+
+fn write_durable_file(disk: &dyn Disk, directory: &str, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let file = disk.create_file(&format!("{directory}/{name}"))?;
+    file.write_at(bytes, 0)?;
+    file.sync()?;
+    disk.sync_subdirectory(directory)
+}

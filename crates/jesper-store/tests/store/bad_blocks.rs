@@ -1,0 +1,78 @@
+//! A block whose reads fail with `EIO` has the same results as one with a wrong checksum.
+
+use jesper_store::{Disk, StoreError};
+use jesper_types::{Operation, ShardId};
+
+use crate::harness::*;
+
+const VALUE_BYTES: usize = 9000;
+
+/// Commits large values, so that some blocks hold the end of one and the start of the next.
+fn commit_values(node: &mut TestNode, shard_id: &ShardId, seeds: std::ops::Range<u64>) {
+    let puts = seeds.map(|seed| create_put(&seed.to_string(), generate_value(seed, VALUE_BYTES)));
+    node.commit(shard_id, puts.collect());
+}
+
+/// Scrubs all values, repairs the corrupt ones, and returns their number.
+fn repair_values(node: &mut TestNode) -> Result<usize, StoreError> {
+    for _ in 0..4 {
+        node.now += 1_000_000;
+        node.ledger.run_background_step(node.now);
+    }
+    node.write_batch()?;
+    let corrupt_values = node.ledger.take_corrupt_values();
+    for (shard_id, header) in &corrupt_values {
+        assert!((0..6).any(|seed| node.ledger.repair_value(
+            shard_id,
+            header,
+            &generate_value(seed, VALUE_BYTES)
+        )));
+    }
+    Ok(corrupt_values.len())
+}
+
+#[test]
+fn every_bad_block_is_repaired_or_causes_a_new_incarnation() {
+    let (mut original, shard_id) = TestNode::with_shard(true);
+    commit_values(&mut original, &shard_id, 0..6);
+    original.run_for_seconds(2);
+    original.ledger.put_metadata(b"promise", vec![1; 5000]);
+    original.flush();
+    let expected = original.verify_contents();
+    let (mut damage_count, mut rollback_count, mut max_repair_count) = (0, 0, 0);
+    for file in original.disk.list_files().unwrap() {
+        for offset in (0..file.length).step_by(4096) {
+            let disk = original.disk.copy_disk();
+            disk.add_bad_block(&file.name, offset).unwrap();
+            match TestNode::open(disk).and_then(|mut node| Ok((repair_values(&mut node)?, node))) {
+                Ok((repair_count, mut node)) => {
+                    node.restart_after_power_loss();
+                    assert_eq!(node.verify_contents(), expected, "{} at {offset}", file.name);
+                    assert!(node.ledger.get_metadata(b"promise").is_some() || node.ledger.incarnation() > 0);
+                    rollback_count += usize::from(node.ledger.incarnation() > 0);
+                    max_repair_count = max_repair_count.max(repair_count);
+                }
+                Err(StoreError::Damaged(_)) => damage_count += 1,
+                Err(error) => panic!("{} at {offset}: {error}", file.name),
+            }
+        }
+    }
+    assert!(damage_count > 0 && rollback_count > 0);
+    assert_eq!(max_repair_count, 2);
+}
+
+#[test]
+fn a_bad_block_does_not_stop_the_compaction_after_a_purge() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    commit_values(&mut node, &shard_id, 0..3);
+    node.run_for_seconds(2);
+    let segment = node.disk.list_files().unwrap().into_iter().max_by_key(|file| file.length).unwrap();
+    node.disk.add_bad_block(&segment.name, 4096).unwrap();
+    assert_eq!(node.read_latest_value(&shard_id, "0"), None);
+    assert!(node.ledger.get_statistics().read_error_count > 0);
+    node.commit(&shard_id, vec![create_mutation("2", Operation::Purge)]);
+    node.run_for_seconds(4);
+    assert!(!node.disk.contains_bytes(&generate_value(2, VALUE_BYTES)));
+    assert_eq!(repair_values(&mut node).unwrap(), 1);
+    assert_eq!(node.read_latest_value(&shard_id, "0"), Some(generate_value(0, VALUE_BYTES)));
+}

@@ -1,0 +1,72 @@
+//! A damaged store moves to the quarantine, and no byte of it is lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use jesper_store::{Disk, Ledger, MemoryDisk, StoreConfig, StoreError};
+
+use crate::harness::*;
+use crate::recovery::{create_populated_node, flip_bit};
+
+/// Returns the contents of each file in `directory`.
+pub fn read_files(disk: &MemoryDisk, directory: &str) -> BTreeMap<String, Vec<u8>> {
+    let files = disk.list_files_in(directory).unwrap().into_iter().map(|file| {
+        let mut bytes = vec![0; file.length as usize];
+        let path = format!("{directory}/{}", file.name);
+        disk.open_file(path.trim_start_matches('/')).unwrap().read_at(&mut bytes, 0).unwrap();
+        (file.name, bytes)
+    });
+    files.collect()
+}
+
+fn start_ledger(disk: &MemoryDisk) -> Result<Ledger, StoreError> {
+    match TestNode::open(disk.clone()) {
+        Err(StoreError::Empty | StoreError::Damaged(_)) => {
+            Ledger::format(Arc::new(disk.clone()), StoreConfig::for_simulation(), 9)
+        }
+        result => result.map(|node| node.ledger),
+    }
+}
+
+#[test]
+fn a_damaged_store_is_quarantined_whole_despite_a_crash_at_any_step() {
+    let faults: [fn(&MemoryDisk); 3] = [
+        |disk| flip_bit(disk, "checkpoint", 30),
+        |disk| flip_bit(disk, "identity", 30),
+        |disk| disk.remove_file("identity").unwrap(),
+    ];
+    for inject_fault in faults {
+        let damaged = create_populated_node().disk;
+        inject_fault(&damaged);
+        for run_index in 0..300 {
+            let disk = damaged.copy_disk();
+            disk.fail_after(run_index / 10);
+            assert!(start_ledger(&disk).is_ok() || run_index < 290, "the last runs are not interrupted");
+            disk.crash();
+            let ledger = start_ledger(&disk).unwrap();
+            assert_eq!((ledger.incarnation(), ledger.list_shards()), (9, Vec::new()));
+            let entries = ledger.list_quarantined_data();
+            let kept = Vec::from_iter(entries.iter().flat_map(|entry| read_files(&disk, &entry.directory)));
+            for file in read_files(&damaged, "").into_iter().filter(|(name, _)| name != "reserve") {
+                assert!(kept.contains(&file), "run {run_index} lost {}", file.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_is_quarantined_and_counts_as_used_until_it_is_deleted() {
+    let mut node = create_populated_node();
+    flip_bit(&node.disk, "checkpoint", 30);
+    node.disk.set_capacity(node.disk.get_used_bytes());
+    let byte_count = sum_data_bytes(&node.disk);
+    node.ledger = start_ledger(&node.disk).unwrap();
+    node.run_for_seconds(5);
+    assert!(node.ledger.disk_bytes() >= byte_count);
+
+    for name in read_files(&node.disk, "quarantine/1").keys() {
+        node.disk.remove_file(&format!("quarantine/1/{name}")).unwrap();
+    }
+    node.run_for_seconds(2);
+    assert_eq!((node.ledger.disk_bytes(), node.ledger.list_quarantined_data().len()), (0, 0));
+}
