@@ -10,7 +10,7 @@ use super::quarantine::quarantine_store;
 use crate::{Disk, DiskFile, StoreError};
 
 /// The version that this program writes. Each version only adds kinds of entries, so all earlier ones are readable.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint";
 /// Marks the store as damaged, and holds the cause.
 pub(super) const DAMAGE_FILE: &str = "damaged";
