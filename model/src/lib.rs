@@ -1,9 +1,11 @@
 //! An exhaustive model of one shard's reconfiguration, with an honest owner and one liar per descriptor.
 //!
 //! The parent and its successors run together: each node learns of the seal at its own time, and failovers,
-//! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas.
+//! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas,
+//! and [`possible_loss`] a third, of what clients refuse afterwards.
 
 pub mod forced_seals;
+pub mod possible_loss;
 
 mod actions;
 mod config;

@@ -1,7 +1,7 @@
 //! The bounds that are small enough for CI. `journal/reconfiguration-model.md` lists the larger runs.
 
 use clap::ValueEnum;
-use jesper_model::{Config, Mutation, Reconfiguration, check_model, forced_seals};
+use jesper_model::{Config, Mutation, Reconfiguration, check_model, forced_seals, possible_loss};
 
 #[test]
 fn rules_hold_in_every_state() {
@@ -57,6 +57,24 @@ fn forced_seal_mutations_cause_violations() {
         let (failovers, has_fork) = if needs_two_terms { (2, false) } else { (1, true) };
         let config =
             forced_seals::Config { failovers, has_fork, accepts_loss: false, mutation: Some(mutation) };
+        assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+    }
+}
+
+#[test]
+fn no_stale_state_is_served_after_a_possible_loss() {
+    for &liar in possible_loss::Liar::value_variants() {
+        let outcome = check_model(possible_loss::Config { liar, seal_count: 3, mutation: None }, false);
+        assert_eq!(outcome.violation, None, "{liar:?}");
+        assert!(outcome.has_coverage, "{liar:?} never had both a lossless forced seal and a lost write");
+    }
+}
+
+#[test]
+fn possible_loss_mutations_cause_violations() {
+    for &mutation in possible_loss::Mutation::value_variants() {
+        let liar = possible_loss::Liar::Replica;
+        let config = possible_loss::Config { liar, seal_count: 2, mutation: Some(mutation) };
         assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
     }
 }

@@ -250,6 +250,8 @@ def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible
     key = f"{NAMESPACE}/key-000000"
     losses = [problem for problem in pool.list_problems("possible_loss") if problem["owner"] == "lab-00"]
     assert any(loss["start"] <= key and (loss["end"] is None or key < loss["end"]) for loss in losses)
+    for lab in range(15):
+        pool.get_client(lab).run_command("accept-loss")
     assert_available(pool, owners=range(15))
     assert_promises_kept(pool)
 

@@ -3,7 +3,7 @@
 use std::{fmt, io, path::PathBuf, sync::Arc};
 
 use jesper_tree::ProofError;
-use jesper_types::{ConfigError, Evidence, KeyError, PoolId, VerifyError, wire::Refusal};
+use jesper_types::{ConfigError, Evidence, KeyError, PoolId, ShardId, VerifyError, wire::Refusal};
 
 use crate::LinkError;
 
@@ -33,6 +33,12 @@ pub enum Error {
     /// A write that was in flight may still take effect when the owner resumes the shard.
     #[error("the owner forked the shard; the evidence id is {}", hex::encode(.0.compute_id()))]
     Forked(Evidence),
+    /// A forced seal may have lost saved writes on which the result depends. A write did not apply.
+    #[error(
+        "this key range of {owner} may have lost saved writes, because too many of its members are gone; \
+         to continue from the remaining state, an admin of {owner} runs `jesper accept-loss {loss_id}`"
+    )]
+    PossibleLoss { owner: String, loss_id: ShardId },
     #[error("quota exceeded: {0}")]
     QuotaExceeded(String),
     #[error("permission denied: {0}")]
@@ -111,7 +117,7 @@ impl Error {
         match self {
             Self::Config(_) | Self::State { .. } => 1,
             Self::InvalidArgument(_) => 2,
-            Self::Unavailable(_) | Self::OutcomeUnknown(_) => 4,
+            Self::Unavailable(_) | Self::OutcomeUnknown(_) | Self::PossibleLoss { .. } => 4,
             Self::Conflict { .. } => 5,
             Self::Verification(_) | Self::InvalidProof(_) => 6,
             Self::Forked(_) => 7,

@@ -44,7 +44,10 @@ impl JobError {
             self,
             Self::Unavailable(_)
                 | Self::Pool(ObjectError::Record(
-                    Error::Unavailable(_) | Error::OutcomeUnknown(_) | Error::Verification(_)
+                    Error::Unavailable(_)
+                        | Error::OutcomeUnknown(_)
+                        | Error::Verification(_)
+                        | Error::PossibleLoss { .. }
                 ))
         )
     }

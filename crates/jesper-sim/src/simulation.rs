@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    checkers::{CheckResult, Statements, ensure},
+    checkers::{AcceptanceRequest, CheckResult, Statements, ensure},
     client::{Call, Client},
     config::Config,
     faults::FaultState,
@@ -47,6 +47,7 @@ pub struct Simulation {
     /// The counter of each `(owner, key, version)` that a call has returned.
     pub version_counters: BTreeMap<(LabId, Key, u64), RecordCounter>,
     pub statements: Statements,
+    pub acceptance_requests: Vec<AcceptanceRequest>,
     pub faults: FaultState,
     pub statistics: Statistics,
     pub is_tracing: bool,
@@ -73,6 +74,7 @@ impl Simulation {
             history: Vec::new(),
             version_counters: BTreeMap::new(),
             statements: Statements::default(),
+            acceptance_requests: Vec::new(),
             faults: FaultState::default(),
             statistics: Statistics::default(),
             config: config.clone(),

@@ -182,15 +182,13 @@ impl Shard {
         seal.verify_successors(&self.descriptor, head)?;
         certificate.verify_ancestry(&self.descriptor, membership, verifier)?;
         let certified = &certificate.certified;
-        // Only a forced seal can follow a seal in one shard. The membership then shows who is gone.
-        let is_forced = seal.forced.is_some()
-            || (certified.head.kind == HeadKind::Seal && certified.head.counter > head.counter);
-        if !is_forced || certified.receipts.len() >= QUORUM_SIZE {
+        if !succession.is_forced() || certified.receipts.len() >= QUORUM_SIZE {
             if !witnesses.is_empty() {
                 return Err(VerifyError::InvalidSeal("a seal with a quorum must have no witnesses"));
             }
             return certified.verify_quorum(&self.descriptor, membership, verifier);
         }
+        // If a later forced seal certifies this one, only the membership shows who is gone.
         let forced = seal.forced.clone().unwrap_or_default();
         let remaining = forced.list_remaining(&self.descriptor, membership, verifier);
         let has_receipt =

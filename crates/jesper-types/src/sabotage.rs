@@ -31,6 +31,8 @@ pub enum Rule {
     SignerContinuesTerm,
     ResumeWithoutLoss,
     RefuseLostRange,
+    RefuseAfterLoss,
+    CountLiarAsHolder,
     WitnessForcedSeal,
     ValidateBranch,
     ApproveSeal,

@@ -77,6 +77,10 @@ pub enum Request {
         sequence: u64,
         later_sequence: u64,
     },
+    /// To the writer: ends the shard with a seal that accepts the possible losses in its lineage. Answered by `Moved`.
+    AcceptLoss {
+        shard: ShardId,
+    },
 }
 
 /// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.

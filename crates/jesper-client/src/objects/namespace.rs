@@ -10,7 +10,7 @@ use jesper_types::{
 };
 
 use super::{Client, ObjectError, ObjectResult};
-use crate::{Error, ReadOptions};
+use crate::{Consistency, Error, ReadOptions};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
@@ -88,9 +88,21 @@ impl Client {
         if let Some(visibility) = self.visibilities.read().get(name) {
             return Ok(*visibility);
         }
-        let visibility = Box::pin(self.get_namespace(self.lab(), name)).await?.visibility;
+        let visibility = Box::pin(self.read_visibility(self.lab(), name)).await?;
         self.visibilities.write().insert(name.into(), visibility);
         Ok(visibility)
+    }
+
+    /// Reads the visibility of a namespace. No write changes it, so a possible loss matters only for its absence.
+    pub async fn read_visibility(&self, owner: LabId, name: &str) -> ObjectResult<Visibility> {
+        let loss = match self.get_namespace(owner, name).await {
+            Err(loss @ ObjectError::Record(Error::PossibleLoss { .. })) => loss,
+            result => return Ok(result?.visibility),
+        };
+        let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
+        let page = self.records.get(owner, &Key::new(NAMESPACES_NAMESPACE, name)?, options).await?;
+        let settings = page.get_live().map(decode_settings).transpose()?;
+        Ok(require_existing(name, settings).or(Err(loss))?.visibility)
     }
 
     /// Returns the settings and their record's version.

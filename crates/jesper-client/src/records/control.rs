@@ -119,7 +119,7 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    /// Returns the shard that holds the tree key `key`, confirmed by a quorum unless it is forked.
+    /// Returns the shard that holds the tree key `key`, confirmed by a quorum unless it is forked or may have lost writes.
     pub async fn locate(&self, owner: LabId, key: &[u8]) -> Result<Location> {
         let read_head = |consistency| {
             self.read_query(
@@ -129,7 +129,7 @@ impl<E: Environment> RecordClient<E> {
             )
         };
         let page = match read_head(Consistency::Fresh).await {
-            Err(Error::Forked(_)) => read_head(Consistency::AllowStale).await?,
+            Err(Error::Forked(_) | Error::PossibleLoss { .. }) => read_head(Consistency::AllowStale).await?,
             result => result?,
         };
         Ok(Location {
@@ -167,7 +167,7 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// As [`Self::resume_shard`], but also if a replica is gone and several branches may hold saved writes.
-    /// It then keeps the branch of this client's watermark, and the range is reported as possible data loss.
+    /// It then keeps the branch of this client's watermark, and reads fail with [`Error::PossibleLoss`].
     pub async fn force_resume_shard(&self, shard: &Shard) -> Result<()> {
         let route = self.find_route(shard.descriptor.owner, &shard.descriptor.range.start).await?;
         let saved_head =
@@ -249,7 +249,7 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Sends `request` to the owner's nodes in turn until one has carried it out.
-    async fn call_owner(&self, shard: &Shard, request: Request) -> Result<()> {
+    pub(super) async fn call_owner(&self, shard: &Shard, request: Request) -> Result<()> {
         let deadline = self.compute_deadline();
         let writers = self.get_membership().list_writers(&shard.descriptor);
         let mut writers = writers.into_iter().cycle();

@@ -19,6 +19,7 @@ mod manual;
 mod network;
 pub(crate) mod page;
 mod pool_window;
+mod possible_loss;
 mod quorum;
 mod read;
 mod read_batching;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use jesper_tree::{ProvedEntry, verify_proof};
 use jesper_types::{
-    CertifiedHead, Hash, KeyRange, LabId, Proof, Query, RecordHeader, Shard, hash_values,
+    CertifiedHead, Hash, KeyRange, LabId, PossibleLoss, Proof, Query, RecordHeader, Shard, hash_values,
     sabotage::{Rule, is_enforced},
     wire::Record,
 };
@@ -35,6 +35,8 @@ pub struct ProvedPage {
     pub(crate) excess_records: Vec<Record>,
     /// The live records of the whole shard.
     pub(crate) shard_live_count: u64,
+    /// Set only by a read from the pool.
+    pub(crate) unaccepted_loss: Option<PossibleLoss>,
 }
 
 /// How a page's records relate to its proved leaves.
@@ -108,6 +110,7 @@ impl ProvedPage {
             proof,
             excess_records: Vec::new(),
             shard_live_count: proved.summary().live_count,
+            unaccepted_loss: None,
         })
     }
 

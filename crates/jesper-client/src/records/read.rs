@@ -27,7 +27,7 @@ pub enum Consistency {
     Saved,
     /// For records that are written once: one replica proves existence, and only absence needs a quorum.
     Immutable,
-    /// One replica answers. The result can miss writes of other sessions.
+    /// One replica answers. The result can miss writes of other sessions, also lost ones.
     AllowStale,
 }
 
@@ -204,10 +204,17 @@ impl<E: Environment> RecordClient<E> {
                 min_counter,
                 watermark: watermark_head,
             };
-            let Some(mut page) = self.fetch_page(&route, request, deadline).await? else { continue };
+            let result = self.fetch_page(&route, request, deadline).await;
+            let Some(mut page) = result.map_err(|error| self.attribute_to_loss(&route, error))? else {
+                continue;
+            };
             if consistency == Consistency::Immutable && !needs_quorum && !proves_existence(&page) {
                 needs_quorum = true;
                 continue;
+            }
+            page.unaccepted_loss.clone_from(&route.unaccepted_loss);
+            if needs_quorum {
+                self.check_read_after_loss(&page, content)?;
             }
             self.advance_watermark(&route, &range.start, &page.head, watermark, deadline).await?;
             route.set_live_count(page.shard_live_count);

@@ -8,8 +8,9 @@ use std::sync::{
 
 use foldhash::HashMap;
 use jesper_types::{
-    Directory, LabId, Membership, MembershipUpdate, NodeId, REPLICA_COUNT, Shard, ShardId, Succession,
-    Timestamp, Verifier, VerifyError,
+    Directory, LabId, Membership, MembershipUpdate, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
+    Succession, Timestamp, Verifier, VerifyError, find_unaccepted_loss,
+    sabotage::{Rule, is_enforced},
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -51,6 +52,7 @@ pub(super) struct Route {
     pub shard: Arc<Shard>,
     /// The shard's own id, then those of its ancestors, nearest first.
     pub lineage_ids: Vec<ShardId>,
+    pub unaccepted_loss: Option<PossibleLoss>,
     pub replica_health: [Arc<NodeHealth>; REPLICA_COUNT],
     pub heads: HeadCache,
     /// The node that last saved a write, and when.
@@ -194,6 +196,8 @@ impl Routes {
         let route = Route {
             write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),
             lineage_ids,
+            unaccepted_loss: find_unaccepted_loss(&directory.get_lineage(&shard.id))
+                .filter(|_| is_enforced(Rule::RefuseAfterLoss)),
             replica_health: shard
                 .descriptor
                 .replicas

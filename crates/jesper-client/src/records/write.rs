@@ -102,6 +102,10 @@ impl<E: Environment> RecordClient<E> {
         loop {
             let route = self.find_route(self.lab(), request.key.as_bytes()).await?;
             request.shard = route.shard.id;
+            if let Some(loss) = &route.unaccepted_loss {
+                let result = Box::pin(self.check_write_after_loss(loss, &request, deadline)).await;
+                result.map_err(|error| attempts.classify_error(error))?;
+            }
             if let Some(saved) =
                 Submission::new(self, &route, &request, &mut attempts, deadline).run().await?
             {

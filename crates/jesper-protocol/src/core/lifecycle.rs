@@ -16,23 +16,39 @@ use crate::{MILLISECOND, SECOND, liveness::Urgency, message::PeerMessage, shard:
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
 const MAX_LINEAGE_REQUESTS: usize = 1024;
 const BACKGROUND_PROBE_INTERVAL: u64 = 2 * SECOND;
-const SPLIT_TIMEOUT: u64 = 10 * SECOND;
+const SEAL_REQUEST_TIMEOUT: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Lifecycle {
     /// The membership and liveness generation for which writers were last assigned.
     reviewed: Option<(Arc<Membership>, u64)>,
     lineage_requests: BTreeMap<ShardId, Timestamp>,
-    /// Requests that wait for the split of a shard: its id, the token and the arrival time.
-    pub split_requests: Vec<(ShardId, u64, Timestamp)>,
+    seal_requests: Vec<SealRequest>,
     probed_at: Timestamp,
     has_new_forced_seal: bool,
+}
+
+/// A request for a split or an acceptance that waits for the seal of `shard`.
+struct SealRequest {
+    shard: ShardId,
+    token: u64,
+    is_split: bool,
+    received_at: Timestamp,
 }
 
 impl Core {
     /// Returns whether a forced seal may have lost data of this node's lab since the last call.
     pub fn take_possible_loss(&mut self) -> bool {
         std::mem::take(&mut self.lifecycle.has_new_forced_seal)
+    }
+
+    pub(super) fn wait_for_seal(&mut self, shard: ShardId, token: u64, is_split: bool) {
+        self.lifecycle.seal_requests.push(SealRequest {
+            shard,
+            token,
+            is_split,
+            received_at: self.context.now,
+        });
     }
 
     pub(super) fn open_stored_shards(&mut self) {
@@ -62,8 +78,8 @@ impl Core {
     /// Applies the successions that the directory has gained. They are ordered parents first.
     pub(super) fn activate_successions(&mut self) {
         for succession in std::mem::take(&mut self.context.new_successions) {
-            self.lifecycle.has_new_forced_seal |= succession.seal.forced.is_some()
-                && succession.seal.successors[0].owner == self.context.me.node.lab;
+            self.lifecycle.has_new_forced_seal |=
+                succession.is_forced() && succession.seal.successors[0].owner == self.context.me.node.lab;
             let get_shard =
                 |descriptor: &Descriptor| self.context.directory.get_shard(&descriptor.compute_id());
             let successors: Vec<_> = succession.seal.successors.iter().filter_map(get_shard).collect();
@@ -79,13 +95,11 @@ impl Core {
         self.lifecycle
             .lineage_requests
             .retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
-        for (_, token, _) in self
-            .lifecycle
-            .split_requests
-            .extract_if(.., |request| context.has_elapsed(request.2, SPLIT_TIMEOUT))
-            .collect::<Vec<_>>()
-        {
-            context.refuse(token, Refusal::OutcomeUnknown("the split has not been certified yet".into()));
+        let is_expired =
+            |request: &mut SealRequest| context.has_elapsed(request.received_at, SEAL_REQUEST_TIMEOUT);
+        for request in Vec::from_iter(self.lifecycle.seal_requests.extract_if(.., is_expired)) {
+            context
+                .refuse(request.token, Refusal::OutcomeUnknown("the seal has not been certified yet".into()));
         }
         for (id, local) in
             self.shards.extract_if(.., |_, local| local.is_surplus(context)).collect::<Vec<_>>()
@@ -170,10 +184,11 @@ impl Core {
         parent.close(context, &moved);
         context.ledger.derive_successors(&id, &succession.seal.successors);
         LocalShard::delete_metadata(context, &id);
-        for (_, token, _) in self.lifecycle.split_requests.extract_if(.., |request| request.0 == id) {
+        for request in self.lifecycle.seal_requests.extract_if(.., |request| request.shard == id) {
+            let is_done = request.is_split && successors.len() == 2;
             context.reply(
-                token,
-                if successors.len() == 2 { Response::Done } else { Response::Refused(moved.clone()) },
+                request.token,
+                if is_done { Response::Done } else { Response::Refused(moved.clone()) },
             );
         }
         for shard in successors {

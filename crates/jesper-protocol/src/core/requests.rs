@@ -96,7 +96,14 @@ impl Core {
                 membership.authorize_admin(principal).map_err(deny_permission)?;
                 let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
                 local.request_split(context, key)?;
-                self.lifecycle.split_requests.push((shard, token, self.context.now));
+                self.wait_for_seal(shard, token, true);
+                None
+            }
+            Request::AcceptLoss { shard } => {
+                membership.authorize_admin(principal).map_err(deny_permission)?;
+                let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
+                local.request_acceptance(context)?;
+                self.wait_for_seal(shard, token, false);
                 None
             }
             Request::Resume { shard, policy } => {

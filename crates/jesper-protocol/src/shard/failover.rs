@@ -138,7 +138,7 @@ impl LocalShard {
         }
         let body = self
             .build_term_start(context, candidate)
-            .filter(|_| !candidate.ignores_owner_heads)
+            .filter(|_| !candidate.ignores_owner_heads && !self.must_repeat_forced_seal(context))
             .or_else(|| self.build_forced_seal(context, candidate));
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");

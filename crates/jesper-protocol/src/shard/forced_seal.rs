@@ -11,7 +11,7 @@ use jesper_types::{
 
 use super::{
     LocalShard, ancestor_state::find_predecessors, failover::Candidate, placement::is_gone,
-    resumption::LogSuffix, validation::REPLICA_MAJORITY,
+    validation::REPLICA_MAJORITY,
 };
 use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
 
@@ -148,6 +148,15 @@ impl LocalShard {
             && self.get_last_counter(context).is_some_and(|last| last.term < commit.head.counter.term)
             && self.verify_head_signer(context, gossip, &commit.head).is_ok()
             && self.validate_term_opening(context, commit).is_ok()
+    }
+
+    /// Returns whether the next term must open with a forced seal too. If a term start certified an earlier seal through
+    /// a forced one, the succession would not show the possible loss.
+    pub(super) fn must_repeat_forced_seal(&self, context: &Context) -> bool {
+        let certifies_earlier_seal =
+            |body: &CommitBody| matches!(body, CommitBody::Seal(seal) if seal.successors.is_empty());
+        self.list_remaining_replicas(context).count() < QUORUM_SIZE
+            && self.list_tail_commits(context).iter().any(|commit| certifies_earlier_seal(&commit.body))
     }
 
     /// Returns a forced seal if all remaining members have promised, and their promises permit one.

@@ -40,6 +40,8 @@ impl LocalShard {
         let current = &self.descriptor().replicas;
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
+        } else if plan.replicas == *current {
+            is_supported &= self.permits_acceptance(context);
         } else {
             let placed =
                 self.place_members(context, &plan.excluded, &plan.replicas.map(|member| member.node));
@@ -55,6 +57,15 @@ impl LocalShard {
             let signature = context.key.sign(context.verifier.pool(), plan.clone()).signature;
             self.send(context, from, ShardMessage::Approve(Receipt { member_index, signature }));
         }
+    }
+
+    /// Returns whether an acceptance may end this shard. One never follows another, which bounds their number.
+    /// This node's lineage need not show a loss: a client may hold a forced certificate of a seal that also has a quorum.
+    pub(super) fn permits_acceptance(&self, context: &Context) -> bool {
+        self.shard.creation.as_ref().is_some_and(|creation| {
+            let parent = context.directory.get_shard(&creation.parent());
+            !creation.is_acceptance(parent.as_ref().and_then(|parent| parent.creation.as_deref()))
+        })
     }
 
     /// Reports suspected co-replicas to the writer. Without a writer, restores the copy count on learners.

@@ -1,5 +1,5 @@
-//! The writer's side of splits and replica changes. A split keeps the replicas and moves no data;
-//! a move first has learners copy the shard. Both need three replicas' approvals before the seal.
+//! The writer's side of splits, replica changes and acceptances of a loss. Only a move changes the replicas, and
+//! first has learners copy the shard. All need three replicas' approvals before the seal.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -32,6 +32,7 @@ pub(super) struct Reconfiguration {
     reviewed_counter: Option<Counter>,
     reviewed_at: Timestamp,
     split_key: Option<Vec<u8>>,
+    is_acceptance_requested: bool,
     proposal: Option<(SealPlan, Vec<Receipt>)>,
     /// The node that a replica of the same lab has asked to be replaced by.
     requested_node: Option<NodeId>,
@@ -54,6 +55,17 @@ impl LocalShard {
         self.is_below_shard_limit(context)
             .then_some(())
             .ok_or(Refusal::QuotaExceeded("the lab has reached max_shards_per_owner".into()))
+    }
+
+    /// Starts the seal that accepts the possible losses in this shard's lineage.
+    pub fn request_acceptance(&mut self, context: &Context) -> Result<(), Refusal> {
+        if !self.permits_acceptance(context) {
+            return Err(Refusal::Invalid("the shard's lineage has no unaccepted loss".into()));
+        }
+        let hint = self.select_writer(context);
+        let state = &mut self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration;
+        (state.is_acceptance_requested, state.reviewed_at) = (true, 0);
+        Ok(())
     }
 
     pub(super) fn list_learners(&self) -> Vec<NodeId> {
@@ -186,6 +198,9 @@ impl LocalShard {
         if move_plan.as_ref().is_some_and(|plan| plan.replicas.iter().any(is_undelayed)) {
             return move_plan;
         }
+        if state.is_acceptance_requested {
+            return Some(self.plan_with_same_replicas(false));
+        }
         // Restarted replicas approve a delayed move later, and a split must not wait for that.
         self.plan_split(context, state).or(move_plan)
     }
@@ -244,14 +259,13 @@ impl LocalShard {
         // A split would discard the transfers that are in progress.
         let is_moving = state.learners.iter().any(|learner| !context.is_down(&learner.node))
             && !context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
-        (state.split_key.is_some() && !(is_due && is_moving) && self.is_below_shard_limit(context)).then(
-            || SealPlan {
-                shard: self.shard.id,
-                is_split: true,
-                replicas: self.descriptor().replicas,
-                excluded: self.list_exclusions().to_vec(),
-            },
-        )
+        (state.split_key.is_some() && !(is_due && is_moving) && self.is_below_shard_limit(context))
+            .then(|| self.plan_with_same_replicas(true))
+    }
+
+    fn plan_with_same_replicas(&self, is_split: bool) -> SealPlan {
+        let (replicas, excluded) = (self.descriptor().replicas, self.list_exclusions().to_vec());
+        SealPlan { shard: self.shard.id, is_split, replicas, excluded }
     }
 
     /// Returns the nodes that three replicas suspect, and the earlier exclusions that still apply.

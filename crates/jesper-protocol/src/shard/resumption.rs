@@ -1,5 +1,4 @@
-//! Selects the branch from which a forked shard resumes. A saved head had three holders, so it is
-//! known from the promises unless replicas are gone: each gone replica may have held any branch.
+//! Requests to resume a shard, and the selection of the branch from which a forked one resumes.
 
 use jesper_types::{
     sabotage::{Rule, is_enforced},
@@ -16,13 +15,6 @@ const CONFIRMATION_PROBE_INTERVAL: u64 = SECOND / 4;
 /// The requests to resume after a fork or the loss of every copy: their tokens, policies and arrival times.
 #[derive(Default)]
 pub(super) struct ResumeRequests(Vec<(u64, ResumePolicy, Timestamp)>);
-
-/// The hashes of consecutive heads of one log. It is never empty.
-#[derive(Clone, Copy)]
-pub(super) struct LogSuffix<'a> {
-    first_sequence: u64,
-    hashes: &'a [Hash],
-}
 
 /// A sequence with the hash of the head at it.
 pub(super) type LogEntry = (u64, Hash);
@@ -156,80 +148,4 @@ impl LocalShard {
         };
         Ok(branches.into_iter().max_by_key(get_priority).map(|branch| branch.get_last_entry()))
     }
-}
-
-impl<'a> LogSuffix<'a> {
-    /// Returns the branch of `promise`, if it has one.
-    pub fn from_promise(promise: &'a Promise) -> Option<Self> {
-        let earlier_count = promise.branch.len().checked_sub(1)? as u64;
-        let first_sequence = promise.last_head.as_ref()?.counter.sequence.checked_sub(earlier_count)?;
-        Some(Self { first_sequence, hashes: &promise.branch })
-    }
-
-    pub fn get_hash(&self, sequence: u64) -> Option<Hash> {
-        self.hashes.get(usize::try_from(sequence.checked_sub(self.first_sequence)?).ok()?).copied()
-    }
-
-    fn find_sequence(&self, hash: &Hash) -> Option<u64> {
-        Some(self.first_sequence + self.hashes.iter().position(|own| own == hash)? as u64)
-    }
-
-    fn contains_entry(&self, (sequence, hash): LogEntry) -> bool {
-        self.get_hash(sequence) == Some(hash)
-    }
-
-    fn get_last_entry(&self) -> LogEntry {
-        let index = self.hashes.len() - 1;
-        (self.first_sequence + index as u64, self.hashes[index])
-    }
-}
-
-/// Returns whether the promises of all remaining replicas permit resuming from `adopted`.
-pub(super) fn is_resumable_head(adopted: Option<&Head>, promises: &[&Signed<Promise>]) -> bool {
-    adopted.is_some_and(|adopted| {
-        let entry = (adopted.counter.sequence, adopted.compute_hash());
-        promises.iter().all(|promise| get_last_term(promise) <= Some(adopted.counter.term))
-            && list_possibly_saved(promises).iter().any(|branch| branch.get_last_entry() == entry)
-    })
-}
-
-/// Lists the branches, each up to its last head that may be saved. None of them is a prefix of another.
-/// A replica that is missing from `promises` is gone.
-fn list_possibly_saved<'a>(promises: &[&'a Signed<Promise>]) -> Vec<LogSuffix<'a>> {
-    let required_count = REPLICA_MAJORITY.saturating_sub(REPLICA_COUNT - promises.len());
-    let promises = Vec::from_iter(promises.iter().filter(|promise| promise.last_head.is_some()));
-    let logs: Option<Vec<_>> = promises.iter().map(|promise| LogSuffix::from_promise(promise)).collect();
-    let logs = logs.unwrap_or_default();
-    // A branch starts at its member's last certified head, or at sequence 0 if it has none.
-    let certified =
-        logs.iter().map(|log| (log.first_sequence, log.hashes[0])).filter(|entry| entry.0 > 0).max();
-    let may_be_saved = |prefix: &LogSuffix| {
-        let last = prefix.get_last_entry();
-        certified.is_none_or(|certified| prefix.contains_entry(certified))
-            && (Some(last) == certified
-                || logs.iter().filter(|log| log.contains_entry(last)).count() >= required_count)
-    };
-    let last_term = promises.iter().filter_map(|promise| get_last_term(promise)).max();
-    let current = logs.iter().zip(&promises).filter(|(_, promise)| get_last_term(promise) == last_term);
-    if current.clone().count() < required_count {
-        // No head of the last term is saved, so the other promises support any of them.
-        return Vec::new();
-    }
-    let mut prefixes = Vec::from_iter(current.filter_map(|(log, _)| {
-        (1..=log.hashes.len())
-            .map(|length| LogSuffix { hashes: &log.hashes[..length], ..*log })
-            .rfind(may_be_saved)
-    }));
-    prefixes.sort_by_key(LogSuffix::get_last_entry);
-    let mut branches: Vec<LogSuffix> = Vec::new();
-    for prefix in prefixes.into_iter().rev() {
-        if !branches.iter().any(|branch| branch.contains_entry(prefix.get_last_entry())) {
-            branches.push(prefix);
-        }
-    }
-    branches
-}
-
-fn get_last_term(promise: &Promise) -> Option<Term> {
-    promise.get_last_counter().map(|counter| counter.term)
 }

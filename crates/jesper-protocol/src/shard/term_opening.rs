@@ -7,7 +7,7 @@ use jesper_types::{
     *,
 };
 
-use super::{LocalShard, resumption::is_resumable_head, validation::REPLICA_MAJORITY};
+use super::{LocalShard, validation::REPLICA_MAJORITY};
 use crate::context::Context;
 
 /// The head from which a term starts, with the promises of distinct replicas.

@@ -56,10 +56,13 @@ impl Simulation {
         let directory = self.merge_directories()?;
         for lab in 0..self.config.owner_count {
             self.write_to_each_shard(lab, &directory)?;
+            if self.config.has_mass_loss {
+                self.probe_keys(lab)?;
+            }
         }
         let chains = self.read_final_chains()?;
         if self.config.has_mass_loss {
-            self.check_reported_losses(&self.merge_directories()?)?;
+            self.check_reported_losses(&self.merge_directories()?, &chains)?;
         }
         check_history(&self.history, &chains, self.config.threat, &self.membership, &self.verifier)?;
         self.wait_until(RETRY_INTERVAL, CONVERGENCE_TIMEOUT, |simulation| {
@@ -121,6 +124,7 @@ impl Simulation {
                     }
                     None => drop(succeeded.insert(key.clone(), index)),
                 }
+                simulation.accept_reported_loss(index);
             }
             Ok(failure)
         })?;

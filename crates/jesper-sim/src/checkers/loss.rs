@@ -4,19 +4,19 @@
 use jesper_client::{Error, SavedWrite};
 use jesper_types::{CommitBody, Counter, Directory, KeyRange, Shard, ShardId, Succession};
 
-use super::{CheckResult, ensure};
+use super::{CheckResult, ensure, history::Chains};
 use crate::{client::Call, simulation::Simulation};
 
 impl Simulation {
     /// Checks the calls whose results forced seals abandoned, and then makes their outcomes unknown.
-    pub(super) fn check_reported_losses(&mut self, directory: &Directory) -> CheckResult {
+    pub(super) fn check_reported_losses(&mut self, directory: &Directory, chains: &Chains) -> CheckResult {
         let mut abandoned = Vec::new();
         for succession in
             self.list_successions(directory).iter().filter(|succession| succession.seal.forced.is_some())
         {
             let shard =
                 directory.get_shard(&succession.parent()).expect("a directory holds each sealed shard");
-            abandoned.extend(self.check_forced_seal(directory, &shard, succession)?);
+            abandoned.extend(self.check_forced_seal(directory, &shard, succession, chains)?);
         }
         for index in abandoned {
             self.statistics.add_count(
@@ -34,6 +34,7 @@ impl Simulation {
         directory: &Directory,
         shard: &Shard,
         succession: &Succession,
+        chains: &Chains,
     ) -> CheckResult<Vec<usize>> {
         let adopted = succession.seal.forced.as_ref().and_then(|forced| forced.get_adopted_counter());
         let sealed = Some(succession.certificate.head().counter);
@@ -67,6 +68,8 @@ impl Simulation {
                     MonotonicReads,
                     "one session saw an abandoned state in call {index} and its replacement {sealed:?} in call {new_index}"
                 );
+                let seal = (shard.id, succession.certificate.head().counter);
+                self.check_loss_is_not_silent([index, new_index], seal, chains)?;
             }
             call.get_saved_write().map_or(Ok(()), |saved| self.check_holders_lost(shard, saved))?;
             abandoned.push(index);
@@ -92,7 +95,7 @@ impl Simulation {
         let is_kept = saved.shard.id == shard.id || origin == Some((saved.shard.id, counter.commit.term));
         for index in saved.list_receipt_replicas().iter().map(|holder| self.node_indexes[&holder.node]) {
             ensure!(
-                !is_kept || self.nodes[index].has_lost_data,
+                !is_kept || self.nodes[index].has_lost_data || self.nodes[index].has_lied,
                 Durability,
                 "{counter} is lost, although Node({index}) held it"
             );

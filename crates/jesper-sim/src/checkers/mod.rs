@@ -6,8 +6,10 @@ mod durability;
 mod evidence;
 mod history;
 mod loss;
+mod silent_loss;
 mod statements;
 
+pub use silent_loss::AcceptanceRequest;
 pub use statements::Statements;
 
 pub type CheckResult<T = ()> = Result<T, Violation>;

@@ -1,8 +1,9 @@
 //! Scenarios in which three or more replicas are destroyed, so that a shard needs a forced seal.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{NodeState, wire::Request};
 
-use super::{Roles, seals::split_first_shard};
+use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     faults::Fault,
@@ -10,6 +11,7 @@ use crate::{
     network::{Endpoint, Payload},
     scheduler::SECOND,
     simulation::Simulation,
+    workload::create_key,
 };
 
 /// Only one of the remaining replicas holds the last saved write.
@@ -83,6 +85,68 @@ pub fn retire_holders_of_split_and_index(simulation: &mut Simulation, roles: Rol
         .into_iter()
         .try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
     simulation.require_forced_seal()
+}
+
+/// The checkers' calls reach only descendants of the forced seal's successor, which must still refuse them.
+pub fn refuse_after_loss_through_split_and_move(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[2], replicas[3], replicas[4]]);
+    save_checked_losable_write(simulation)?;
+    simulation.retire_nodes(&replicas[2..])?;
+    simulation.heal_faults()?;
+    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.id;
+    let key = Some(create_key(2).as_bytes().to_vec());
+    writers
+        .into_iter()
+        .for_each(|index| simulation.submit_request(index, Request::Split { shard, key: key.clone() }));
+    simulation.run_for(2 * SECOND)?;
+    simulation.replace_node(replicas[0], NodeState::Draining)?;
+    simulation.heal_faults()?;
+    simulation.run_for(20 * SECOND)?;
+    let directory = simulation.merge_directories()?;
+    let current = directory.find_shard_id(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard");
+    let successor_counts = Vec::from_iter(
+        directory.get_lineage(&current).iter().map(|succession| succession.seal.successors.len()),
+    );
+    ensure!(successor_counts.ends_with(&[2, 1]), Convergence, "successor_counts is {successor_counts:?}");
+    simulation.require_forced_seal()
+}
+
+/// Three replicas remain and support the adopted head, but one of them hides the last saved write.
+pub fn hide_write_of_three_gone_members(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.start_lying(replicas[2]);
+    simulation.connect_only(&[writers[0], replicas[2], replicas[3], replicas[4]]);
+    save_checked_losable_write(simulation)?;
+    simulation.retire_nodes(&[writers[0], replicas[3], replicas[4]])?;
+    simulation.require_forced_seal()
+}
+
+/// The fork needs a forced seal, but its four promises exclude a certificate of every other branch.
+pub fn resume_fork_by_lossless_forced_seal(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    for index in replicas {
+        let target = select_target(simulation, index);
+        simulation.fork_next_commit(&target, &[]);
+    }
+    simulation.retire_nodes(&replicas[4..])?;
+    simulation.require_forced_seal()?;
+    ensure!(simulation.acceptance_requests.is_empty(), Convergence, "a lossless seal needed an acceptance");
+    Ok(())
+}
+
+/// Saves a write of a key that no later step overwrites, and enables the checkers of mass loss.
+fn save_checked_losable_write(simulation: &mut Simulation) -> CheckResult {
+    simulation.config.has_mass_loss = true;
+    simulation
+        .retry_calls(0, simulation.pool.labs[0].id, &[create_key(1)], Simulation::create_put_action)
+        .map(drop)
 }
 
 fn destroy_split_base(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {

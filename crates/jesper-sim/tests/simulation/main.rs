@@ -21,6 +21,15 @@ fn random_faults_violate_no_property() {
 fn mass_loss_is_repaired_and_reported() {
     let totals = run_seeds(SEED_COUNT / 3, Options { has_mass_loss: true, ..Options::default() });
     assert!(totals.get_count("forced seals") > 0);
+    assert!(totals.get_count("requested acceptances of a loss") > 0);
+}
+
+#[test]
+fn mass_loss_without_refusals_violates_linearizability() {
+    let options =
+        Options { has_mass_loss: true, disabled_rule: Some(Rule::RefuseAfterLoss), ..Options::default() };
+    let violation = (0..MAX_SEARCH_SEEDS).find_map(|seed| run_seed(seed, options).err()).unwrap();
+    assert!(violation.description.contains("before the owner accepted the loss"), "{violation}");
 }
 
 #[test]
@@ -78,6 +87,10 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         }
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),
+        Rule::RefuseAfterLoss => {
+            (Some("refuse_after_loss_through_split_and_move"), Property::Linearizability)
+        }
+        Rule::CountLiarAsHolder => (Some("hide_write_of_three_gone_members"), Property::Linearizability),
         Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),
         Rule::ValidateBranch => (None, Property::Durability),
         Rule::ApproveSeal => (None, Property::Authenticity),

@@ -10,6 +10,7 @@ use jesper_types::{Conflict, Evidence, Membership, Timestamp};
 use serde::Serialize;
 use serde_json::json;
 
+use super::accept_loss::resume_with_loss;
 use super::locate::{format_key_range, format_tree_key};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
@@ -159,13 +160,13 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bo
             match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
                 Err(Error::Forked(_)) => {
                     match is_forced {
-                        true => client.force_resume_shard(&shard).await?,
+                        true => resume_with_loss(client, &shard).await?,
                         false => client.resume_shard(&shard).await?,
                     }
                     resumed_ids.insert(shard.id)
                 }
+                Ok(_) | Err(Error::PossibleLoss { .. }) => running_ids.insert(shard.id),
                 Err(error) => return Err(error.into()),
-                Ok(_) => running_ids.insert(shard.id),
             };
         }
         tokio::time::sleep(RESUME_PASS_INTERVAL).await;

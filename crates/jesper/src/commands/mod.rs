@@ -1,5 +1,6 @@
 //! The subcommands. Each module has an `Arguments` type and `run(Arguments, &Context) -> anyhow::Result<()>`.
 
+mod accept_loss;
 mod completions;
 mod demo;
 mod dev;
@@ -57,6 +58,8 @@ pub enum Command {
     Snapshot(snapshot::Arguments),
     /// Remove expired versions and abandoned uploads now
     Gc(gc::Arguments),
+    /// Accept that key ranges may have lost saved writes, so that they can be read again
+    AcceptLoss(accept_loss::Arguments),
     /// Continue empty in the key ranges of which no copy remains
     Repair(repair::Arguments),
     /// Show the shard of a key, with its writer and replicas
@@ -99,6 +102,7 @@ impl Command {
             Self::Sync(arguments) => sync::run(arguments, context),
             Self::S3(arguments) => s3::run(*arguments, context),
             Self::Snapshot(arguments) => snapshot::run(arguments, context),
+            Self::AcceptLoss(arguments) => accept_loss::run(arguments, context),
             Self::Repair(arguments) => repair::run(arguments, context),
             Self::Gc(arguments) => gc::run(arguments, context),
             Self::Locate(arguments) => locate::run(arguments, context),

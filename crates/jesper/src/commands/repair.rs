@@ -5,6 +5,7 @@ use jesper_client::{Error, ReadOptions};
 use jesper_types::KeyRange;
 use serde_json::json;
 
+use super::accept_loss::resume_with_loss;
 use crate::context::{Context, block_on};
 
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
                 client.read_range(client.lab(), &shard.descriptor.range, 1, options).await
             {
                 // The owner's node changes nothing unless the shard's copies are provably gone.
-                client.force_resume_shard(&shard).await?;
+                resume_with_loss(&client, &shard).await?;
                 shard_count += 1;
             }
         }

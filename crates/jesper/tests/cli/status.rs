@@ -16,11 +16,11 @@ fn start_pool_with_value(layout: &DevLayout) -> TestPool {
     pool
 }
 
-fn get_status(pool: &TestPool) -> Value {
+pub fn get_status(pool: &TestPool) -> Value {
     pool.run(0, &["status", "--lab", "lab-00", "--json"]).parse_json()
 }
 
-fn find_problem<'a>(status: &'a Value, kind: &str) -> Option<&'a Value> {
+pub fn find_problem<'a>(status: &'a Value, kind: &str) -> Option<&'a Value> {
     status["problems"].as_array().unwrap().iter().find(|problem| problem["kind"] == kind)
 }
 
@@ -67,6 +67,8 @@ fn status_reports_possible_loss_by_key_range_after_three_replicas_are_destroyed(
     let status = get_status(&pool);
     let loss = find_problem(&status, "possible_loss").unwrap();
     assert_eq!((&loss["owner"], &loss["start"], &loss["end"]), (&json!("lab-00"), &json!(""), &Value::Null));
+    pool.run(0, &["get", ADDRESS]).assert_failure(4, "jesper accept-loss");
+    pool.run(0, &["accept-loss"]).assert_success();
     assert_eq!(pool.run(0, &["get", ADDRESS]).assert_success().stdout, [1; 5000]);
 }
 

@@ -79,6 +79,11 @@ impl Attempts {
         Self { has_lost_attempt: is_retry, failures: Vec::new() }
     }
 
+    /// Returns `error`, or an unknown outcome if an earlier attempt may have taken effect.
+    pub fn classify_error(&self, error: Error) -> Error {
+        if self.has_lost_attempt { mark_outcome_unknown(error) } else { error }
+    }
+
     fn find_failure(&self, node: NodeId) -> Option<&Failure> {
         self.failures.iter().find(|failure| failure.node == node)
     }
@@ -380,6 +385,10 @@ impl<'a, E: Environment> Submission<'a, E> {
 fn mark_outcome_unknown(error: Error) -> Error {
     match error {
         Error::Unavailable(answers) => Error::OutcomeUnknown(answers),
+        Error::PossibleLoss { .. } => {
+            let answer = Answer::Refused(Refusal::Unavailable(error.to_string()));
+            Error::OutcomeUnknown(Answers(vec![("this client".into(), answer)]))
+        }
         Error::Verification(mut answers) => {
             let refusal = Refusal::OutcomeUnknown("an attempt was sent".into());
             answers.0.push(("this client".into(), Answer::Refused(refusal)));

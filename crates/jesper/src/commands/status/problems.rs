@@ -41,6 +41,8 @@ pub enum ProblemKind {
     DiskFull,
     FailedAudit,
     OverQuota,
+    #[serde(rename = "possible_loss")]
+    AcceptedLoss,
     Evidence,
     DrainingNode,
     CopyInProgress,
@@ -50,7 +52,7 @@ pub enum ProblemKind {
 pub fn list_problems(survey: &Survey) -> Vec<Problem> {
     let mut finder = ProblemFinder { survey, problems: Vec::new() };
     survey.shards.iter().for_each(|shard| finder.check_shard(shard));
-    finder.check_forced_seals();
+    finder.check_losses();
     finder.check_nodes();
     finder.check_audits();
     finder.check_labs();
@@ -78,8 +80,12 @@ enum Subject {
 impl ProblemKind {
     fn get_severity(self) -> Severity {
         match self {
-            Self::DivergentShard | Self::ForkedShard | Self::NoQuorum => Severity::Critical,
-            Self::Evidence | Self::DrainingNode | Self::CopyInProgress => Severity::Notice,
+            Self::PossibleLoss | Self::DivergentShard | Self::ForkedShard | Self::NoQuorum => {
+                Severity::Critical
+            }
+            Self::AcceptedLoss | Self::Evidence | Self::DrainingNode | Self::CopyInProgress => {
+                Severity::Notice
+            }
             _ => Severity::Warning,
         }
     }
@@ -87,6 +93,9 @@ impl ProblemKind {
     fn get_next_step(self) -> &'static str {
         match self {
             Self::PossibleLoss => {
+                "Once the range has a quorum, its owner inspects what remains with `jesper get --allow-stale`, and runs `jesper accept-loss`. Keys written since the loss are readable before that."
+            }
+            Self::AcceptedLoss => {
                 "The owner compares the range with its source or receipts and writes what is missing, for example with `jesper sync`. A client that saw a lost write refuses the range until its state_directory is deleted."
             }
             Self::DivergentShard => {
@@ -198,23 +207,31 @@ impl ProblemFinder<'_> {
         }
     }
 
-    fn check_forced_seals(&mut self) {
-        for succession in self.survey.forced_seals.values() {
-            let Some(forced) = &succession.seal.forced else { continue };
+    fn check_losses(&mut self) {
+        for loss in &self.survey.losses {
+            let seal = &loss.succession.seal;
             // A head's timestamp is that of its latest write. After a fork it says nothing about the other branches.
-            let description = match &forced.adopted {
-                None => "lost all its writes, because no copy remained".to_owned(),
-                Some(_) if forced.promises.iter().any(|cited| !cited.promise.branch.is_empty()) => {
+            let cause = match &seal.forced {
+                Some(forced) if forced.adopted.is_none() => {
+                    "lost all its writes, because no copy remained".to_owned()
+                }
+                Some(forced) if forced.promises.iter().any(|cited| !cited.promise.branch.is_empty()) => {
                     "may have lost writes saved on another branch of a fork, because replicas were gone"
                         .to_owned()
                 }
-                Some(adopted) => format!(
+                _ => format!(
                     "may have lost writes saved after {}, the time of its last remaining write, because replicas were gone",
-                    format_timestamp(adopted.head.timestamp)
+                    format_timestamp(loss.succession.certificate.head().timestamp)
                 ),
             };
-            for successor in &succession.seal.successors {
-                self.add_range_problem(ProblemKind::PossibleLoss, successor, description.clone());
+            let (kind, consequence) = if loss.is_accepted {
+                (ProblemKind::AcceptedLoss, "its owner has accepted that".to_owned())
+            } else {
+                let command = format!("jesper accept-loss {}", loss.get_id());
+                (ProblemKind::PossibleLoss, format!("it refuses reads until its owner runs `{command}`"))
+            };
+            for successor in &seal.successors {
+                self.add_range_problem(kind, successor, format!("{cause}; {consequence}"));
             }
         }
     }

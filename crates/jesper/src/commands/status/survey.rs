@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use jesper_client::{RecordClient, Verified};
 use jesper_types::status::{Counters, NodeStatus, ShardRole, ShardStatus};
 use jesper_types::{
-    Evidence, KeyRange, LabId, Member, Membership, NodeId, REPLICA_COUNT, Shard, ShardId, Succession,
+    Evidence, KeyRange, LabId, Member, Membership, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
 };
 use serde::Serialize;
 
@@ -25,8 +25,8 @@ pub struct Survey {
     pub shards: Vec<Arc<Shard>>,
     /// Each node's report without its shards, or the reason why there is none.
     pub nodes: BTreeMap<NodeId, jesper_client::Result<NodeStatus>>,
-    /// The forced seals in the lineages of `shards`, by sealed shard.
-    pub forced_seals: BTreeMap<ShardId, Arc<Succession>>,
+    /// The possible losses in the lineages of `shards`.
+    pub losses: Vec<PossibleLoss>,
     pub evidence: Vec<Verified<Evidence>>,
     pub quota: Quota,
     shard_reports: BTreeMap<ShardId, Vec<(Member, ShardStatus)>>,
@@ -53,9 +53,7 @@ impl Survey {
         };
         let range = KeyRange::full();
         let shards = try_join_all(labs.iter().map(|&lab| client.list_shards(lab, &range))).await?.concat();
-        let successions = shards.iter().flat_map(|shard| client.get_lineage(&shard.id));
-        let forced_seals = successions.filter(|succession| succession.seal.forced.is_some());
-        let forced_seals = forced_seals.map(|succession| (succession.parent(), succession)).collect();
+        let losses = client.list_possible_losses(&shards);
         let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
         let nodes = labs.iter().flat_map(|lab| membership.list_lab_nodes(lab)).chain(replicas);
         let nodes = nodes.filter(|node| !membership.is_retired(node)).collect();
@@ -72,7 +70,7 @@ impl Survey {
         }
         let limit_bytes = tier.map(|tier| membership.get_storage_quota(tier));
         let quota = Quota { lab: membership.get_lab_name(&quota_lab), tier, used_bytes: 0, limit_bytes };
-        let mut survey = Self { membership, shards, nodes, forced_seals, evidence, quota, shard_reports };
+        let mut survey = Self { membership, shards, nodes, losses, evidence, quota, shard_reports };
         let owned_shards = survey.shards.iter().filter(|shard| shard.descriptor.owner == quota_lab);
         survey.quota.used_bytes =
             owned_shards.map(|shard| survey.get_median_size(shard)).fold(0, u64::saturating_add);

@@ -80,6 +80,8 @@ fn tally_is_exact_after_a_forced_seal_that_loses_counted_receipts() {
     wait_until("the shard accepts writes", || {
         pool.runtime.block_on(pool.clients[1].put(key.clone(), vec![])).is_ok()
     });
+    super::forced_seal::wait_for_refused_tally(&pool, &observer, 150);
+    pool.run(1, &["accept-loss"]).assert_success();
     wait_for_count(&pool, 100);
     save_receipts(&pool, 1, 100..150);
     wait_for_count(&pool, 150);

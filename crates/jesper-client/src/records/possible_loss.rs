@@ -1,0 +1,113 @@
+//! Refuses what depends on the state of a range that may have lost saved writes, and lets its owner accept the loss.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jesper_types::{
+    Counter, KeyRange, Operation, PossibleLoss, Query, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Shard,
+    ShardId, Timestamp, awaits_acceptance, list_possible_losses,
+    wire::{Condition, Content, Request, WriteRequest},
+};
+
+use super::{Consistency, Environment, ProvedPage, RecordClient, read::Read, view::Route};
+use crate::{Error, Result, Violation};
+
+impl<E: Environment> RecordClient<E> {
+    /// Returns the possible losses in the lineages of `shards`. A loss is accepted only if it is in all of them.
+    pub fn list_possible_losses(&self, shards: &[Arc<Shard>]) -> Vec<PossibleLoss> {
+        let mut losses = BTreeMap::<_, PossibleLoss>::new();
+        for loss in shards.iter().flat_map(|shard| list_possible_losses(&self.get_lineage(&shard.id))) {
+            losses
+                .entry(loss.get_id())
+                .and_modify(|known| known.is_accepted &= loss.is_accepted)
+                .or_insert(loss);
+        }
+        losses.into_values().collect()
+    }
+
+    /// Has this client's lab sign its acceptance of the loss `loss_id`, from [`Error::PossibleLoss`], and of all
+    /// earlier losses in that range. The remaining state then counts as current for every client. A part of the
+    /// range with a later loss is left unchanged. It needs the admin permission.
+    pub async fn accept_loss(&self, loss_id: ShardId) -> Result<()> {
+        self.list_shards(self.lab(), &KeyRange::full()).await?;
+        let is_sealed_shard_of_lab =
+            |shard: &Arc<Shard>| shard.descriptor.owner == self.lab() && self.view().is_sealed(&loss_id);
+        let sealed = self.view().get_shard(&loss_id).filter(is_sealed_shard_of_lab).ok_or_else(|| {
+            Error::InvalidArgument(format!("{loss_id} is not the id of a possible loss of this client's lab"))
+        })?;
+        while let Some(shard) = self.find_unaccepted_descendant(&sealed) {
+            // The answer is a redirect, so the acceptance counts only once this client has verified it.
+            let result = self.call_owner(&shard, Request::AcceptLoss { shard: shard.id }).await;
+            if !self.view().is_sealed(&shard.id) {
+                return result.and(Err(Violation::UnexpectedResponse.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `page`, which may have been read without a quorum, is from a range with an unaccepted loss.
+    pub fn require_no_loss(&self, page: &ProvedPage) -> Result<()> {
+        page.unaccepted_loss.as_ref().map_or(Ok(()), |loss| Err(self.create_loss_error(loss)))
+    }
+
+    /// Fails if a lost write can make `page` a wrong answer to a fresh read of `content`.
+    pub(super) fn check_read_after_loss(&self, page: &ProvedPage, content: Content) -> Result<()> {
+        let Some(loss) = &page.unaccepted_loss else { return Ok(()) };
+        // Even a key whose first version follows the seal may have had versions before it.
+        let is_whole_history =
+            matches!(content, Content::History { min_version: ..=1, with_value: false, .. });
+        let is_exempt = !is_whole_history
+            && page.query.range == KeyRange::point(&page.query.range.start)
+            && page.records.last().is_some_and(|oldest| loss.precedes_version(&oldest.header))
+            && page.get_next_link().is_none();
+        if is_exempt { Ok(()) } else { Err(self.create_loss_error(loss)) }
+    }
+
+    /// Fails if a lost write can change the outcome of `request`. The request names its shard, so it never
+    /// applies after a seal that this check has not seen.
+    pub(super) async fn check_write_after_loss(
+        &self,
+        loss: &PossibleLoss,
+        request: &WriteRequest,
+        deadline: Timestamp,
+    ) -> Result<()> {
+        if matches!(request.operation, Operation::Expire { .. }) {
+            return Err(self.create_loss_error(loss));
+        }
+        let is_write_once = matches!(request.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
+        if request.condition == Condition::Always && !is_write_once {
+            return Ok(());
+        }
+        let read = Read {
+            owner: self.lab(),
+            query: Query::point(request.key.as_bytes()),
+            content: Content::Headers,
+            consistency: Consistency::Fresh,
+            min_counter: Counter::default(),
+        };
+        self.read_page(&read, deadline).await.map(drop)
+    }
+
+    /// Replaces `error` by the route's unaccepted loss if that explains it: the session has seen a lost head.
+    pub(super) fn attribute_to_loss(&self, route: &Route, error: Error) -> Error {
+        let is_divergence = |violation: &Violation| matches!(violation, Violation::DivergentHead { .. });
+        match (&route.unaccepted_loss, &error) {
+            (Some(loss), Error::Verification(answers)) if answers.list_violations().any(is_divergence) => {
+                self.create_loss_error(loss)
+            }
+            _ => error,
+        }
+    }
+
+    fn find_unaccepted_descendant(&self, sealed: &Shard) -> Option<Arc<Shard>> {
+        self.view().read_directory(|directory| {
+            let mut shards =
+                directory.list_shards(&sealed.descriptor.owner, &sealed.descriptor.range).into_iter();
+            shards.find(|shard| awaits_acceptance(&directory.get_lineage(&shard.id), sealed.id))
+        })
+    }
+
+    fn create_loss_error(&self, loss: &PossibleLoss) -> Error {
+        let owner = self.get_membership().get_lab_name(&loss.succession.seal.successors[0].owner);
+        Error::PossibleLoss { owner, loss_id: loss.get_id() }
+    }
+}

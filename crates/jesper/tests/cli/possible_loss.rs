@@ -1,0 +1,125 @@
+//! A range that has lost saved writes refuses what depends on its state, until its owner accepts the loss.
+
+use jesper_admin::DevLayout;
+use jesper_client::RecordClient;
+use jesper_types::{ClientConfig, Key, KeyRange};
+use serde_json::{Value, json};
+
+use crate::harness::{Output, TestPool, wait_until};
+use crate::status::{find_problem, get_status};
+
+const COMMAND: &str = "jesper accept-loss ";
+
+#[test]
+fn range_with_lost_writes_is_refused_until_its_owner_accepts_the_loss() {
+    let pool = start_pool_with_lost_writes();
+    // The owner's client has seen the lost writes, and the other lab's has seen nothing.
+    (0..2).for_each(|lab_index| {
+        run_line(&pool, lab_index, "get lab-00:raw/changed").assert_failure(4, COMMAND)
+    });
+    delete_owner_state(&pool);
+    assert_dependent_commands_are_refused(&pool);
+    assert_eq!(run_line(&pool, 1, "get lab-00:raw/changed --allow-stale").into_text(), "old");
+    assert_eq!(find_loss(&pool)["severity"], "critical");
+
+    for (address, value) in [("lab-00:raw/small", vec![1]), ("lab-00:raw/chunked", vec![2; 5 << 20])] {
+        pool.run_with_stdin(0, &["put", "-", address], &value).assert_success();
+        assert!(pool.run(1, &["get", address]).assert_success().stdout == value);
+    }
+    run_line(&pool, 0, "put - lab-00:raw/small --if-version 1").assert_success();
+    run_line(&pool, 0, "history lab-00:raw/small").assert_failure(4, COMMAND);
+
+    split_and_move_shard(&pool);
+    assert_dependent_commands_are_refused(&pool);
+    let refusal = run_line(&pool, 2, "get lab-00:raw/created").assert_exit_code(4).stderr;
+    let command_line = refusal.split('`').nth(1).unwrap().strip_prefix("jesper ").unwrap();
+    assert!(find_loss(&pool)["description"].as_str().unwrap().contains(command_line));
+    run_line(&pool, 1, command_line).assert_failure(2, "is not the id of a possible loss");
+    for _ in 0..2 {
+        run_line(&pool, 0, command_line).assert_success();
+    }
+
+    pool.kill_all().and_then(|()| pool.start_all()).unwrap();
+    assert_eq!(run_line(&pool, 3, "get lab-00:raw/changed").into_text(), "old");
+    run_line(&pool, 2, "get lab-00:raw/created").assert_exit_code(3);
+    run_line(&pool, 0, "put - lab-00:raw/created --if-absent").assert_success();
+    assert_eq!(run_line(&pool, 1, "ls lab-00:raw/ --json").parse_json_lines().len(), 4);
+    assert_eq!(find_loss(&pool)["severity"], "notice");
+}
+
+/// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
+fn start_pool_with_lost_writes() -> TestPool {
+    let pool = TestPool::start_with(&DevLayout::new(7, 1));
+    let put_value = |address, value: &str| {
+        pool.run_with_stdin(0, &["put", "-", address], value.as_bytes()).assert_success()
+    };
+    run_line(&pool, 0, "namespace create raw --shared").assert_success();
+    let replicas = pool.locate_replicas("lab-00:raw/changed");
+    replicas[3..].iter().for_each(|node| node.kill().unwrap());
+    put_value("lab-00:raw/changed", "old");
+    pool.start_all().unwrap();
+    wait_for_five_copies(&pool);
+    replicas[..2].iter().for_each(|node| node.kill().unwrap());
+    put_value("lab-00:raw/changed", "new");
+    put_value("lab-00:raw/created", "new");
+    replicas[2..].iter().for_each(|node| node.kill().and_then(|()| node.wipe()).unwrap());
+    pool.start_all().unwrap();
+    wait_for_five_copies(&pool);
+    pool
+}
+
+fn assert_dependent_commands_are_refused(pool: &TestPool) {
+    for command_line in [
+        "get lab-00:raw/changed",
+        "get lab-00:raw/created",
+        "stat lab-00:raw/changed",
+        "ls lab-00:raw/",
+        "history lab-00:raw/changed",
+        "put - lab-00:raw/created --if-absent",
+        "put - lab-00:raw/changed --if-version 1",
+        "put - lab-00:raw/changed --if-version 2",
+        "rm lab-00:raw/created",
+        "sync lab-00:raw/ downloads",
+        "snapshot create cited",
+        "namespace create other",
+        "gc",
+    ] {
+        run_line(pool, 0, command_line).assert_failure(4, COMMAND);
+    }
+}
+
+/// Splits the owner's shard between its two first keys, and moves both halves off one replica.
+fn split_and_move_shard(pool: &TestPool) {
+    let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = RecordClient::new(config.load_membership().unwrap(), config.lab, &config.secret_key);
+        let shards = client.list_shards(config.lab, &KeyRange::full()).await.unwrap();
+        client.split_shard(&shards[0], Some(Key::new("raw", "created").unwrap().as_bytes())).await.unwrap();
+    });
+    let drained = pool.locate_replicas("lab-00:raw/changed")[0];
+    run_line(pool, 0, &format!("node drain {} --lab-dir pool/{}", drained.name, drained.lab_name))
+        .assert_success();
+    wait_until("both halves have moved", || {
+        let mut replicas = ["lab-00:raw/changed", "lab-00:raw/created"]
+            .into_iter()
+            .flat_map(|address| pool.locate_replicas(address));
+        replicas.all(|node| node.id != drained.id)
+    });
+}
+
+fn delete_owner_state(pool: &TestPool) {
+    let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
+    std::fs::remove_dir_all(config.state_directory.unwrap()).unwrap();
+}
+
+fn wait_for_five_copies(pool: &TestPool) {
+    wait_until("the shard has five copies", || get_status(pool)["copy_counts"] == json!({ "5": 1 }));
+}
+
+fn find_loss(pool: &TestPool) -> Value {
+    find_problem(&get_status(pool), "possible_loss").unwrap().clone()
+}
+
+fn run_line(pool: &TestPool, lab_index: usize, command_line: &str) -> Output {
+    pool.run(lab_index, &Vec::from_iter(command_line.split(' ')))
+}
