@@ -12,7 +12,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use jesper_client::{Consistency, Error, PutOptions, ReadOptions, RecordClient, WriteOptions};
-use jesper_types::{Operation, SecretKey, TaskId, WorkReceipt, decode, encode, wire::Condition};
+use jesper_types::{SecretKey, TaskId, WorkReceipt, decode, wire::Condition};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -156,7 +156,7 @@ async fn retry_write(client: &RecordClient, receipt: &WorkReceipt) -> Result<Att
 
 async fn write_receipt(client: &RecordClient, receipt: &WorkReceipt) -> Result<AttemptOutcome> {
     let task = receipt.result().task;
-    let operation = Operation::Put { value: encode(receipt).into(), metadata: Vec::new() };
+    let operation = receipt.create_put(&client.get_membership());
     let options = WriteOptions { condition: Condition::Version(0), ..Default::default() };
     match client.write(task.get_receipt_key(), operation, options).await {
         Ok(_) => Ok(AttemptOutcome { receipt: receipt.clone(), is_duplicate: false }),

@@ -2,7 +2,7 @@
 
 use jesper_client::{ChangeCursor, Consistency, ReadOptions};
 use jesper_types::{
-    Key, KeyRange, LabId, Operation, RequestId, VersionRange, encode,
+    Key, KeyRange, LabId, Operation, RequestId, VersionRange,
     wire::Condition,
     work::{JobId, TaskId, WorkReceipt, WorkResult},
 };
@@ -93,8 +93,8 @@ impl Simulation {
         let worker_key = if self.rng.random() { self.pool.get_node_key(&worker) } else { acceptor_key };
         let result = worker_key
             .sign(&pool_id, WorkResult { task, worker, output_digest: self.rng.random(), output_size: 1 });
-        let value = encode(&WorkReceipt::countersign(result, false, acceptor_key, &pool_id)).into();
-        Write { operation: Operation::Put { value, metadata: Vec::new() }, ..put }
+        let receipt = WorkReceipt::countersign(result, false, acceptor_key, &pool_id);
+        Write { operation: receipt.create_put(&self.pool.membership), ..put }
     }
 
     fn generate_read(&mut self, owner: LabId) -> Action {

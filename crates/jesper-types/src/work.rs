@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claim, Hash, Key, LabId, MAX_SIGNATURE_PATH_LENGTH, Membership, NodeId, PoolId, RECEIPTS_NAMESPACE,
-    SecretKey, Signable, Signature, Signed, SignedDigest, TierTable, Verifier, decode,
+    Claim, Hash, Key, LabId, MAX_SIGNATURE_PATH_LENGTH, Membership, NodeId, NodeProof, Operation, PoolId,
+    RECEIPTS_NAMESPACE, SecretKey, Signable, Signature, Signed, SignedDigest, TierTable, Verifier, decode,
+    encode,
 };
 
 /// The hash of a job's immutable specification.
@@ -61,6 +62,8 @@ pub enum WorkReceiptError {
     SelfAccepted,
     #[error("work receipt signer {0:?} is not in its lab's node list")]
     UnknownSigner(NodeId),
+    #[error("the record's metadata does not prove that worker {0:?} is in a node list of its lab")]
+    UnprovedWorker(NodeId),
     #[error("the worker's signature on the work receipt is invalid")]
     InvalidWorkerSignature,
     #[error("the requester's signature on the work receipt is invalid")]
@@ -83,15 +86,37 @@ pub struct WorkerSettings {
     pub max_unaccepted_results: u32,
 }
 
-/// Verifies the record `key` = `value` in the `_receipts` namespace of `owner`.
+/// Verifies the put of `key` in the `_receipts` namespace of `owner`.
 pub fn verify_receipt_record(
     owner: &LabId,
     key: &Key,
-    value: &[u8],
+    operation: &Operation,
     membership: &Membership,
     verifier: &Verifier,
-) -> Result<(), WorkReceiptError> {
-    WorkReceipt::parse_record(owner, key, value, membership)?.verify_signatures(verifier)
+) -> Result<WorkReceipt, WorkReceiptError> {
+    let Operation::Put { value, metadata } = operation else { return Err(WorkReceiptError::Malformed) };
+    let receipt = WorkReceipt::parse_record(owner, key, value, metadata, membership, verifier)?;
+    receipt.verify_signatures(verifier).map(|()| receipt)
+}
+
+/// As [`verify_receipt_record`], for a writer: the put must be valid whichever node lists a replica has merged.
+pub fn verify_new_receipt_record(
+    owner: &LabId,
+    key: &Key,
+    operation: &Operation,
+    membership: &Membership,
+    verifier: &Verifier,
+) -> Result<WorkReceipt, WorkReceiptError> {
+    let receipt = verify_receipt_record(owner, key, operation, membership, verifier)?;
+    let worker = receipt.result().worker;
+    let is_proved = membership.is_first_node(&worker)
+        || matches!(operation, Operation::Put { metadata, .. } if proves_node(metadata, &worker, membership, verifier));
+    if is_proved { Ok(receipt) } else { Err(WorkReceiptError::UnprovedWorker(worker)) }
+}
+
+fn proves_node(metadata: &[u8], node: &NodeId, membership: &Membership, verifier: &Verifier) -> bool {
+    membership.get_lab(&node.lab).is_some()
+        && decode::<NodeProof>(metadata).is_ok_and(|proof| proof.verify(node, verifier).is_ok())
 }
 
 impl TaskId {
@@ -120,12 +145,23 @@ impl WorkReceipt {
         Self { acceptance: acceptor_key.sign(pool, acceptance), worker_signature: result.signature }
     }
 
+    /// Returns the put that saves this receipt. Its metadata proves a worker that its lab added after entering the pool.
+    pub fn create_put(&self, membership: &Membership) -> Operation {
+        let proof = membership.prove_node(&self.result().worker);
+        Operation::Put {
+            value: encode(self).into(),
+            metadata: proof.map_or_else(Vec::new, |proof| encode(&proof)),
+        }
+    }
+
     /// Decodes a record of `owner` and checks everything except the two signatures.
     pub fn parse_record(
         owner: &LabId,
         key: &Key,
         value: &[u8],
+        metadata: &[u8],
         membership: &Membership,
+        verifier: &Verifier,
     ) -> Result<Self, WorkReceiptError> {
         let receipt: Self = decode(value).map_err(|_| WorkReceiptError::Malformed)?;
         let Acceptance { result, acceptor, .. } = receipt.acceptance.payload;
@@ -143,7 +179,10 @@ impl WorkReceipt {
         if result.worker.lab == *owner {
             return Err(WorkReceiptError::SelfAccepted);
         }
-        match [result.worker, acceptor].into_iter().find(|node| !membership.is_known_node(node)) {
+        let is_listed = |node: &NodeId| {
+            membership.is_known_node(node) || proves_node(metadata, node, membership, verifier)
+        };
+        match [result.worker, acceptor].into_iter().find(|node| !is_listed(node)) {
             Some(node) => Err(WorkReceiptError::UnknownSigner(node)),
             None => Ok(receipt),
         }

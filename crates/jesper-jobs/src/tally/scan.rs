@@ -66,7 +66,9 @@ pub fn verify_receipt_records(
             &owner,
             &record.header.key,
             record.value.as_deref().unwrap_or_default(),
+            &record.header.metadata,
             membership,
+            verifier,
         )
     };
     let receipts: Vec<_> = records.iter().map(parse_record).collect();

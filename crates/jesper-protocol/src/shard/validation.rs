@@ -103,10 +103,13 @@ impl LocalShard {
         if mutation.key.namespace() != RECEIPTS_NAMESPACE || !is_enforced(Rule::VerifyWorkReceipts) {
             return Ok(());
         }
-        work::verify_receipt_record(
+        // Replicas also replay commits of format version 1, whose receipts have no proof of their workers.
+        let verify_record =
+            if self.writer.is_some() { work::verify_new_receipt_record } else { work::verify_receipt_record };
+        verify_record(
             &self.descriptor().owner,
             &mutation.key,
-            mutation.value(),
+            &mutation.operation,
             &context.membership,
             &context.verifier,
         )

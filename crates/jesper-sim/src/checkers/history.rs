@@ -56,7 +56,7 @@ pub fn check_history(
             });
             if key.namespace() == RECEIPTS_NAMESPACE {
                 let is_valid = matches!(history[call_index].get_write().map(|write| &write.operation),
-                    Some(Operation::Put { value, .. }) if verify_receipt_record(owner, key, value, membership, verifier).is_ok());
+                    Some(operation) if verify_receipt_record(owner, key, operation, membership, verifier).is_ok());
                 ensure!(
                     is_valid && position == 0,
                     Authenticity,

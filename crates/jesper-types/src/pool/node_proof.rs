@@ -62,10 +62,16 @@ impl NodeProof {
 }
 
 impl Membership {
+    /// Returns whether `node` entered the pool with its lab, so that every membership with that lab knows it.
+    pub fn is_first_node(&self, node: &NodeId) -> bool {
+        self.get_lab(&node.lab)
+            .is_some_and(|lab| lab.get_first_list().nodes.iter().any(|entry| entry.key == node.key))
+    }
+
     /// Returns `None` if `node` is unknown, or needs no proof because its lab entered the pool with it.
     pub fn prove_node(&self, node: &NodeId) -> Option<NodeProof> {
         let find_index = |list: &NodeList| list.nodes.iter().position(|entry| entry.key == node.key);
-        let lab = self.get_lab(&node.lab).filter(|lab| find_index(lab.get_first_list()).is_none())?;
+        let lab = self.get_lab(&node.lab).filter(|_| !self.is_first_node(node))?;
         let (list, index) = lab.lists.iter().find_map(|list| Some((list, find_index(list)?)))?;
         Some(NodeProof {
             first_root_key: list.first_root_key,
