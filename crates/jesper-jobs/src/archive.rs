@@ -38,13 +38,18 @@ pub(crate) fn unpack_archive(path: &Path, destination: &Path, max_bytes: u64) ->
     read_archive(path, Some(destination), max_bytes).map(drop)
 }
 
-fn read_archive(path: &Path, destination: Option<&Path>, max_bytes: u64) -> io::Result<u64> {
+/// Opens the first `max_bytes` of the decompressed archive.
+pub(crate) fn open_archive(path: &Path, max_bytes: u64) -> io::Result<tar::Archive<impl Read + use<>>> {
     let mut file = BufReader::new(File::open(path)?);
     let is_compressed = file.fill_buf()?.starts_with(&GZIP_MAGIC);
     let reader: Box<dyn Read> =
         if is_compressed { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
+    Ok(tar::Archive::new(reader.take(max_bytes)))
+}
+
+fn read_archive(path: &Path, destination: Option<&Path>, max_bytes: u64) -> io::Result<u64> {
     let mut byte_count = 0u64;
-    for entry in tar::Archive::new(reader.take(max_bytes)).entries()? {
+    for entry in open_archive(path, max_bytes)?.entries()? {
         let mut entry = entry?;
         byte_count = byte_count.saturating_add(entry.size()).saturating_add(ENTRY_OVERHEAD_BYTES);
         if byte_count > max_bytes {

@@ -27,6 +27,18 @@ impl TaskArray {
         self.0.iter().map(|range| u64::from(range.last.saturating_sub(range.first) / range.step) + 1).sum()
     }
 
+    /// Returns the lowest and the highest index.
+    pub(crate) fn get_bounds(&self) -> (u32, u32) {
+        let get_max_index =
+            |range: &IndexRange| range.last - range.last.saturating_sub(range.first) % range.step;
+        (self.0.first().map_or(0, |range| range.first), self.0.last().map_or(0, get_max_index))
+    }
+
+    /// Returns the step of an array with one range, and otherwise 1.
+    pub(crate) fn get_step(&self) -> u32 {
+        if let [range] = self.0[..] { range.step.get() } else { 1 }
+    }
+
     pub fn contains(&self, index: u32) -> bool {
         self.0.iter().any(|range| {
             (range.first..=range.last).contains(&index) && (index - range.first) % range.step == 0
@@ -82,7 +94,7 @@ mod tests {
         let expected = [1, 5, 6, 7, 20, 24, 28];
         assert_eq!(Vec::from_iter(array.list_indexes()), expected);
         assert_eq!(Vec::from_iter((0..40).filter(|&index| array.contains(index))), expected);
-        assert_eq!(array.count_tasks(), 7);
+        assert_eq!((array.count_tasks(), array.get_bounds()), (7, (1, 28)));
         assert_eq!(TaskArray::from_last_index(u32::MAX).count_tasks(), 1 << 32);
     }
 

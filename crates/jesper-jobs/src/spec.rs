@@ -163,8 +163,13 @@ pub(crate) fn validate_limits(limits: &TaskLimits) -> Result<()> {
 pub(crate) fn validate_paths(files: &[PinnedFile]) -> Result<()> {
     let mut paths: Vec<_> = files.iter().map(|file| Path::new(&file.path)).collect();
     let is_file_name = |part| matches!(part, Component::Normal(name) if name.len() < 256 && !name.as_encoded_bytes().contains(&0));
+    // `Path` ignores a final `/` or `/.`, with which a worker cannot create the file.
+    let ends_with_file_name = |path: &Path| {
+        path.file_name()
+            .is_some_and(|name| path.as_os_str().as_encoded_bytes().ends_with(name.as_encoded_bytes()))
+    };
     if let Some(path) =
-        paths.iter().find(|path| path.file_name().is_none() || !path.components().all(is_file_name))
+        paths.iter().find(|path| !ends_with_file_name(path) || !path.components().all(is_file_name))
     {
         return Err(JobError::Invalid(format!("input name {path:?} is not a relative file path")));
     }

@@ -1,20 +1,22 @@
 //! Turns a user's request into a job specification: it pins the inputs and uploads local files.
 
 use std::{
-    fs::File,
-    io::{self, Read},
+    future::ready,
+    io::Write,
     path::{Path, PathBuf},
 };
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use jesper_client::{Address, Error, ObjectError, ObjectInfo, PutOptions};
-use jesper_types::{KeyRange, wire::Condition};
+use jesper_types::{Key, KeyRange, wire::Condition};
 
 use crate::{
     JobError, PinnedArchive, PinnedFile, Program, Result, Runtime, SchedulingOptions, TaskArray,
     TaskDefinition,
-    archive::{measure_archive, pack_directory},
-    fetch_penalized_labs, fetch_tally, run_blocking,
+    environment::{PreparedEnvironment, prepare_environment},
+    fetch_penalized_labs, fetch_tally,
+    program::{convert_script, convert_script_file, describe_file_error, detect_runtime, open_regular_file},
+    run_blocking,
     sandbox::TaskLimits,
     spec::{AcceptancePolicy, JobSpec, validate_limits, validate_paths},
     store::{JobRecord, JobStore},
@@ -25,7 +27,6 @@ const MAX_NAME_BYTES: usize = 256;
 const MAX_PARALLEL_TASKS: u32 = 4096;
 const MAX_ATTEMPTS: u32 = 100;
 const MAX_COMMON_INPUTS: u64 = 4096;
-const WASM_MAGIC: &[u8] = b"\0asm";
 
 /// A job as a user describes it.
 #[derive(Clone, Debug)]
@@ -37,7 +38,7 @@ pub struct JobRequest {
     pub array: Option<TaskArray>,
     /// Records, or prefixes that end with `/`, that every task sees in `/input`.
     pub inputs: Vec<Address>,
-    /// Task `i` sees the `i`-th record under this prefix in `/task`.
+    /// Task `i` sees the `i`-th record of this directory, or of a prefix with a final `*`, in `/task`.
     pub each: Option<Address>,
     /// Local files that every task sees in `/job`.
     pub files: Vec<PathBuf>,
@@ -114,9 +115,11 @@ pub(crate) async fn build_spec(store: &JobStore, request: &JobRequest) -> Result
         inputs.extend(builder.pin_input(address).await?);
     }
     let program = builder.upload_program(&request.program, &request.arguments).await?;
-    let environment = match &request.environment {
-        Some(path) => Some(builder.upload_environment(path).await?),
-        None => None,
+    let (environment, activation_variables) = match &request.environment {
+        Some(path) => {
+            builder.upload_environment(path).await.map(|(archive, variables)| (Some(archive), variables))?
+        }
+        None => (None, Vec::new()),
     };
     let policy = match &request.verification {
         Verification::Rerun { percent } => AcceptancePolicy::Rerun { percent: *percent },
@@ -126,7 +129,7 @@ pub(crate) async fn build_spec(store: &JobStore, request: &JobRequest) -> Result
     };
     let definition = TaskDefinition {
         program,
-        variables: request.variables.clone(),
+        variables: [activation_variables, request.variables.clone()].concat(),
         inputs,
         environment,
         limits: request.limits,
@@ -161,7 +164,7 @@ impl SpecBuilder<'_> {
         };
         let max_task_count =
             self.store.client.records().get_membership().tier_table().get_tier(usize::MAX).max_job_tasks;
-        let inputs = self.pin_prefix(address, max_task_count.min(u32::MAX.into())).await?;
+        let inputs = self.pin_each(address, max_task_count.min(u32::MAX.into())).await?;
         inputs.chunks(1).try_for_each(validate_paths)?;
         let array = array.unwrap_or_else(|| TaskArray::from_last_index(inputs.len() as u32 - 1));
         match array.list_indexes().find(|&index| index as usize >= inputs.len()) {
@@ -173,30 +176,59 @@ impl SpecBuilder<'_> {
         }
     }
 
+    /// Selects the records of `--each`: those in the directory `address`, or else the record `address` itself.
+    /// Only a final `*` selects keys by a part of a name, so `run1` does not include `run10/`.
+    async fn pin_each(&self, address: &Address, max_count: u64) -> Result<Vec<PinnedFile>> {
+        if let Some(name) = address.key.name().strip_suffix(b"*") {
+            return self.pin_prefix(&replace_name(address, name)?, "", max_count).await;
+        }
+        if is_directory(&address.key) {
+            return self.pin_prefix(address, "", max_count).await;
+        }
+        let files = match self.pin_prefix(address, "/", max_count).await {
+            Err(JobError::NotFound(_)) => self.pin_input(address).await,
+            result => result,
+        };
+        files.map_err(|error| match error {
+            JobError::Pool(ObjectError::Missing { .. }) => JobError::NotFound(format!(
+                "{address} is neither a record nor a directory with records; '{address}*' selects all keys with that prefix"
+            )),
+            error => error,
+        })
+    }
+
     async fn pin_input(&self, address: &Address) -> Result<Vec<PinnedFile>> {
-        if address.key.name().last().is_none_or(|&byte| byte == b'/') {
-            return self.pin_prefix(address, MAX_COMMON_INPUTS).await;
+        if is_directory(&address.key) {
+            return self.pin_prefix(address, "", MAX_COMMON_INPUTS).await;
         }
         let client = &self.store.client;
         let info = client.get_info(client.records().resolve_lab(&address.owner).await?, &address.key).await?;
         Ok(vec![self.pin_record(address, info)?])
     }
 
-    async fn pin_prefix(&self, address: &Address, max_count: u64) -> Result<Vec<PinnedFile>> {
+    /// Pins the records whose keys start with `address` and `separator`, except for directory markers.
+    async fn pin_prefix(
+        &self,
+        address: &Address,
+        separator: &str,
+        max_count: u64,
+    ) -> Result<Vec<PinnedFile>> {
         let client = &self.store.client;
         let listing = client.list(
             client.records().resolve_lab(&address.owner).await?,
-            KeyRange::prefix(address.key.as_bytes()),
-            max_count + 1,
+            KeyRange::prefix([address.key.as_bytes(), separator.as_bytes()].concat()),
+            u64::MAX,
         );
         let files: Vec<_> = listing
+            .try_filter(|info| ready(info.size > 0 || !is_directory(info.key())))
+            .take(max_count as usize + 1)
             .map_err(JobError::from)
-            .and_then(|info| std::future::ready(self.pin_record(address, info)))
+            .and_then(|info| ready(self.pin_record(address, info)))
             .try_collect()
             .await?;
 
         match files.len() as u64 {
-            0 => Err(JobError::NotFound(format!("no record starts with {address}"))),
+            0 => Err(JobError::NotFound(format!("no record starts with {address}{separator}"))),
             count if count > max_count => {
                 Err(JobError::Invalid(format!("{address} has more than the limit of {max_count} inputs")))
             }
@@ -222,15 +254,17 @@ impl SpecBuilder<'_> {
 
     async fn upload_program(&self, source: &ProgramSource, extra_arguments: &[String]) -> Result<Program> {
         let mut program = match source {
-            ProgramSource::Shell(command) => Program {
-                runtime: Runtime::Native,
-                arguments: ["sh", "-c", command, "sh"].map(String::from).into(),
-                files: Vec::new(),
-            },
+            ProgramSource::Shell(command) => {
+                let command = convert_script(command.as_bytes())
+                    .map_err(|error| JobError::Invalid(format!("cannot use --wrap: {error}")))?;
+                let arguments =
+                    ["sh", "-c", &String::from_utf8_lossy(&command), "sh"].map(String::from).into();
+                Program { runtime: Runtime::Native, arguments, files: Vec::new() }
+            }
             ProgramSource::File(path) => {
                 let (runtime, interpreter) =
                     detect_runtime(path).map_err(|error| describe_file_error(path, error))?;
-                let file = self.upload_file(path).await?;
+                let file = self.upload_job_file(path, true).await?;
                 let arguments = interpreter
                     .map(String::from)
                     .into_iter()
@@ -241,32 +275,42 @@ impl SpecBuilder<'_> {
         };
         program.arguments.extend_from_slice(extra_arguments);
         for path in &self.request.files {
-            program.files.push(self.upload_file(path).await?);
+            program.files.push(self.upload_job_file(path, false).await?);
         }
         Ok(program)
     }
 
-    async fn upload_environment(&self, path: &Path) -> Result<PinnedArchive> {
+    /// Returns the archive, and the variables that activate it.
+    async fn upload_environment(&self, path: &Path) -> Result<(PinnedArchive, Vec<(String, String)>)> {
         let source = path.to_owned();
-        let prepare_archive = move || {
-            let packed = source.is_dir().then(tempfile::NamedTempFile::new).transpose()?;
-            packed.iter().try_for_each(|archive| pack_directory(&source, archive.as_file()))?;
-            let unpacked_bytes = measure_archive(packed.as_ref().map_or(&source, |archive| archive.path()))?;
-            io::Result::Ok((packed, unpacked_bytes))
-        };
         let describe_error = |error| {
             JobError::Invalid(format!(
-                "environment {} is not a readable directory, .tar or .tar.gz: {error}",
+                "cannot use environment {} (a directory, .tar or .tar.gz): {error}",
                 path.display()
             ))
         };
-        let (packed, unpacked_bytes) = run_blocking(prepare_archive).await.map_err(describe_error)?;
-        let file = self.upload_file(packed.as_ref().map_or(path, |archive| archive.path())).await?;
-        Ok(PinnedArchive { file: PinnedFile { path: "environment".into(), ..file }, unpacked_bytes })
+        let PreparedEnvironment { archive, unpacked_bytes, variables } =
+            run_blocking(move || prepare_environment(&source)).await.map_err(describe_error)?;
+        let file =
+            self.upload_file(archive.as_ref().map_or(path, |archive| archive.path()), "environment").await?;
+        Ok((PinnedArchive { file, unpacked_bytes }, variables))
+    }
+
+    /// Uploads a file for `/job`. A script gets LF line endings and no byte order mark.
+    async fn upload_job_file(&self, path: &Path, is_program: bool) -> Result<PinnedFile> {
+        let source = path.to_owned();
+        let convert_file = move || {
+            let Some(script) = convert_script_file(&source, is_program)? else { return Ok(None) };
+            let mut copy = tempfile::NamedTempFile::new()?;
+            copy.write_all(&script).map(|()| Some(copy))
+        };
+        let copy = run_blocking(convert_file).await.map_err(|error| describe_file_error(path, error))?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        self.upload_file(copy.as_ref().map_or(path, |copy| copy.path()), &name).await
     }
 
     /// Saves the file under its keyed hash, unless the lab already has it.
-    async fn upload_file(&self, path: &Path) -> Result<PinnedFile> {
+    async fn upload_file(&self, path: &Path, name: &str) -> Result<PinnedFile> {
         let client = &self.store.client;
         let hash = self.hash_file(path).await?;
         let key = JobRecord::File(hash).to_key();
@@ -281,8 +325,7 @@ impl SpecBuilder<'_> {
                 Err(error) => return Err(error.into()),
             }
         }
-        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        Ok(create_pinned_file(name, client.get_info(client.lab(), &key).await?))
+        Ok(create_pinned_file(name.into(), client.get_info(client.lab(), &key).await?))
     }
 
     async fn hash_file(&self, path: &Path) -> Result<blake3::Hash> {
@@ -309,37 +352,13 @@ fn create_pinned_file(path: String, info: ObjectInfo) -> PinnedFile {
     }
 }
 
-/// A file is read more than once, so a pipe would be uploaded empty.
-fn open_regular_file(path: &Path) -> io::Result<File> {
-    if path.metadata()?.is_file() {
-        File::open(path)
-    } else {
-        Err(io::Error::other("it is not a regular file"))
-    }
+/// Returns `address` with `name` as its key within the namespace.
+fn replace_name(address: &Address, name: &[u8]) -> Result<Address> {
+    let key =
+        Key::new(address.key.namespace(), name).map_err(|error| JobError::Invalid(error.to_string()))?;
+    Ok(Address { owner: address.owner.clone(), key })
 }
 
-/// Returns the runtime for the program at `path`, and its interpreter if it needs one.
-fn detect_runtime(path: &Path) -> io::Result<(Runtime, Option<&'static str>)> {
-    let mut prefix = Vec::new();
-    open_regular_file(path)?.take(4096).read_to_end(&mut prefix)?;
-    let first_line = prefix.split(|&byte| byte == b'\n').next().unwrap_or_default();
-    if prefix.starts_with(WASM_MAGIC) {
-        Ok((Runtime::Wasi, None))
-    } else if prefix.starts_with(b"\x7fELF") {
-        Ok((Runtime::Native, None))
-    } else if prefix.contains(&0) {
-        Err(io::Error::other("it is not a WASI module, a Linux executable or a UTF-8 script"))
-    } else if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("py")) {
-        Ok((Runtime::Native, Some("python3")))
-    } else if first_line.ends_with(b"\r") || prefix.starts_with("\u{feff}".as_bytes()) {
-        Err(io::Error::other(
-            "the script has CRLF line endings or a byte order mark; save it with LF and without the mark",
-        ))
-    } else {
-        Ok((Runtime::Native, (!prefix.starts_with(b"#!")).then_some("sh")))
-    }
-}
-
-fn describe_file_error(path: &Path, error: io::Error) -> JobError {
-    JobError::Invalid(format!("cannot use {}: {error}", path.display()))
+fn is_directory(key: &Key) -> bool {
+    key.name().last().is_none_or(|&byte| byte == b'/')
 }

@@ -10,8 +10,8 @@ use std::{
 use futures::FutureExt;
 use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, PendingResponse, Rejection, Target};
 use jesper_types::{
-    CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, SecretKey, Timestamp, Verifier,
-    decode, get_system_time,
+    CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, PublicKey, SecretKey, Timestamp,
+    Verifier, decode, get_system_time,
     wire::{Content, Refusal, Request, Response},
 };
 use tokio::time::{Instant, Sleep};
@@ -31,6 +31,7 @@ static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// One identity's connections to the pool. Its methods need a tokio runtime.
 pub struct NetEnvironment {
     endpoint: Endpoint,
+    public_key: PublicKey,
 }
 
 /// Holds `None` if the membership has no address for the node.
@@ -59,7 +60,11 @@ impl RecordClient {
 impl NetEnvironment {
     pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
         let identity = Identity::new(key.seed(), membership.pool_id().0, lab.0);
-        Self { endpoint: Endpoint::new_client(identity) }
+        Self { endpoint: Endpoint::new_client(identity), public_key: key.public_key() }
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
     }
 
     pub fn endpoint(&self) -> &Endpoint {

@@ -39,7 +39,10 @@ pub fn run_compiler_if_requested() {
 }
 
 pub(super) fn create_engine() -> wasmtime::Result<Engine> {
-    Engine::new(Config::new().consume_fuel(true).with_host_stack(Arc::new(ReusingStackCreator)))
+    let mut config = Config::new();
+    // The bits of a NaN and the results of relaxed SIMD instructions would depend on the host's CPU.
+    config.cranelift_nan_canonicalization(true).relaxed_simd_deterministic(true);
+    Engine::new(config.consume_fuel(true).with_host_stack(Arc::new(ReusingStackCreator)))
 }
 
 /// Returns the machine code of `module`. Dropping the future kills the compiler.

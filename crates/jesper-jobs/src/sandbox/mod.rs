@@ -2,12 +2,15 @@
 //! no keys and no data. Its standard output is the result and its standard error is the log.
 
 mod compiler;
+mod listing;
 mod module_cache;
 mod native;
 mod process_tree;
 mod seccomp;
 mod stacks;
+mod tracer;
 mod wasi;
+mod wasi_files;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -18,10 +21,13 @@ use parking_lot::Mutex;
 pub(crate) use compiler::OWN_EXECUTABLE;
 pub use compiler::run_compiler_if_requested;
 pub use native::NativeSandbox;
+pub(crate) use native::{DEFAULT_PATH, is_system_path};
 pub use wasi::WasiSandbox;
 
 /// A log keeps this many of its last bytes.
 pub const MAX_LOG_BYTES: usize = 32 << 10;
+/// The time of mounted files, so that it is the same on every node: 2000-01-01, which a zip file can also hold.
+pub(crate) const FIXED_FILE_TIME_SECONDS: u32 = 946_684_800;
 
 /// The limits of one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,18 +5,17 @@ use std::{
     fs::File,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
-    process::Stdio,
+    process::Command,
     time::Duration,
 };
 
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
-    process::Command,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use super::{
-    AppendFunction, Capture, Execution, Invocation, TaskError, TaskLimits,
-    process_tree::measure_process_tree, seccomp::create_filter_file,
+    AppendFunction, Capture, Execution, FIXED_FILE_TIME_SECONDS, Invocation, TaskError, TaskLimits,
+    process_tree::measure_process_tree,
+    seccomp::{create_filter_file, create_tracing_filter_file},
+    tracer::{TracedProcess, spawn_traced},
 };
 
 pub(super) const MAX_THREADS: usize = 128;
@@ -41,11 +40,17 @@ const SYSTEM_PATHS: [&str; 12] = [
 ];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
-    --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev --seccomp 3";
+    --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
+    --add-seccomp-fd 3 --add-seccomp-fd 4";
+/// Waits for the tracer, and opens the filters. Passing descriptors from here would need a fork of the whole node.
+const LAUNCH_SCRIPT: &str =
+    r#"read -r _ || exit; unset PWD; umask 022; exec 3<"$0" 4<"$1"; shift; exec "$@""#;
+
+pub(crate) const DEFAULT_PATH: &str = "/env/bin:/usr/bin:/bin";
 
 /// The hash seed and the thread count are fixed so that two labs compute the same output.
 const DEFAULT_VARIABLES: [(&str, &str); 6] = [
-    ("PATH", "/env/bin:/usr/bin:/bin"),
+    ("PATH", DEFAULT_PATH),
     ("HOME", "/tmp"),
     ("LANG", "C.UTF-8"),
     ("PYTHONPATH", "/env"),
@@ -57,7 +62,7 @@ const DEFAULT_VARIABLES: [(&str, &str); 6] = [
 #[derive(Debug)]
 pub struct NativeSandbox {
     bubblewrap_path: PathBuf,
-    seccomp_filter: File,
+    seccomp_filters: [File; 2],
 }
 
 impl NativeSandbox {
@@ -75,9 +80,10 @@ impl NativeSandbox {
             .map(|directory| directory.join("bwrap"))
             .find(|path| path.is_file())
             .ok_or("bubblewrap (bwrap) is not on PATH")?;
-        let seccomp_filter =
-            create_filter_file().map_err(|error| format!("cannot build the seccomp filter: {error}"))?;
-        let sandbox = Self { bubblewrap_path, seccomp_filter };
+        let seccomp_filters = create_filter_file()
+            .and_then(|first| Ok([first, create_tracing_filter_file()?]))
+            .map_err(|error| format!("cannot build the seccomp filter: {error}"))?;
+        let sandbox = Self { bubblewrap_path, seccomp_filters };
         let limits = TaskLimits { time_ms: PROBE_TIMEOUT_MS, ..TaskLimits::default() };
         let trial = sandbox
             .run_command(Invocation { arguments: vec!["true".into()], limits, ..Invocation::default() })
@@ -98,13 +104,9 @@ impl NativeSandbox {
     }
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
-        let mut child =
-            self.build_command(invocation).spawn().map_err(|error| TaskError::Start(error.to_string()))?;
-        let (Some(pid), Some(mut stdin), Some(stdout), Some(stderr)) =
-            (child.id(), child.stdin.take(), child.stdout.take(), child.stderr.take())
-        else {
-            unreachable!("a new child has an id and three pipes");
-        };
+        let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
+        let TracedProcess { pid, mut stdin, stdout, stderr, exit_code, kill_guard: _kill_guard } =
+            process.map_err(|error| TaskError::Start(error.to_string()))?;
         let write_stdin = async move {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
@@ -115,7 +117,7 @@ impl NativeSandbox {
                 copy_pipe(stdout, capture, Capture::append_output),
                 copy_pipe(stderr, capture, Capture::append_log)
             )?;
-            match child.wait().await.ok().and_then(|status| status.code()) {
+            match exit_code.await.ok() {
                 Some(0) => Ok(()),
                 status => Err(TaskError::Exit(status.unwrap_or(-1))),
             }
@@ -129,10 +131,12 @@ impl NativeSandbox {
 
     fn build_command(&self, invocation: &Invocation) -> Command {
         let memory_bytes = invocation.limits.memory_bytes.to_string();
-        // The shell opens descriptor 3. Passing it from here would need a fork of the whole node.
-        let filter_path = format!("/proc/{}/fd/{}", std::process::id(), self.seccomp_filter.as_raw_fd());
+        let format_path = |filter: &File| format!("/proc/{}/fd/{}", std::process::id(), filter.as_raw_fd());
         let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"unset PWD; exec "$@" 3<"$0""#, &filter_path]).arg(&self.bubblewrap_path);
+        command
+            .args(["-c", LAUNCH_SCRIPT])
+            .args(self.seccomp_filters.iter().map(format_path))
+            .arg(&self.bubblewrap_path);
         // Process 1 of the sandbox is a fork of bubblewrap, so it must not inherit the node's variables.
         command.env_clear().args(ISOLATION_ARGUMENTS.split_whitespace());
         for path in SYSTEM_PATHS {
@@ -164,11 +168,18 @@ impl NativeSandbox {
         // The task's variables are set after the limits, or LD_PRELOAD would run code before them.
         command.args(["--", "/usr/bin/env", "--"]);
         command.args(DEFAULT_VARIABLES.map(|(name, value)| format!("{name}={value}")));
+        // Archives and documents must not hold the time of the run.
+        command.arg(format!("SOURCE_DATE_EPOCH={FIXED_FILE_TIME_SECONDS}"));
+        command.arg(format!("TAR_OPTIONS=--format=gnu --numeric-owner --mtime=@{FIXED_FILE_TIME_SECONDS}"));
         command.args(invocation.variables.iter().map(|(name, value)| format!("{name}={value}")));
         command.arg("/usr/bin/nice").args(&invocation.arguments);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         command
     }
+}
+
+/// Returns whether native tasks see the host's own `path`.
+pub(crate) fn is_system_path(path: &Path) -> bool {
+    SYSTEM_PATHS.iter().any(|system_path| path.starts_with(system_path))
 }
 
 async fn copy_pipe(

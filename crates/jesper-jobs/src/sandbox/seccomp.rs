@@ -41,7 +41,19 @@ pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
     rules.extend(rules.clone().into_iter().map(|(number, rule)| (number | X32_SYSCALL_BIT, rule)));
     // Libraries fall back to another method after ENOSYS.
     let denial = SeccompAction::Errno(libc::ENOSYS as u32);
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, denial, std::env::consts::ARCH.try_into()?)?;
+    write_filter(rules, denial)
+}
+
+/// Returns a second filter, which stops a task for its tracer whenever it reads a directory.
+pub(super) fn create_tracing_filter_file() -> Result<File, Box<dyn Error>> {
+    write_filter(BTreeMap::from([(libc::SYS_getdents64, Vec::new())]), SeccompAction::Trace(0))
+}
+
+fn write_filter(
+    rules: BTreeMap<i64, Vec<SeccompRule>>,
+    action: SeccompAction,
+) -> Result<File, Box<dyn Error>> {
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, std::env::consts::ARCH.try_into()?)?;
     let mut file = tempfile::tempfile()?;
     for instruction in BpfProgram::try_from(filter)? {
         file.write_all(

@@ -21,8 +21,10 @@ use wasmtime_wasi::{
 };
 
 use super::{
-    AppendFunction, Capture, Execution, Invocation, TaskError, compiler::create_engine,
+    AppendFunction, Capture, Execution, Invocation, TaskError,
+    compiler::create_engine,
     module_cache::ModuleCache,
+    wasi_files::{InodeTable, replace_metadata_functions},
 };
 
 const MAX_TABLE_ELEMENTS: usize = 1 << 20;
@@ -62,7 +64,8 @@ impl WasiSandbox {
 }
 
 pub(super) struct Guest {
-    wasi: WasiP1Ctx,
+    pub wasi: WasiP1Ctx,
+    pub inodes: InodeTable,
     memory_limit: u64,
     was_memory_refused: bool,
 }
@@ -104,6 +107,7 @@ pub(super) fn describe_start_error(error: wasmtime::Error) -> TaskError {
 pub(super) fn create_linker() -> wasmtime::Result<Linker<Guest>> {
     let mut linker = Linker::new(&create_engine()?);
     p1::add_to_linker_async(&mut linker, |guest: &mut Guest| &mut guest.wasi)?;
+    replace_metadata_functions(&mut linker)?;
     Ok(linker)
 }
 
@@ -124,7 +128,12 @@ fn create_store(
     }
     let mut wasi = builder.build_p1();
     wasi.ctx().table.set_max_capacity(MAX_OPEN_RESOURCES);
-    let guest = Guest { wasi, memory_limit: invocation.limits.memory_bytes, was_memory_refused: false };
+    let guest = Guest {
+        wasi,
+        inodes: InodeTable::default(),
+        memory_limit: invocation.limits.memory_bytes,
+        was_memory_refused: false,
+    };
     let mut store = Store::new(engine, guest);
     store.limiter(|guest| guest);
     // Host calls use no fuel, so a loop of slow ones would not yield in time.

@@ -3,12 +3,16 @@
 
 use std::{
     collections::HashMap,
+    fs::Permissions,
+    io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use borsh::BorshSerialize;
+use filetime::FileTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Client, GetOptions};
 use jesper_types::{Hash, encode, hash_value};
@@ -17,7 +21,8 @@ use tempfile::TempDir;
 use tokio::{fs, io::AsyncWriteExt, sync::OnceCell};
 
 use crate::{
-    JobError, PinnedArchive, PinnedFile, Result, archive::unpack_archive, run_blocking, spec::validate_paths,
+    JobError, PinnedArchive, PinnedFile, Result, archive::unpack_archive, run_blocking,
+    sandbox::FIXED_FILE_TIME_SECONDS, spec::validate_paths,
 };
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -56,8 +61,14 @@ impl MountCache {
     /// Returns the path of a directory that holds `content`, and the handle that keeps it.
     pub async fn prepare_mount(&self, content: Content<'_>) -> Result<(PathBuf, Arc<Mount>)> {
         let mount = self.reserve_mount(content)?;
-        let path =
-            mount.directory.get_or_try_init(|| self.download_content(content)).await?.path().to_owned();
+        let create_directory = || async {
+            let directory = self.download_content(content).await?;
+            let keeps_file_times = matches!(content, Content::Archive(_));
+            let normalize =
+                move || normalize_metadata(directory.path(), keeps_file_times).map(|()| directory);
+            run_blocking(normalize).await.map_err(JobError::from)
+        };
+        let path = mount.directory.get_or_try_init(create_directory).await?.path().to_owned();
         Ok((path, mount))
     }
 
@@ -150,6 +161,28 @@ impl MountCache {
         }
         Ok(destination.flush().await?)
     }
+}
+
+/// Replaces the modes and times that depend on the node's umask and on the time of the download. The times of an
+/// archive's files are the same on every node, and Python's bytecode caches depend on them.
+fn normalize_metadata(directory: &Path, keeps_file_times: bool) -> io::Result<()> {
+    let fixed_time = FileTime::from_unix_time(FIXED_FILE_TIME_SECONDS.into(), 0);
+    for entry in walkdir::WalkDir::new(directory) {
+        let entry = entry?;
+        let (path, metadata) = (entry.path(), entry.metadata()?);
+        if !metadata.is_symlink() {
+            let owner_bits = metadata.permissions().mode() & 0o700;
+            let shared_bits = owner_bits & 0o500;
+            std::fs::set_permissions(
+                path,
+                Permissions::from_mode(owner_bits | shared_bits >> 3 | shared_bits >> 6),
+            )?;
+        }
+        if !(keeps_file_times && metadata.is_file()) {
+            filetime::set_symlink_file_times(path, fixed_time, fixed_time)?;
+        }
+    }
+    Ok(())
 }
 
 impl Drop for Mount {

@@ -10,7 +10,9 @@ use tokio::sync::OnceCell;
 use super::cache::{Content, MountCache};
 use crate::{
     JobError, Result, Runtime, TaskDefinition,
+    environment::check_linked_programs,
     protocol::Lease,
+    run_blocking,
     sandbox::{Execution, Invocation, NativeSandbox, OWN_EXECUTABLE, TaskError, WasiSandbox},
 };
 
@@ -99,6 +101,10 @@ impl Executor {
         let mut held_mounts = Vec::new();
         for (guest_path, content) in contents {
             let (host_path, mount) = self.cache.prepare_mount(content).await?;
+            if matches!(content, Content::Archive(_)) && program.runtime == Runtime::Native {
+                let (host_path, variables) = (host_path.clone(), invocation.variables.clone());
+                run_blocking(move || check_linked_programs(&host_path, &variables)).await?;
+            }
             invocation.mounts.push((host_path, guest_path));
             held_mounts.push(mount);
         }
@@ -114,10 +120,15 @@ impl Executor {
 }
 
 fn list_task_variables(lease: &Lease) -> Vec<(String, String)> {
+    let (task_count, (min_index, max_index)) = (lease.job.array.count_tasks(), lease.job.array.get_bounds());
     let mut variables = vec![
         ("JESPER_TASK_INDEX".into(), lease.index.to_string()),
         ("SLURM_ARRAY_TASK_ID".into(), lease.index.to_string()),
-        ("JESPER_TASK_COUNT".into(), lease.job.array.count_tasks().to_string()),
+        ("JESPER_TASK_COUNT".into(), task_count.to_string()),
+        ("SLURM_ARRAY_TASK_COUNT".into(), task_count.to_string()),
+        ("SLURM_ARRAY_TASK_MIN".into(), min_index.to_string()),
+        ("SLURM_ARRAY_TASK_MAX".into(), max_index.to_string()),
+        ("SLURM_ARRAY_TASK_STEP".into(), lease.job.array.get_step().to_string()),
     ];
     variables.extend(
         lease.task_input.iter().map(|input| ("JESPER_TASK_INPUT".into(), format!("/task/{}", input.path))),

@@ -108,3 +108,44 @@ async fn keys_in_a_system_directory_disable_the_sandbox() {
     let error = NativeSandbox::probe_host(&["/usr/share/jesper/node.key".into()]).await.unwrap_err();
     assert!(error.contains("tasks can read"), "{error}");
 }
+
+/// 3,000 entries need several calls of `getdents64`.
+#[tokio::test]
+async fn directories_are_listed_by_name_in_any_thread_and_during_removal() {
+    let directory = tempfile::tempdir().unwrap();
+    (0..3000).for_each(|index| fs::write(directory.path().join(index.to_string()), "").unwrap());
+    let program = "
+import concurrent.futures, os, shutil
+expected = sorted(map(str, range(3000)))
+shutil.copytree('/input', 'copy')
+for path in '/input', 'copy':
+    assert concurrent.futures.ThreadPoolExecutor().submit(os.listdir, path).result() == expected
+descriptor = os.open('copy', os.O_RDONLY)
+assert os.listdir(descriptor) == os.listdir(descriptor) == expected
+for entry in os.scandir('copy'):
+    assert os.listdir('.') == ['copy']
+    os.remove(entry)
+print(os.listdir('copy'))";
+    let execution = run_script("python3", |invocation| {
+        invocation.mounts.push((directory.path().into(), "/input"));
+        invocation.stdin = program.into();
+    })
+    .await;
+    assert_eq!(execution.output, Ok("[]\n".into()), "{:?}", execution.log);
+}
+
+#[tokio::test]
+async fn signals_stop_continue_and_end_processes_and_interrupt_no_listing() {
+    let program = "
+import os, signal, subprocess
+child = subprocess.Popen(['sleep', '60'])
+for number, flag in (signal.SIGSTOP, os.WSTOPPED), (signal.SIGCONT, os.WCONTINUED), (signal.SIGTERM, os.WEXITED):
+    os.kill(child.pid, number)
+    assert os.waitid(os.P_PID, child.pid, flag).si_status == number
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+print(sum('null' in os.listdir('/dev') for _ in range(1000)))
+signal.setitimer(signal.ITIMER_REAL, 0)";
+    let execution = run_script("python3", |invocation| invocation.stdin = program.into()).await;
+    assert_eq!(execution.output, Ok("1000\n".into()), "{:?}", execution.log);
+}

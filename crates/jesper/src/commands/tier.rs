@@ -60,12 +60,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         context
             .print_list(&rows, ["LAB", "ACCEPTED", "TIER", "QUOTA", "JOB LIMIT", "NEXT TIER"], format_row)
             .or_else(ignore_closed_stdout)?;
-        require_complete(&membership, &report)?;
         if let Some(path) = &arguments.export {
             let claim = export_tier_claim(&client, &report, selected_lab.unwrap_or(client.lab())).await?;
             write_output_file(path, &claim.to_bytes())?;
         }
-        Ok(())
+        require_complete(&membership, &report)
     })
 }
 

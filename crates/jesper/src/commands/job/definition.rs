@@ -3,14 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use jesper_client::Address;
 use jesper_jobs::{
-    JobRequest, ProgramSource, SchedulingOptions, TaskArray, Verification, sandbox::TaskLimits,
+    JobRequest, ProgramSource, SchedulingOptions, TaskArray, Verification, read_script_header,
+    sandbox::TaskLimits,
 };
 use jesper_types::{get_parent_directory, read_toml};
 use toml::Value;
 
+use super::directives::{Directives, parse_directives};
 use crate::exit::ExitCode;
 
 /// The keys of a job file whose values are relative to that file.
@@ -36,13 +38,13 @@ pub struct JobDefinition {
     /// Record, or prefix ending in `/`, that every task reads in /input (repeatable)
     #[arg(long, value_name = "ADDRESS")]
     input: Vec<Address>,
-    /// Run one task per record under this prefix; $JESPER_TASK_INPUT is the record's path
+    /// Run one task per record in this directory, or matching PREFIX*; $JESPER_TASK_INPUT is the record's path
     #[arg(long, value_name = "PREFIX")]
     each: Option<Address>,
     /// Local file that every task reads in /job (repeatable)
     #[arg(long, value_name = "FILE")]
     file: Vec<PathBuf>,
-    /// Directory, .tar or .tar.gz that workers cache and mount at /env
+    /// Virtualenv, directory, .tar or .tar.gz that workers cache and mount at /env
     #[arg(long, value_name = "PATH")]
     environment: Option<PathBuf>,
     /// Environment variable of every task (repeatable)
@@ -78,7 +80,7 @@ pub struct JobDefinition {
 }
 
 impl JobDefinition {
-    /// Builds the request. Flags override the keys of a job file, and extend its lists.
+    /// Builds the request. Flags override the keys of a job file, which override `#SBATCH` lines. Lists are extended.
     pub fn into_request(self) -> Result<JobRequest> {
         let base = match (&self.program, &self.wrap) {
             (Some(path), _) if is_job_file(path) => {
@@ -86,14 +88,19 @@ impl JobDefinition {
                 definition.name.get_or_insert_with(|| get_file_name(path));
                 definition.into_request()?
             }
-            (Some(path), _) => JobRequest::new(get_file_name(path), ProgramSource::File(path.clone())),
-            (None, command) => {
-                JobRequest::new("wrap", ProgramSource::Shell(command.clone().unwrap_or_default()))
-            }
+            (Some(path), _) => create_script_request(get_file_name(path), ProgramSource::File(path.clone()))?,
+            (None, command) => create_script_request(
+                "wrap".into(),
+                ProgramSource::Shell(command.clone().unwrap_or_default()),
+            )?,
         };
+        Ok(self.override_request(base))
+    }
+
+    fn override_request(self, base: JobRequest) -> JobRequest {
         let (array, max_parallel) = self.array.unwrap_or_default();
         let rerun = self.verify.map(|percent| Verification::Rerun { percent });
-        Ok(JobRequest {
+        JobRequest {
             name: self.name.unwrap_or(base.name),
             program: base.program,
             arguments: [base.arguments, self.arguments].concat(),
@@ -116,8 +123,30 @@ impl JobDefinition {
                 max_failures: self.max_failures.unwrap_or(base.options.max_failures),
             },
             reveal_private_inputs: self.reveal_private_inputs || base.reveal_private_inputs,
-        })
+        }
     }
+}
+
+/// Returns the default request for `program`, with its `#SBATCH` lines applied.
+fn create_script_request(name: String, program: ProgramSource) -> Result<JobRequest> {
+    let create_error = |cause| ExitCode::Usage.with_message(format!("cannot use {name}: {cause}"));
+    let Directives { flags, warnings } =
+        parse_directives(&read_script_header(&program)?).map_err(create_error)?;
+    // As in Slurm, the last of two values applies. `--wrap` stands for the required program.
+    let matches = JobDefinition::command()
+        .args_override_self(true)
+        .try_get_matches_from([flags, vec!["--wrap=".into()]].concat());
+    let definition = matches
+        .and_then(|matches| JobDefinition::from_arg_matches(&matches))
+        .map_err(|error| create_error(format!("#SBATCH: {}", summarize_error(&error))))?;
+    for warning in warnings {
+        eprintln!("warning: {name}: {warning}");
+    }
+    Ok(definition.override_request(JobRequest::new(name, program)))
+}
+
+fn summarize_error(error: &clap::Error) -> String {
+    error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: ").into()
 }
 
 fn is_job_file(path: &Path) -> bool {
@@ -162,9 +191,8 @@ fn read_job_file(path: &Path) -> Result<JobDefinition> {
     {
         return Err(create_error("it needs either `wrap` or one `program` that is not a job file"));
     }
-    JobDefinition::try_parse_from([flags, vec!["--".into()], programs, arguments].concat()).map_err(|error| {
-        create_error(error.to_string().lines().next().unwrap_or_default().trim_start_matches("error: "))
-    })
+    JobDefinition::try_parse_from([flags, vec!["--".into()], programs, arguments].concat())
+        .map_err(|error| create_error(&summarize_error(&error)))
 }
 
 fn parse_array(text: &str) -> Result<(Option<TaskArray>, Option<u32>), String> {

@@ -1,6 +1,7 @@
 //! `jesper job`: submits and inspects the lab's batch jobs.
 
 mod definition;
+mod directives;
 mod results;
 mod status;
 
@@ -20,7 +21,8 @@ enum Command {
     /// Run a job array on other labs' nodes and print its id
     ///
     /// A task's standard output is its result and its standard error is its log. $JESPER_TASK_INDEX is
-    /// its index. Submitting a failed or cancelled job again continues it.
+    /// its index. Submitting a failed or cancelled job again continues it. A script's #SBATCH lines are
+    /// defaults for these flags.
     Submit {
         #[command(flatten)]
         definition: Box<definition::JobDefinition>,

@@ -3,11 +3,14 @@
 
 mod commands;
 mod dishonest_labs;
+mod environments;
 mod failover;
 mod forced_seal;
 mod recount;
 mod retry_storm;
+mod scripts;
 mod tiers;
+mod unread_shards;
 mod wasi_sandbox;
 
 use std::ops::Deref;
@@ -58,6 +61,12 @@ impl JobPool {
     /// Runs `command_line`, split at spaces, as lab 0.
     fn run_line(&self, command_line: &str) -> Output {
         self.run(0, &Vec::from_iter(command_line.split(' ')))
+    }
+
+    /// Submits a job with `arguments`, waits for it to complete, and returns its outputs.
+    fn run_job(&self, arguments: &str) -> String {
+        let id = self.run_line(&format!("job submit {arguments} --wait")).into_text();
+        self.run_line(&format!("job results {}", id.trim())).into_text()
     }
 
     fn get_job_status(&self, job: &str) -> Value {

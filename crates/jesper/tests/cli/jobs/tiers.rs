@@ -22,7 +22,7 @@ fn start_pool() -> JobPool {
     JobPool::start(|layout| layout.settings.tier_table = TierTable { min_requesters: 3, tiers })
 }
 
-fn accept_tasks(pool: &JobPool, requester_index: usize, worker_index: usize, task_count: usize) {
+pub fn accept_tasks(pool: &JobPool, requester_index: usize, worker_index: usize, task_count: usize) {
     for index in 0..task_count {
         let attempt =
             Attempt::new_trivial(format!("{worker_index}-{index}"), pool.clients[worker_index].lab());

@@ -1,0 +1,147 @@
+//! `getdents64` with the entries sorted by name. The kernel's order depends on the file system, its hash seed
+//! and the kernel version.
+//!
+//! A read at position 0 takes a snapshot of the directory, so a task can remove entries while it lists them. Each
+//! snapshot gets its own range of positions. The position is stored in the task's open file, so `lseek`, `dup`
+//! and `fork` need no emulation.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::{self, File, FileType},
+    io::{self, Seek, SeekFrom},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirEntryExt, FileTypeExt, MetadataExt},
+    },
+};
+
+/// Follows the last entry of every snapshot. All file systems accept positions of 31 bits.
+const END_POSITION: u64 = i32::MAX as u64 - 1;
+const MAX_SNAPSHOTS: usize = 1024;
+/// The inode, next position, record length and type that precede the name in `linux_dirent64`.
+const RECORD_HEADER_BYTES: usize = 19;
+/// The memory of an [`Entry`] and of its allocation, without the name.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+/// The directory snapshots of one task.
+pub(super) struct SortedListings {
+    /// By the position of the first entry.
+    snapshots: BTreeMap<u64, Snapshot>,
+    next_position: u64,
+    byte_count: u64,
+    max_bytes: u64,
+}
+
+struct Snapshot {
+    directory_inode: u64,
+    entries: Vec<Entry>,
+    byte_count: u64,
+    /// Only `seekdir` still needs such a snapshot.
+    was_read_to_end: bool,
+}
+
+struct Entry {
+    name: OsString,
+    inode: u64,
+    file_type: u8,
+}
+
+impl SortedListings {
+    pub fn new(max_bytes: u64) -> Self {
+        Self { snapshots: BTreeMap::new(), next_position: 1, byte_count: 0, max_bytes }
+    }
+
+    /// Returns the next records of `directory`, with at most `capacity` bytes, and advances its position.
+    pub fn read_records(&mut self, mut directory: &File, capacity: usize) -> io::Result<Vec<u8>> {
+        let directory_inode = directory.metadata()?.ino();
+        let mut position = match directory.stream_position()? {
+            END_POSITION => return Ok(Vec::new()),
+            0 => self.insert_snapshot(take_snapshot(directory, directory_inode, self.max_bytes)?),
+            position => position,
+        };
+        let (&start, snapshot) = self
+            .snapshots
+            .range_mut(..=position)
+            .next_back()
+            .filter(|(start, snapshot)| {
+                snapshot.directory_inode == directory_inode
+                    && position - **start < snapshot.entries.len() as u64
+            })
+            .ok_or(io::Error::from_raw_os_error(libc::ESTALE))?;
+        let (mut records, last_position) = (Vec::new(), start + snapshot.entries.len() as u64 - 1);
+        for entry in &snapshot.entries[(position - start) as usize..] {
+            let record_length = (RECORD_HEADER_BYTES + entry.name.len() + 1).next_multiple_of(8);
+            let record_end = records.len() + record_length;
+            if record_end > capacity {
+                break;
+            }
+            position = if position == last_position { END_POSITION } else { position + 1 };
+            records.extend(entry.inode.to_ne_bytes());
+            records.extend(position.to_ne_bytes());
+            records.extend((record_length as u16).to_ne_bytes());
+            records.push(entry.file_type);
+            records.extend(entry.name.as_encoded_bytes());
+            records.resize(record_end, 0);
+        }
+        if records.is_empty() {
+            return Err(io::Error::from_raw_os_error(libc::EINVAL));
+        }
+        snapshot.was_read_to_end = position == END_POSITION;
+        directory.seek(SeekFrom::Start(position))?;
+        Ok(records)
+    }
+
+    /// Returns the position of the snapshot's first entry. The tracer does not see a directory being closed, so
+    /// snapshots stay until they are evicted. Continuing an evicted one fails with `ESTALE`.
+    fn insert_snapshot(&mut self, snapshot: Snapshot) -> u64 {
+        if self.next_position + snapshot.entries.len() as u64 >= END_POSITION {
+            *self = Self::new(self.max_bytes);
+        }
+        self.byte_count += snapshot.byte_count;
+        while (self.snapshots.len() >= MAX_SNAPSHOTS || self.byte_count > self.max_bytes)
+            && let finished = self.snapshots.iter().find(|(_, snapshot)| snapshot.was_read_to_end)
+            && let Some((&start, evicted)) = finished.or(self.snapshots.first_key_value())
+        {
+            self.byte_count -= evicted.byte_count;
+            self.snapshots.remove(&start);
+        }
+        let start = self.next_position;
+        self.next_position += snapshot.entries.len() as u64;
+        self.snapshots.insert(start, snapshot);
+        start
+    }
+}
+
+fn take_snapshot(directory: &File, directory_inode: u64, max_bytes: u64) -> io::Result<Snapshot> {
+    let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    let parent_inode = fs::metadata(format!("{path}/..")).map_or(directory_inode, |parent| parent.ino());
+    let create_entry =
+        |(name, inode): (&str, u64)| Entry { name: name.into(), inode, file_type: libc::DT_DIR };
+    let mut entries = Vec::from([(".", directory_inode), ("..", parent_inode)].map(create_entry));
+    let mut byte_count = 0;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        let (name, file_type) =
+            (entry.file_name(), entry.file_type().map_or(libc::DT_UNKNOWN, encode_file_type));
+        byte_count += ENTRY_OVERHEAD_BYTES + name.len() as u64;
+        if byte_count > max_bytes {
+            return Err(io::Error::from_raw_os_error(libc::ENOMEM));
+        }
+        entries.push(Entry { name, inode: entry.ino(), file_type });
+    }
+    entries[2..].sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    entries.shrink_to_fit();
+    Ok(Snapshot { directory_inode, entries, byte_count, was_read_to_end: false })
+}
+
+fn encode_file_type(file_type: FileType) -> u8 {
+    let codes = [
+        (file_type.is_file(), libc::DT_REG),
+        (file_type.is_dir(), libc::DT_DIR),
+        (file_type.is_symlink(), libc::DT_LNK),
+        (file_type.is_fifo(), libc::DT_FIFO),
+        (file_type.is_socket(), libc::DT_SOCK),
+    ];
+    codes.into_iter().find_map(|(is_match, code)| is_match.then_some(code)).unwrap_or(libc::DT_UNKNOWN)
+}

@@ -1,0 +1,244 @@
+//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`].
+//!
+//! One thread per task is the parent and the tracer of all its processes, which the kernel kills when that thread
+//! ends. The tracer is no security boundary: it reads only directories that the task has open.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    process::{Child, Command, Stdio},
+    ptr, thread,
+};
+
+use libc::{c_int, c_long, pid_t};
+use tokio::{
+    process::{ChildStderr, ChildStdin, ChildStdout},
+    sync::oneshot,
+};
+
+use super::listing::SortedListings;
+
+const TRACE_OPTIONS: c_int = libc::PTRACE_O_TRACESECCOMP
+    | libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_EXITKILL;
+const IS_X86_64: bool = cfg!(target_arch = "x86_64");
+/// Indexes in the general register set of x86-64, or else of AArch64.
+const NUMBER_REGISTER: usize = if IS_X86_64 { 15 } else { 8 };
+const ARGUMENT_REGISTERS: [usize; 3] = if IS_X86_64 { [14, 13, 12] } else { [0, 1, 2] };
+const RESULT_REGISTER: usize = if IS_X86_64 { 10 } else { 0 };
+const REGISTER_COUNT: usize = if IS_X86_64 { 27 } else { 34 };
+/// The AArch64 register set with the number of the system call that the kernel will run.
+const NT_ARM_SYSTEM_CALL: c_int = 0x404;
+
+pub(super) struct TracedProcess {
+    pub pid: u32,
+    pub stdin: ChildStdin,
+    pub stdout: ChildStdout,
+    pub stderr: ChildStderr,
+    /// It is closed without a value if a signal ends the process.
+    pub exit_code: oneshot::Receiver<i32>,
+    pub kill_guard: KillGuard,
+}
+
+/// Kills the process of this pidfd when it is dropped.
+pub(super) struct KillGuard(OwnedFd);
+
+enum TraceRequest<'a> {
+    Seize,
+    Continue {
+        signal: c_int,
+    },
+    /// Leaves the thread stopped until `SIGCONT`.
+    Listen,
+    GetRegisters(&'a mut [u64]),
+    SetRegisters {
+        register_set: c_int,
+        values: &'a [u64],
+    },
+}
+
+/// Starts `command`, which must read one line of its standard input before it forks or installs the seccomp filter.
+pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -> io::Result<TracedProcess> {
+    if !IS_X86_64 && !cfg!(target_arch = "aarch64") {
+        return Err(io::Error::other("native tasks need x86-64 or AArch64"));
+    }
+    let (process_sender, process_receiver) = oneshot::channel();
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let runtime = tokio::runtime::Handle::current();
+    thread::Builder::new().name("task-tracer".into()).spawn(move || {
+        let _context = runtime.enter();
+        let mut child = match command.spawn() {
+            Ok(child) => child,
+            Err(error) => return drop(process_sender.send(Err(error))),
+        };
+        let (exit_code_sender, exit_code) = oneshot::channel();
+        let process = attach_child(&mut child, exit_code).inspect_err(|_| drop(child.kill()));
+        // Without a receiver this drops the kill guard. The loop then reaps the child.
+        drop(process_sender.send(process));
+        if let Some(code) = trace_until_exit(child.id() as pid_t, SortedListings::new(max_listing_bytes)) {
+            let _ = exit_code_sender.send(code);
+        }
+    })?;
+    process_receiver.await.map_err(io::Error::other)?
+}
+
+fn attach_child(child: &mut Child, exit_code: oneshot::Receiver<i32>) -> io::Result<TracedProcess> {
+    let pid = child.id();
+    let attach = || {
+        let pidfd = open_pidfd(pid as pid_t)?;
+        send_request(pid as pid_t, TraceRequest::Seize)?;
+        // On a host without `pidfd_getfd`, listings would silently stay unsorted.
+        duplicate_descriptor(&pidfd, libc::STDIN_FILENO).map(|_| KillGuard(pidfd))
+    };
+    let kill_guard = attach().map_err(|error| {
+        io::Error::other(format!("tracing a task needs Linux 5.6, ptrace and pidfd_getfd: {error}"))
+    })?;
+    let mut stdin = child.stdin.take().expect("stdin is piped");
+    stdin.write_all(b"\n")?;
+    Ok(TracedProcess {
+        pid,
+        stdin: ChildStdin::from_std(stdin)?,
+        stdout: ChildStdout::from_std(child.stdout.take().expect("stdout is piped"))?,
+        stderr: ChildStderr::from_std(child.stderr.take().expect("stderr is piped"))?,
+        exit_code,
+        kill_guard,
+    })
+}
+
+/// Resumes each stopped thread of the task until `root_pid` ends. Returns its exit code, if it has one.
+fn trace_until_exit(root_pid: pid_t, mut listings: SortedListings) -> Option<i32> {
+    loop {
+        let mut status = 0;
+        // SAFETY: `status` is valid for writes. `__WNOTHREAD` excludes the children of the node's other threads.
+        let thread_id = unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD) };
+        if thread_id < 0 && io::Error::last_os_error().kind() != io::ErrorKind::Interrupted {
+            return None;
+        }
+        if !libc::WIFSTOPPED(status) {
+            if thread_id == root_pid {
+                return libc::WIFEXITED(status).then(|| libc::WEXITSTATUS(status));
+            }
+            continue;
+        }
+        let request = match (status >> 16, libc::WSTOPSIG(status)) {
+            (0, signal) => TraceRequest::Continue { signal },
+            (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => TraceRequest::Listen,
+            (libc::PTRACE_EVENT_SECCOMP, _) => {
+                // After an error, such as for an invalid descriptor, the kernel answers the call.
+                let _ = answer_listing_call(thread_id, &mut listings);
+                TraceRequest::Continue { signal: 0 }
+            }
+            _ => TraceRequest::Continue { signal: 0 },
+        };
+        // This fails only if the thread has been killed.
+        let _ = send_request(thread_id, request);
+    }
+}
+
+/// Writes the result of the `getdents64` call in which `thread_id` is stopped, and makes the kernel skip it.
+fn answer_listing_call(thread_id: pid_t, listings: &mut SortedListings) -> io::Result<()> {
+    let mut registers = [0; REGISTER_COUNT];
+    send_request(thread_id, TraceRequest::GetRegisters(&mut registers))?;
+    // A task can install a filter of its own that stops it in other calls.
+    if registers[NUMBER_REGISTER] != libc::SYS_getdents64 as u64 {
+        return Ok(());
+    }
+    let [descriptor, address, capacity] = ARGUMENT_REGISTERS.map(|index| registers[index]);
+    let pidfd = open_pidfd(thread_id).or_else(|_| open_pidfd(read_process_id(thread_id)?))?;
+    let directory = File::from(duplicate_descriptor(&pidfd, descriptor as c_int)?);
+    if !directory.metadata()?.is_dir() {
+        return Ok(());
+    }
+    let records = listings.read_records(&directory, capacity as u32 as usize);
+    let result = records.and_then(|records| write_memory(thread_id, address, &records));
+    registers[RESULT_REGISTER] =
+        result.unwrap_or_else(|error| -c_long::from(error.raw_os_error().unwrap_or(libc::EIO))) as u64;
+    if IS_X86_64 {
+        registers[NUMBER_REGISTER] = u64::MAX;
+    } else {
+        send_request(
+            thread_id,
+            TraceRequest::SetRegisters { register_set: NT_ARM_SYSTEM_CALL, values: &[u64::MAX] },
+        )?;
+    }
+    send_request(
+        thread_id,
+        TraceRequest::SetRegisters { register_set: libc::NT_PRSTATUS, values: &registers },
+    )
+}
+
+fn read_process_id(thread_id: pid_t) -> io::Result<pid_t> {
+    let status = fs::read(format!("/proc/{thread_id}/status"))?;
+    let pid = String::from_utf8_lossy(&status)
+        .lines()
+        .find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+    pid.ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn send_request(thread_id: pid_t, request: TraceRequest) -> io::Result<()> {
+    let mut vector;
+    let (code, address, data) = match request {
+        TraceRequest::Seize => (libc::PTRACE_SEIZE, 0, TRACE_OPTIONS as usize),
+        TraceRequest::Continue { signal } => (libc::PTRACE_CONT, 0, signal as usize),
+        TraceRequest::Listen => (libc::PTRACE_LISTEN, 0, 0),
+        TraceRequest::GetRegisters(values) => {
+            vector = libc::iovec { iov_len: size_of_val(values), iov_base: values.as_mut_ptr().cast() };
+            (libc::PTRACE_GETREGSET, libc::NT_PRSTATUS, &raw mut vector as usize)
+        }
+        TraceRequest::SetRegisters { register_set, values } => {
+            vector =
+                libc::iovec { iov_len: size_of_val(values), iov_base: values.as_ptr().cast_mut().cast() };
+            (libc::PTRACE_SETREGSET, register_set, &raw mut vector as usize)
+        }
+    };
+    // SAFETY: `data` is a number or points to `vector`, whose slice outlives the call and is mutable if it is written.
+    check_result(unsafe { libc::ptrace(code, thread_id, address as usize, data) }).map(drop)
+}
+
+/// Returns the length of `bytes`.
+fn write_memory(thread_id: pid_t, address: u64, bytes: &[u8]) -> io::Result<c_long> {
+    let source = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+    let destination = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+    // SAFETY: The kernel only reads `bytes`. `thread_id` is an unreaped tracee, so it names no other process.
+    let byte_count = unsafe { libc::process_vm_writev(thread_id, &source, 1, &destination, 1, 0) } as c_long;
+    match check_result(byte_count)? as usize == bytes.len() {
+        true => Ok(byte_count),
+        false => Err(io::Error::from_raw_os_error(libc::EFAULT)),
+    }
+}
+
+fn open_pidfd(pid: pid_t) -> io::Result<OwnedFd> {
+    // SAFETY: The call takes no pointer, and returns a new descriptor.
+    unsafe { Ok(OwnedFd::from_raw_fd(check_result(libc::syscall(libc::SYS_pidfd_open, pid, 0))? as c_int)) }
+}
+
+/// Returns a descriptor of the open file that the process `pidfd` has as `descriptor`.
+fn duplicate_descriptor(pidfd: &OwnedFd, descriptor: c_int) -> io::Result<OwnedFd> {
+    // SAFETY: The call takes no pointer, and returns a new descriptor.
+    unsafe {
+        let duplicate = check_result(libc::syscall(libc::SYS_pidfd_getfd, pidfd.as_raw_fd(), descriptor, 0))?;
+        Ok(OwnedFd::from_raw_fd(duplicate as c_int))
+    }
+}
+
+fn check_result(result: c_long) -> io::Result<c_long> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
+
+impl Drop for KillGuard {
+    fn drop(&mut self) {
+        // SAFETY: The signal information may be null. If the process has ended, the call fails without an effect.
+        unsafe {
+            libc::syscall(
+                libc::SYS_pidfd_send_signal,
+                self.0.as_raw_fd(),
+                libc::SIGKILL,
+                ptr::null::<()>(),
+                0,
+            )
+        };
+    }
+}

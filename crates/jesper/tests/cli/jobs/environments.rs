@@ -1,0 +1,61 @@
+//! Tasks use the packages of their `--environment`, never the worker's in their place.
+
+use std::process::Command;
+
+use super::JobPool;
+use crate::harness::{run_command, wait_until};
+
+/// Creates a virtualenv whose base interpreter lies where no task can see it, as with pyenv or uv.
+const CREATE_VIRTUALENV: &str = r#"
+    mkdir base; ln -s /usr/bin/python3 base/python3; base/python3 -m venv --without-pip venv
+    echo 'VERSION = "pinned"' > $(echo venv/lib/*/site-packages)/six.py
+    printf '#!%s\nimport six; print(six.VERSION)\n' $PWD/venv/bin/python3 > venv/bin/tool; chmod +x venv/bin/tool
+    echo 'import six; print(six.VERSION)' > version.py"#;
+
+fn run_shell(pool: &JobPool, script: &str) {
+    run_command(Command::new("sh").args(["-ec", script]).current_dir(pool.get_path("")), &[])
+        .assert_success();
+}
+
+#[test]
+fn virtualenv_supplies_all_packages_as_a_directory_or_an_archive() {
+    let pool = JobPool::start(|_| {});
+    run_shell(&pool, CREATE_VIRTUALENV);
+    run_shell(&pool, "tar czf nested.tar.gz venv; tar cf flat.tar -C venv .");
+    pool.write_file(
+        "paths.sh",
+        "tool; python -c 'import sys; print({p[:5] for p in sys.path if p.endswith(\"-packages\")})'",
+    );
+    for environment in ["venv", "nested.tar.gz", "flat.tar"] {
+        assert_eq!(pool.run_job(&format!("version.py --environment {environment}")), "pinned\n");
+        assert_eq!(pool.run_job(&format!("paths.sh --environment {environment}")), "pinned\n{'/env/'}\n");
+    }
+    run_shell(&pool, "cp -r venv/lib/*/site-packages packages; mkdir packages/six-1.dist-info; touch packages/six-1.dist-info/RECORD
+        tar cf packages.tar packages");
+    assert_eq!(pool.run_job("version.py --environment packages.tar"), "pinned\n");
+}
+
+#[test]
+fn virtualenv_that_workers_cannot_reproduce_runs_no_task() {
+    let pool = JobPool::start(|_| {});
+    run_shell(&pool, CREATE_VIRTUALENV);
+    run_shell(&pool, "mv venv/lib/python3* venv/lib/python3.99");
+    pool.run_line("job submit version.py --environment venv").assert_success();
+    wait_until("the job names the missing interpreter", || {
+        pool.get_job_status("version.py")["waiting_reason"].to_string().contains("/usr/bin/python3.99")
+    });
+    run_shell(&pool, "sed -i 's/= false/= true/' venv/pyvenv.cfg");
+    pool.run_line("job submit version.py --environment venv").assert_failure(2, "--system-site-packages");
+}
+
+#[test]
+fn symbolic_links_resolve_in_the_task_or_are_refused() {
+    let pool = JobPool::start(|_| {});
+    pool.write_file("tools/libexec/sort", "#!/bin/sh\necho pinned");
+    pool.write_file("outside", "");
+    run_shell(&pool, "chmod +x tools/libexec/sort; mkdir tools/bin; ln -s $PWD/tools/libexec/sort tools/bin");
+    assert_eq!(pool.run_job("--wrap sort --environment tools"), "pinned\n");
+    run_shell(&pool, "ln -s ../../outside tools/bin/uniq");
+    pool.run_line("job submit --wrap uniq --environment tools")
+        .assert_failure(2, "bin/uniq is a symbolic link");
+}
