@@ -7,7 +7,6 @@ offset, every retention period and fork penalty has already elapsed, so no test 
 """
 
 import argparse
-import fcntl
 import json
 import os
 import shutil
@@ -19,6 +18,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import boto3
+
 from workspace import Row, Workspace, build_value, wait_until
 
 MIB = 1 << 20
@@ -59,19 +59,10 @@ class Fixture:
         assert result.returncode == exit_code, result
         self.commands.append({"user": user, "command": command, "exit_code": exit_code, "rows": []})
 
-    def get_node_directory(self, node: str) -> Path:
-        return self.workspace.directory / "pool" / node.replace(".", "/nodes/")
-
-    def kill_node(self, node: str) -> None:
-        with (self.get_node_directory(node) / "node.pid").open() as pid_file:
-            os.kill(int(pid_file.read()), signal.SIGKILL)
-            # The node holds this lock until its last thread has exited.
-            fcntl.flock(pid_file, fcntl.LOCK_SH)
-
     def replace_disks(self, nodes: list[str]) -> None:
         for node in nodes:
-            self.kill_node(node)
-            shutil.rmtree(self.get_node_directory(node) / "data")
+            self.workspace.stop_node(node, signal.SIGKILL)
+            shutil.rmtree(self.workspace.get_node_directory(node) / "data")
         self.run_command("dev up --dir pool --detach")
 
     def wait_for_repair(self, *permanent_problems: str) -> None:
@@ -167,7 +158,7 @@ def fail_over_writer(fixture: Fixture) -> None:
     address = "lab-00:raw/failover"
     fixture.put_value(address)
     writer = fixture.workspace.read_rows(f"locate {address}")[0]["writer"]
-    fixture.kill_node(writer)
+    fixture.workspace.stop_node(writer, signal.SIGKILL)
     fixture.put_value(address)
     fixture.run_command(f"dev start --dir pool {writer}")
     first, second = fixture.workspace.read_rows(f"history {address}")
@@ -255,7 +246,7 @@ def record_main_pool(fixture: Fixture) -> None:
     assert fixture.workspace.read_rows("status --lab lab-00")[0]["shard_count"] > 2
     assert all(any(fixture.workspace.directory.rglob(pattern)) for pattern in ["checkpoint", "*.packed"])
     # One data directory is that of a crashed process.
-    fixture.kill_node("lab-04.n00")
+    fixture.workspace.stop_node("lab-04.n00", signal.SIGKILL)
 
 
 def populate_forced_seal_pool(fixture: Fixture, _host: str) -> None:

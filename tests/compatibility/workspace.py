@@ -1,8 +1,11 @@
 """Runs one `jesper` binary against the development pool in a working directory."""
 
+import fcntl
 import json
+import os
 import select
 import shlex
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -39,6 +42,15 @@ class Workspace:
 
     def read_rows(self, command_line: str, user: str = "lab-00") -> list[Row]:
         return [json.loads(line) for line in self.run_command(f"--json {command_line}", user).splitlines()]
+
+    def get_node_directory(self, node: str) -> Path:
+        return self.workspace.directory / "pool" / node.replace(".", "/nodes/")
+
+    def stop_node(self, node: str, stop_signal: signal.Signals) -> None:
+        with (self.get_node_directory(node) / "node.pid").open() as pid_file:
+            os.kill(int(pid_file.read()), stop_signal)
+            # The node holds this lock until its last thread has exited.
+            fcntl.flock(pid_file, fcntl.LOCK_SH)
 
     def list_problem_kinds(self) -> set[str]:
         return {problem["kind"] for problem in self.read_rows("status")[0]["problems"]}

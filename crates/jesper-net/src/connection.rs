@@ -18,7 +18,7 @@ use crate::frame::{
     measure_payload,
 };
 use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
-use crate::{MAX_FRAME_BYTES, NetError, Rejection, Responder, Session};
+use crate::{MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
 
 /// A dialer closes a connection after one to two such periods without traffic. An acceptor waits three times
 /// as long, so that its close does not race with a request.
@@ -27,6 +27,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(300);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time allowed for the remote endpoint to read a final frame.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// An endpoint logs at most one version mismatch per interval, because anyone can cause one.
+const VERSION_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves the connection until it fails or is closed.
 pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
@@ -131,6 +133,11 @@ impl Connection {
 
     async fn close(&mut self, reason: NetError) {
         let reason = self.dispatcher.guard.close(reason);
+        if let NetError::IncompatibleVersion { remote, .. }
+        | NetError::Violation(Rejection::UnsupportedVersion { received: remote, .. }) = reason
+        {
+            self.log_version_mismatch(remote);
+        }
         let _ = match reason {
             NetError::Violation(rejection) => {
                 tracing::debug!(%rejection, "rejected a connection");
@@ -140,6 +147,15 @@ impl Connection {
             NetError::Idle => timeout(LINGER_TIMEOUT, self.send_final_frame(Kind::IdleClose, ())).await,
             _ => return,
         };
+    }
+
+    fn log_version_mismatch(&self, remote_version: u16) {
+        let mut logged_at = self.dispatcher.guard.shared.version_mismatch_logged_at.lock();
+        if logged_at.is_none_or(|time| time.elapsed() >= VERSION_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            let remote_address = self.stream.get_remote_address().ok().map(tracing::field::display);
+            tracing::warn!(remote_address, "{}", create_version_error(remote_version));
+        }
     }
 
     async fn send_final_frame(&mut self, kind: Kind, payload: impl BorshSerialize) -> Result<(), NetError> {
@@ -206,10 +222,19 @@ impl FrameSink for Dispatcher {
                 link.complete_request(request_id, Ok(frame.into_payload()))
             }
             (Kind::Dropped, _) if self.has_hello => link.complete_request(request_id, Err(NetError::Dropped)),
-            (Kind::Reject, _) => return Err(NetError::Rejected(decode_payload(payload)?)),
+            (Kind::Reject, _) => {
+                return Err(match decode_payload(payload)? {
+                    Rejection::UnsupportedVersion { expected, .. } => create_version_error(expected),
+                    rejection => NetError::Rejected(rejection),
+                });
+            }
             (Kind::IdleClose, _) => return Err(NetError::Idle),
             _ => return Err(Rejection::Malformed(format!("unexpected {kind:?} frame")).into()),
         }
         Ok(())
     }
+}
+
+fn create_version_error(remote: u16) -> NetError {
+    NetError::IncompatibleVersion { local: PROTOCOL_VERSION, remote }
 }

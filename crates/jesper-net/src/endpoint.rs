@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -117,8 +117,10 @@ impl Endpoint {
     }
 
     fn new(identity: Identity, handler: Option<Arc<dyn Handler>>) -> Self {
-        let (slots, counters) = Default::default();
-        Self { shared: Arc::new(Shared { identity, handler, counters, instance_id: rand::random(), slots }) }
+        let (slots, counters, version_mismatch_logged_at) = Default::default();
+        let instance_id = rand::random();
+        let shared = Shared { identity, handler, counters, version_mismatch_logged_at, instance_id, slots };
+        Self { shared: Arc::new(shared) }
     }
 
     fn get_or_dial_link(&self, target: Target<impl Display>, lane: Lane) -> Result<Arc<Link>, NetError> {
@@ -168,6 +170,7 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub handler: Option<Arc<dyn Handler>>,
     pub counters: Arc<Counters>,
+    pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
 }

@@ -11,6 +11,12 @@ pub enum NetError {
     /// The process at the address does not hold the expected key.
     #[error("the process at {address} does not hold the expected node key")]
     WrongKey { address: String },
+    /// The remote endpoint rejected this endpoint's hello because of its version.
+    #[error(
+        "the remote endpoint uses wire protocol version {remote}, but this process uses version {local}; \
+         upgrade the older one"
+    )]
+    IncompatibleVersion { local: u16, remote: u16 },
     /// The remote endpoint closed the connection and gave this reason.
     #[error("the remote endpoint rejected the connection: {0}")]
     Rejected(Rejection),

@@ -89,6 +89,10 @@ impl SecureStream {
         }
     }
 
+    pub fn get_remote_address(&self) -> io::Result<SocketAddr> {
+        self.socket.peer_addr()
+    }
+
     /// Registers the socket with `runtime` instead, so that its input wakes only that runtime's thread.
     pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
         let _context = runtime.enter();

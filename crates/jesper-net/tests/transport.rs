@@ -284,3 +284,26 @@ async fn a_key_listed_by_another_lab_neither_delays_nor_reaches_its_holder() {
     let result = client.send_request(Target { peer: alias, ..node.get_target() }, Lane::Bulk, &3u8).await;
     assert!(matches!(result, Err(NetError::Violation(Rejection::NotMember(_)))), "{result:?}");
 }
+
+#[tokio::test]
+async fn version_1_is_rejected_in_its_own_encoding_and_its_rejection_names_both_versions() {
+    struct Version1Handler;
+    impl Handler for Version1Handler {
+        fn authorize(&self, _: &PeerId) -> Result<Box<dyn Session>, Rejection> {
+            Err(borsh::from_slice(&[0, 1, 0, PROTOCOL_VERSION as u8, 0]).unwrap())
+        }
+
+        fn handle_link_down(&self, _: &PeerId, _: &NetError) {}
+    }
+    let node = TestNode::start(1).await;
+    let rejection = get_rejection(&node, 1, &[]).await;
+    assert_eq!(borsh::to_vec(&rejection).unwrap(), [0, PROTOCOL_VERSION as u8, 0, 1, 0]);
+
+    let old_node = Endpoint::new_node(create_identity(1), Arc::new(Version1Handler));
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let target = Target { address: &*listener.local_addr().unwrap().to_string(), ..node.get_target() };
+    tokio::spawn(old_node.accept_connections(listener));
+    let result = Endpoint::new_client(create_identity(2)).send_request(target, Lane::Control, &0u8).await;
+    let expected = format!("uses wire protocol version 1, but this process uses version {PROTOCOL_VERSION}");
+    assert!(result.unwrap_err().to_string().contains(&expected));
+}
