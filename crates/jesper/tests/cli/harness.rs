@@ -35,7 +35,13 @@ impl TestPool {
 
     pub fn start_with(layout: &DevLayout) -> Self {
         let directory = TempDir::new().unwrap();
-        let pool = DevPool::create(&directory.path().join("pool"), Path::new(EXECUTABLE), layout).unwrap();
+        layout.create_pool(&directory.path().join("pool")).unwrap();
+        Self::start_existing(directory)
+    }
+
+    /// Starts the stopped pool in the subdirectory `pool` of `directory`.
+    pub fn start_existing(directory: TempDir) -> Self {
+        let pool = DevPool::open(&directory.path().join("pool"), Path::new(EXECUTABLE)).unwrap();
         pool.start_all().unwrap_or_else(|error| panic!("{error}"));
         Self { pool, directory }
     }
