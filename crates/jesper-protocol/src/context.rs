@@ -25,6 +25,7 @@ use crate::{
     shard::{ForwardingBudget, ImportCredit},
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
+    work_shares::WorkShares,
 };
 
 const TIERS_KEY: &[u8] = b"tiers";
@@ -82,6 +83,7 @@ pub(crate) struct Context {
     /// Per owner that is far above its quota, the growth that this replica has accepted nevertheless.
     pub excess_growth: BTreeMap<LabId, u64>,
     pub transfer_budget: TransferBudget,
+    pub work_shares: WorkShares,
     /// The items of state transfers that the current flush has exported.
     pub exported_item_count: usize,
     /// The bytes of all writes that are queued or not yet certified.
@@ -131,6 +133,7 @@ impl Context {
             owner_loads: OwnerLoads::default(),
             excess_growth: BTreeMap::new(),
             transfer_budget: TransferBudget::default(),
+            work_shares: WorkShares::default(),
             exported_item_count: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,
@@ -161,12 +164,14 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {
         if to != self.me.node {
+            self.work_shares.add_message(&message);
             self.outputs.push_back(Output::Send(to, message));
         }
     }
 
     pub fn reply(&mut self, token: u64, response: Response) {
         self.counters.refused_requests += u64::from(matches!(response, Response::Refused(_)));
+        self.work_shares.add_response(&response);
         self.outputs.push_back(Output::Reply(token, response));
     }
 

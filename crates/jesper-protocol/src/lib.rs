@@ -16,6 +16,7 @@ mod rollback;
 mod shard;
 mod transfer_budget;
 mod unlogged_heads;
+mod work_shares;
 
 pub use self::core::Core;
 pub use context::Output;

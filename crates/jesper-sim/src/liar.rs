@@ -1,7 +1,10 @@
 //! A lying replica: a production core whose output is rewritten, and which signs any vote with its key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
+use jesper_protocol::{
+    PeerMessage, ShardMessage,
+    message::{AuditMessage, FetchReply},
+};
 use jesper_types::{
     Counter, Member, Promise, Receipt, ReceiptPayload, Term, decode, encode,
     wire::{Page, Refusal, Response},
@@ -23,6 +26,10 @@ pub struct Liar {
     pub promised_branch_length: usize,
     /// The probability of corrupting, replaying or dropping a message. Votes are always false.
     lie_probability: f64,
+    /// The latest fetch or audit challenge with its sender, which an `ArbitraryLab` answers.
+    pub last_peer_request: Option<(usize, PeerMessage)>,
+    /// Whether the node's core does not get those.
+    pub intercepts_requests: bool,
     lies_to_peers: bool,
     sent_pages: Vec<Page>,
     sent_messages: Vec<PeerMessage>,
@@ -40,6 +47,23 @@ impl Liar {
             lies_to_peers,
             ..Self::default()
         })
+    }
+
+    /// Returns whether the node's core gets `packet`.
+    pub fn filter_packet(&mut self, packet: &Packet) -> bool {
+        let (Endpoint::Node(sender), Payload::Peer(message)) = (packet.source, &packet.payload) else {
+            return true;
+        };
+        let is_request = matches!(
+            message,
+            PeerMessage::Shard(_, ShardMessage::Fetch(_))
+                | PeerMessage::Audit(_, AuditMessage::Challenge { .. })
+        );
+        if is_request && self.intercepts_requests {
+            self.last_peer_request = Some((sender, message.clone()));
+            return false;
+        }
+        !(self.discards_commits && carries_commits(message))
     }
 
     fn falsify_response(&mut self, rng: &mut ChaCha8Rng, mut response: Response) -> Option<Response> {

@@ -1,6 +1,7 @@
 //! A deterministic simulator. It runs the production state machines, store and client library on a
 //! simulated network, disk and clock, injects faults, and checks each promise. See `docs/testing.md`.
 
+mod arbitrary;
 mod checkers;
 mod client;
 mod config;

@@ -13,7 +13,7 @@ use rand::Rng;
 
 use crate::{
     checkers::{CheckResult, ensure},
-    liar::{Liar, carries_commits},
+    liar::Liar,
     network::{Endpoint, Packet, Payload, create_link_error},
     scheduler::{MILLISECOND, SECOND},
     simulation::{Event, Simulation},
@@ -47,6 +47,7 @@ pub struct Node {
     pub has_lied: bool,
     pub is_destroyed: bool,
     pub sent_message_count: u64,
+    pub max_step_work_us: u64,
 }
 
 pub struct Process {
@@ -89,6 +90,7 @@ impl Simulation {
             has_lied: false,
             is_destroyed: false,
             sent_message_count: 0,
+            max_step_work_us: 0,
         });
         self.start_node(index)
     }
@@ -198,9 +200,7 @@ impl Simulation {
             return self.report_lost_packet(packet, delay, true);
         }
         self.send_false_vote(index, &packet);
-        if self.nodes[index].liar.as_ref().is_some_and(|liar| liar.discards_commits)
-            && matches!(&packet.payload, Payload::Peer(message) if carries_commits(message))
-        {
+        if self.nodes[index].liar.as_mut().is_some_and(|liar| !liar.filter_packet(&packet)) {
             return;
         }
         if let Some(process) = &mut self.nodes[index].process {
@@ -236,6 +236,7 @@ impl Simulation {
             return Ok(());
         }
         let Some(mut process) = self.nodes[index].process.take() else { return Ok(()) };
+        let start_work_us = process.core.get_total_work_us();
         let result = self.feed_input(&mut process, node_time);
         let node = &mut self.nodes[index];
         let process = node.process.insert(process);
@@ -243,6 +244,7 @@ impl Simulation {
             return self.handle_store_error(index, &error);
         }
         process.core.flush(node_time);
+        node.max_step_work_us = node.max_step_work_us.max(process.core.get_total_work_us() - start_work_us);
         // A liar receipts commits that its disk lacks, which its own core takes for a rollback.
         let is_faulty = node.has_lost_data || node.has_lied;
         let is_first_incarnation = process.core.ledger().incarnation() == 0;

@@ -38,6 +38,8 @@ pub enum ReadError {
     ValueUnavailable,
     #[error("the exported shard is no longer held, has no settled head or keeps no values")]
     ExportUnavailable,
+    #[error("the walk of a version chain needs a further step, from log position {next}")]
+    Unfinished { next: u64 },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -53,6 +55,13 @@ pub enum CommitError {
     Tree(jesper_tree::UpdateError),
     #[error(transparent)]
     Read(#[from] ReadError),
+}
+
+impl CommitError {
+    /// Returns whether the same call, with the same [`crate::ExpiryWalks`], must be repeated.
+    pub fn is_unfinished(&self) -> bool {
+        matches!(self, Self::Read(ReadError::Unfinished { .. }))
+    }
 }
 
 /// Why a state transfer was aborted. All but `NotStarted` and `Read` are the sender's fault.

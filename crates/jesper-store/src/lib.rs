@@ -12,7 +12,7 @@ pub use config::StoreConfig;
 pub use disk::{Disk, DiskFile, FileDisk, FileInfo, MemoryDisk, open_lock_file};
 pub use error::{CommitError, ImportError, ReadError, StoreError};
 pub use ledger::{
-    AppliedBatch, Export, LOG_BYTES_PER_CHECKPOINT_BYTE, Ledger, MAX_ITEMS_PER_PAGE, PageReader,
+    AppliedBatch, ExpiryWalks, Export, LOG_BYTES_PER_CHECKPOINT_BYTE, Ledger, MAX_ITEMS_PER_PAGE, PageReader,
     RecordLocation, ShardState, StagedCommit, StoreStatistics, StoredRecord, TransferItem, TransferPage,
 };
 pub use log::{WriteBatch, WriteResult, format_disk, quarantine_store};

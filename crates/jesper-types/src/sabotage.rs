@@ -39,6 +39,10 @@ pub enum Rule {
     PlaceForcedSeal,
     RecoverBeforeVoting,
     DetectRollback,
+    ValidateTransfer,
+    VerifyInvitation,
+    WorkShares,
+    ReserveGossipRequests,
 }
 
 /// Whether the switches have any effect. `--workspace` unifies the simulator's feature into the `jesper` binary,

@@ -3,6 +3,7 @@
 
 use jesper_protocol::message::FetchReply;
 use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::RECEIPTS_NAMESPACE;
 use jesper_types::wire::{Request, Response};
 
 use super::{Class, Cost};
@@ -13,6 +14,10 @@ const BYTES_PER_US: u64 = 400;
 /// A signature check and the update of a whole tree path.
 const COMMIT_US: u64 = 30;
 const MUTATION_US: u64 = 8;
+/// Two signatures in a batch.
+const WORK_RECEIPT_US: u64 = 30;
+/// A report, promise or other message that can need a few signature checks.
+const SIGNED_MESSAGE_US: u64 = 20;
 const PROOF_US: u64 = 10;
 const SERVED_RECORD_US: u64 = 2;
 const IMPORTED_RECORD_US: u64 = 3;
@@ -59,12 +64,17 @@ fn estimate_request_cost(request: &Request) -> u64 {
 fn classify_message(message: &PeerMessage) -> (Class, u64, bool) {
     match message {
         PeerMessage::Shard(_, ShardMessage::Append { commit, .. }) => {
-            (Class::Replication, COMMIT_US + MUTATION_US * commit.body.mutations().len() as u64, true)
+            let mutations = commit.body.mutations();
+            let receipts =
+                mutations.iter().filter(|mutation| mutation.key.is_in_namespace(RECEIPTS_NAMESPACE));
+            let work_us =
+                COMMIT_US + MUTATION_US * mutations.len() as u64 + WORK_RECEIPT_US * receipts.count() as u64;
+            (Class::Replication, work_us, true)
         }
         PeerMessage::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { page, .. }, .. }) => {
             (Class::Replication, IMPORTED_RECORD_US * page.items.len() as u64, false)
         }
         _ if message.may_overtake_commits() => (Class::Control, 0, false),
-        _ => (Class::Replication, 0, false),
+        _ => (Class::Replication, SIGNED_MESSAGE_US, false),
     }
 }

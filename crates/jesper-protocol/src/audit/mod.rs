@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MAX_PENDING_CHALLENGES: usize = 64;
+/// After this much work on one challenge, its other records stay pending until the next attempt.
+const MAX_CHALLENGE_WORK_US: u64 = 64 * MILLISECOND;
 const MAX_PENDING_REPAIRS: usize = 4096;
 const RETRY_INTERVAL: u64 = 2 * SECOND;
 /// Co-replicas withhold the sampled values from the audited lab for this long.
@@ -121,7 +123,9 @@ impl Auditor {
                 self.check_answers(context, gossip, local, from, nonce, answers)
             }
             AuditMessage::Withhold { lab, records } => {
-                self.withhold_records(context, (shard, lab, from), records)
+                if local.descriptor().replicas.iter().any(|replica| replica.node.lab == lab) {
+                    self.withhold_records(context, (shard, lab, from), records);
+                }
             }
             AuditMessage::Recheck { node, record } => {
                 // An audited node could otherwise replace each challenge by one for a value that it has kept.
@@ -220,6 +224,7 @@ impl Auditor {
         let mut challenges = Vec::from_iter(std::mem::take(&mut self.challenges));
         // After a seal, two challenges can be for one shard. The older one then replaces the newer one.
         challenges.sort_by_key(|(_, challenge)| challenge.round_count);
+        let work_limit_us = context.get_total_work_us() + MAX_CHALLENGE_WORK_US;
         for ((shard, peer), mut challenge) in challenges {
             if !context.has_elapsed(challenge.started_at, RETRY_INTERVAL) {
                 self.challenges.insert((shard, peer), challenge);
@@ -228,14 +233,17 @@ impl Auditor {
             let Some(local) = find_current_shard(context, shards, &shard, &challenge.headers[0].key) else {
                 continue;
             };
+            challenge.round_count += 1;
+            // Past the work limit, only a challenge that is about to fail needs to know its retained records.
+            let is_overdue = challenge.is_overdue(context);
             challenge.headers.retain(|header| {
-                find_retained_record(context, &local.shard.id, &get_address(header)).is_some()
+                !is_overdue && context.get_total_work_us() >= work_limit_us
+                    || find_retained_record(context, &local.shard.id, &get_address(header)).is_some()
             });
             let is_replaced = !local.descriptor().has_replica_node(&peer)
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
             let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
-            challenge.round_count += 1;
-            if challenge.is_overdue(context) {
+            if is_overdue {
                 record_failure(context, local, peer, first);
             } else {
                 context.probe(peer);
@@ -254,23 +262,24 @@ impl Auditor {
         let mut digests = Vec::new();
         let mut byte_count = 0;
         let mut results = Vec::new();
+        let work_limit_us = context.get_total_work_us() + MAX_CHALLENGE_WORK_US;
         for address in records {
-            results.push(
-                match read_value(context, shard, &address).filter(|_| byte_count <= MAX_SAMPLE_BYTES) {
-                    Some((stored, Some(value))) => {
-                        byte_count += value.len() as u64;
-                        let statement =
-                            build_statement(context.me.node, nonce, &stored.header, stored.header.value_hash);
-                        digests.push(statement.compute_digest(context.verifier.pool()));
-                        Ok(value)
-                    }
-                    Some((_, None)) => {
-                        self.schedule_repair(*shard, address);
-                        Err(AuditAnswer::Lost)
-                    }
-                    None => Err(AuditAnswer::NotHeld),
-                },
-            );
+            let is_within_limits =
+                byte_count <= MAX_SAMPLE_BYTES && context.get_total_work_us() < work_limit_us;
+            results.push(match is_within_limits.then(|| read_value(context, shard, &address)).flatten() {
+                Some((stored, Some(value))) => {
+                    byte_count += value.len() as u64;
+                    let statement =
+                        build_statement(context.me.node, nonce, &stored.header, stored.header.value_hash);
+                    digests.push(statement.compute_digest(context.verifier.pool()));
+                    Ok(value)
+                }
+                Some((_, None)) => {
+                    self.schedule_repair(*shard, address);
+                    Err(AuditAnswer::Lost)
+                }
+                None => Err(AuditAnswer::NotHeld),
+            });
         }
         let mut signatures = context.key.sign_digests(&digests).into_iter();
         let mut sign_value = |value| AuditAnswer::Value {

@@ -1,6 +1,6 @@
 //! Selects and reads the records that audits ask for.
 
-use jesper_store::StoredRecord;
+use jesper_store::{ReadError, StoredRecord};
 use jesper_types::*;
 use rand::Rng;
 
@@ -12,7 +12,8 @@ pub const MAX_SAMPLE_BYTES: u64 = 2 << 20;
 const MAX_SAMPLE_DEPTH: u64 = 32;
 /// The same for the first sample of each audit. Every link on the way costs both sides a read.
 const MAX_FIRST_SAMPLE_DEPTH: u64 = 1024;
-const MAX_LOOKUP_DEPTH: usize = 1 << 16;
+/// The links that one lookup may read: about 15,000 with short keys.
+const MAX_LOOKUP_BYTES: u64 = 4 << 20;
 
 /// Selects retained versions at the settled head, alternately by record count and by bytes.
 pub fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeader> {
@@ -26,9 +27,12 @@ pub fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeade
         let max_depth = if index == 0 { MAX_FIRST_SAMPLE_DEPTH } else { MAX_SAMPLE_DEPTH };
         let depth = context.rng.random_range(0..latest.header.version.clamp(1, max_depth));
         let removed = latest.header.clone();
-        let mut chain =
+        let chain =
             std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
-        let Some(header) = chain.nth(depth as usize).map(|stored| stored.header) else { continue };
+        // Any number of amendments can precede the link that stores their value, so a sample names that link.
+        let mut candidates =
+            chain.skip(depth as usize).take(MAX_SAMPLE_DEPTH as usize).map(|stored| stored.header);
+        let Some(header) = candidates.find(|header| !header.is_amendment) else { continue };
         if header.value_size > 0 && !removed.is_removed(header.version) && !headers.contains(&header) {
             byte_count += u64::from(header.value_size);
             headers.push(header);
@@ -47,7 +51,10 @@ pub fn read_value(
     address: &RecordAddress,
 ) -> Option<(StoredRecord, Option<bytes::Bytes>)> {
     let stored = find_retained_record(context, shard, address)?;
-    let value = context.ledger.read_value(&stored).ok().filter(|value| stored.header.matches_value(value));
+    let value = match context.ledger.read_value(&stored) {
+        Err(ReadError::Unfinished { .. }) => return None,
+        result => result.ok().filter(|value| stored.header.matches_value(value)),
+    };
     Some((stored, value))
 }
 
@@ -57,10 +64,10 @@ pub fn find_retained_record(
     address: &RecordAddress,
 ) -> Option<StoredRecord> {
     let latest = context.ledger.find_record(shard, &address.key).ok()??;
-    let latest_header = latest.header.clone();
-    let chain =
-        std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
-    let stored = chain.take(MAX_LOOKUP_DEPTH).find(|stored| stored.header.counter <= address.counter)?;
+    let (is_reached, mut budget_bytes) =
+        (|link: &StoredRecord| link.header.counter <= address.counter, MAX_LOOKUP_BYTES);
+    let stored =
+        context.ledger.find_link_within(Some(latest.location()), &mut budget_bytes, is_reached).ok()??;
     let RecordHeader { counter, is_live, version, .. } = stored.header;
-    (counter == address.counter && is_live && !latest_header.is_removed(version)).then_some(stored)
+    (counter == address.counter && is_live && !latest.header.is_removed(version)).then_some(stored)
 }

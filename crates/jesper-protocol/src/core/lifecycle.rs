@@ -10,11 +10,11 @@ use jesper_types::{
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::Core;
+use super::{Core, invitations::Invitations};
 use crate::{MILLISECOND, SECOND, liveness::Urgency, message::PeerMessage, shard::LocalShard};
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
-const MAX_LINEAGE_REQUESTS: usize = 1024;
+const MAX_LINEAGE_REQUESTS_PER_LAB: usize = 256;
 const BACKGROUND_PROBE_INTERVAL: u64 = 2 * SECOND;
 const SEAL_REQUEST_TIMEOUT: u64 = 10 * SECOND;
 
@@ -22,7 +22,9 @@ const SEAL_REQUEST_TIMEOUT: u64 = 10 * SECOND;
 pub(super) struct Lifecycle {
     /// The membership and liveness generation for which writers were last assigned.
     reviewed: Option<(Arc<Membership>, u64)>,
-    lineage_requests: BTreeMap<ShardId, Timestamp>,
+    /// Per lab that was asked, so that one which never answers delays no request to another.
+    lineage_requests: BTreeMap<LabId, BTreeMap<ShardId, Timestamp>>,
+    pub invitations: Invitations,
     seal_requests: Vec<SealRequest>,
     probed_at: Timestamp,
     has_new_forced_seal: bool,
@@ -68,8 +70,8 @@ impl Core {
     }
 
     pub(super) fn request_lineage(&mut self, from: NodeId, id: ShardId) {
-        let requests = &mut self.lifecycle.lineage_requests;
-        if requests.len() < MAX_LINEAGE_REQUESTS && !requests.contains_key(&id) {
+        let requests = self.lifecycle.lineage_requests.entry(from.lab).or_default();
+        if requests.len() < MAX_LINEAGE_REQUESTS_PER_LAB && !requests.contains_key(&id) {
             requests.insert(id, self.context.now);
             self.context.send(from, PeerMessage::RequestLineage(id));
         }
@@ -92,9 +94,11 @@ impl Core {
 
     pub(super) fn review_shards(&mut self) {
         let context = &mut self.context;
-        self.lifecycle
-            .lineage_requests
-            .retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
+        self.lifecycle.lineage_requests.retain(|_, requests| {
+            requests.retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));
+            !requests.is_empty()
+        });
+        self.lifecycle.invitations.remove_expired(context);
         let is_expired =
             |request: &mut SealRequest| context.has_elapsed(request.received_at, SEAL_REQUEST_TIMEOUT);
         for request in Vec::from_iter(self.lifecycle.seal_requests.extract_if(.., is_expired)) {

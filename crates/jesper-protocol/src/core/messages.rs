@@ -6,12 +6,13 @@ use super::Core;
 use crate::{
     gossip::Gossip,
     message::{PeerMessage, ShardMessage},
-    shard::LocalShard,
+    shard::{LocalShard, MAX_COMMIT_MUTATIONS},
     unlogged_heads::HeadSource,
 };
 
 impl Core {
     pub(super) fn process_inbox(&mut self) {
+        self.process_deferred_input();
         let mut inbox = match self.is_gathering_commits() {
             true => self.inbox.extract_if(.., |(_, message)| message.may_overtake_commits()).collect(),
             false => std::mem::take(&mut self.inbox),
@@ -25,15 +26,14 @@ impl Core {
         }
         verifier.verify_batch(claims);
         for (from, message) in inbox.drain(..) {
-            self.process_message(from, message);
-            self.activate_successions();
+            self.schedule_message(from, message);
         }
         if self.inbox.is_empty() {
             self.inbox = inbox;
         }
     }
 
-    fn process_message(&mut self, from: NodeId, message: PeerMessage) {
+    pub(super) fn process_message(&mut self, from: NodeId, message: PeerMessage) {
         let context = &mut self.context;
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
@@ -84,6 +84,12 @@ impl Core {
         {
             return LocalShard::send_witness(&mut self.context, from, &shard);
         }
+        if matches!(message, ShardMessage::Learn)
+            && let Some(shard) = self.context.directory.get_shard(&id)
+            && !self.lifecycle.invitations.admit_invitation(&mut self.context, from, &shard)
+        {
+            return;
+        }
         if !self.shards.contains_key(&id) {
             let Some(shard) = self.context.directory.get_shard(&id) else {
                 return self.request_lineage(from, id);
@@ -93,7 +99,7 @@ impl Core {
             }
             let (descriptor, me) = (&shard.descriptor, self.context.me.node);
             let is_invited = match message {
-                ShardMessage::Learn => from.lab == descriptor.owner || descriptor.has_replica_node(&from),
+                ShardMessage::Learn => true,
                 ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
                 ShardMessage::Delegate(_) => descriptor.owner == me.lab && from.lab == me.lab,
                 _ => false,
@@ -155,7 +161,11 @@ impl Core {
 /// Returns the signatures that a replica checks before it replays `commit`: the head's and those of work receipts.
 fn list_commit_claims(verifier: &Verifier, commit: &Commit) -> impl Iterator<Item = Claim> {
     let Commit { head, body } = commit;
-    let mutations = body.mutations().iter().filter(|mutation| mutation.key.namespace() == RECEIPTS_NAMESPACE);
+    let mutations = body
+        .mutations()
+        .iter()
+        .take(MAX_COMMIT_MUTATIONS)
+        .filter(|mutation| mutation.key.namespace() == RECEIPTS_NAMESPACE);
     mutations
         .filter_map(|mutation| decode::<work::WorkReceipt>(mutation.value()).ok())
         .flat_map(|receipt| receipt.create_claims(verifier))

@@ -1,7 +1,9 @@
 //! The node's event loop body. Inputs only record state; [`Core::flush`] then verifies, commits and
 //! signs in batches across all shards.
 
+mod deferred_input;
 mod head_exchange;
+mod invitations;
 mod lifecycle;
 mod messages;
 mod requests;
@@ -28,6 +30,7 @@ use crate::{
     message::{PeerMessage, ShardMessage},
     rollback::RollbackDetector,
     shard::LocalShard,
+    work_shares::CONTINUATION_DELAY,
 };
 
 const TICK_INTERVAL: u64 = 100 * MILLISECOND;
@@ -52,6 +55,7 @@ pub struct Core {
     head_exchange: head_exchange::HeadExchange,
     shards: BTreeMap<ShardId, LocalShard>,
     inbox: Vec<(NodeId, PeerMessage)>,
+    deferred_input: deferred_input::DeferredInput,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
     ticked_at: Timestamp,
@@ -94,6 +98,7 @@ impl Core {
             head_exchange: Default::default(),
             shards: BTreeMap::new(),
             inbox: Vec::new(),
+            deferred_input: Default::default(),
             dirty: BTreeSet::new(),
             ticked_at: 0,
             shards_ticked_at: 0,
@@ -145,12 +150,15 @@ impl Core {
                 if local.has_pending_page(&self.context) {
                     Some(now)
                 } else {
-                    local.get_commit_deadline(&self.context)
+                    let continuation =
+                        local.has_unfinished_work(&self.context).then_some(now + CONTINUATION_DELAY);
+                    local.get_commit_deadline(&self.context).into_iter().chain(continuation).min()
                 }
             });
             self.shard_deadline = self.shard_deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
+        self.context.work_shares.finish_flush();
         if is_tick || self.has_background_work {
             self.has_background_work = self.context.ledger.run_background_step(now);
         }
@@ -169,8 +177,8 @@ impl Core {
 
     /// Returns the time at which [`Self::flush`] must run even without input.
     pub fn next_timeout(&self) -> Timestamp {
-        let deadline = if self.has_background_work { Some(self.context.now + MILLISECOND) } else { None };
-        deadline
+        (self.has_background_work || !self.deferred_input.is_empty())
+            .then_some(self.context.now + CONTINUATION_DELAY)
             .into_iter()
             .chain(self.shard_deadline)
             .chain(self.context.epochs.get_gathering_end())

@@ -5,7 +5,12 @@ use std::{fmt::Display, sync::Arc};
 use jesper_types::{wire::*, *};
 
 use super::Core;
-use crate::{context::Context, gossip::Gossip, shard::LocalShard};
+use crate::{
+    context::Context,
+    gossip::Gossip,
+    shard::LocalShard,
+    work_shares::{Account, WorkClass},
+};
 
 /// A redirect carries at most this many successions. It is repeated for every request of a client with old routes.
 const MAX_REDIRECT_SUCCESSIONS: usize = 32;
@@ -14,7 +19,23 @@ impl Core {
     /// Handles a request from an authenticated caller. Every `token` gets exactly one reply.
     pub fn handle_request(&mut self, now: Timestamp, token: u64, principal: &Principal, request: Request) {
         self.context.now = now;
-        match self.process_request(token, principal, request) {
+        let account = Account { lab: principal.lab(), class: WorkClass::Request };
+        let result = match request {
+            // A shard charges for its reads. Votes and queued writes take constant time.
+            Request::Read(_)
+            | Request::Write(_)
+            | Request::Freshness { .. }
+            | Request::PageFreshness { .. }
+            | Request::SavedFreshness { .. } => self.process_request(token, principal, request),
+            _ if !self.context.has_work_share(account) => Err(Refusal::Overloaded { retry_after_ms: 100 }),
+            _ => {
+                let previous = self.context.switch_account(Some(account));
+                let result = self.process_request(token, principal, request);
+                self.context.switch_account(previous);
+                result
+            }
+        };
+        match result {
             Ok(Some(response)) => self.context.reply(token, response),
             Ok(None) => {}
             Err(refusal) => self.context.refuse(token, refusal),
@@ -40,12 +61,16 @@ impl Core {
                 None
             }
             Request::Read(read) => {
-                let (local, context, _) = self.find_shard(&read.shard, &read.query.range)?;
+                let id = read.shard;
+                let (local, context, _) = self.find_shard(&id, &read.query.range)?;
                 context
                     .membership
                     .authorize_read(principal, &local.descriptor().owner, &read.query.range)
                     .map_err(deny_permission)?;
-                local.handle_read(context, token, read)?;
+                local.handle_read(context, token, principal.lab(), read)?;
+                if local.has_unfinished_work(context) {
+                    self.dirty.insert(id);
+                }
                 None
             }
             Request::Freshness { shard, range } => {
@@ -71,8 +96,8 @@ impl Core {
                 Some(Response::Membership(self.gossip.list_missing_updates(&self.context, &digest)))
             }
             Request::PublishMembership(updates) => {
-                self.gossip.publish_membership(&mut self.context, updates).map_err(refuse_as_invalid)?;
-                Some(Response::Done)
+                self.schedule_publication(token, principal.lab(), updates)?;
+                None
             }
             Request::ReportHead(head) => {
                 let response = Response::Evidence(self.compare_head(&head).into_iter().collect());

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use jesper_types::sabotage::{Rule, is_enforced};
 use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
@@ -32,7 +33,9 @@ use self::usage::{SizeReports, TableRefill};
 use crate::context::Context;
 
 const ROUND_INTERVAL_US: u64 = 1_000_000;
-/// The most requests that this node sends per round.
+/// A lab gets this many requests per round, whatever other labs have caused: one of each kind, and eight owners' routes.
+const RESERVED_REQUESTS_PER_LAB: usize = 10;
+/// Beyond those, the most requests that this node sends per round.
 const MAX_REQUESTS_PER_ROUND: usize = 32;
 /// The most requests of one lab that this node answers per round.
 const MAX_ANSWERS_PER_LAB_AND_ROUND: usize = 64;
@@ -219,7 +222,11 @@ impl Gossip {
 
     /// Allows each request to each peer once per round.
     fn admit_request(&mut self, peer: NodeId, kind: RequestKind) -> bool {
-        self.sent_requests.len() < MAX_REQUESTS_PER_ROUND && self.sent_requests.insert((peer, kind))
+        let count_lab_requests =
+            || self.sent_requests.iter().filter(|(node, _)| node.lab == peer.lab).count();
+        let is_within_limit = self.sent_requests.len() < MAX_REQUESTS_PER_ROUND
+            || count_lab_requests() < RESERVED_REQUESTS_PER_LAB && is_enforced(Rule::ReserveGossipRequests);
+        is_within_limit && self.sent_requests.insert((peer, kind))
     }
 
     fn admit_answer(&mut self, lab: LabId) -> bool {

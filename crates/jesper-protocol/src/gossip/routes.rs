@@ -24,7 +24,8 @@ impl Gossip {
 
     /// Asks `from` for the successions and sizes of `owner` that this node lacks, at a limited rate.
     pub(crate) fn request_routes(&mut self, context: &mut Context, from: NodeId, owner: LabId) {
-        if self.admit_request(from, RequestKind::Routes(owner)) {
+        if context.directory.count_shards(&owner) > 0 && self.admit_request(from, RequestKind::Routes(owner))
+        {
             let shards = context.directory.list_shard_ids(&owner);
             let shards = shards.map(|id| (id, self.sizes.get_counter(&id))).collect();
             send_message(context, from, GossipMessage::DirectoryRequest(shards));

@@ -31,6 +31,8 @@ const MAX_REFILL_ROUNDS: usize = 10;
 const USAGE_POLL_ROUNDS: usize = 2;
 /// The most sizes that wait for their shard's succession.
 const MAX_EARLY_SIZES: usize = 1024;
+/// Such a size is unverified. A valid proof holds one node of the tree.
+const MAX_SIZE_PROOF_BYTES: usize = 2 << 10;
 
 /// The sizes of the shards of which this node is a member.
 #[derive(Default)]
@@ -111,7 +113,10 @@ impl Gossip {
                     has_new_totals |= has_changed;
                     self.changed_sizes.extend((has_changed && may_be_new).then_some(size));
                 }
-                Err(VerifyError::UnknownShard(_)) if self.early_sizes.len() < MAX_EARLY_SIZES => {
+                Err(VerifyError::UnknownShard(_))
+                    if self.early_sizes.len() < MAX_EARLY_SIZES
+                        && size.proof.as_bytes().len() <= MAX_SIZE_PROOF_BYTES =>
+                {
                     self.early_sizes.push((self.round, size))
                 }
                 Err(VerifyError::UnknownShard(_) | VerifyError::UnknownSigner(_)) => {}

@@ -9,8 +9,10 @@ use rand::Rng;
 use super::{
     LocalShard,
     ancestor_state::store_ancestor_state,
+    export::MAX_TAIL_REPLY_BYTES,
     resumption::LogEntry,
     sources::Sources,
+    unfinished_replays::UnfinishedReplays,
     validation::{Rejection, opens_term},
 };
 use crate::{
@@ -18,6 +20,7 @@ use crate::{
     context::Context,
     gossip::Gossip,
     message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
+    work_shares::{Account, WorkClass},
 };
 
 /// A gap is usually a commit that is still in transit.
@@ -47,6 +50,7 @@ pub(super) struct CatchUp {
     failed_at: Timestamp,
     /// True during the replay of commits that another replica has accepted.
     pub is_replaying_replica_tail: bool,
+    pub unfinished_replays: UnfinishedReplays,
 }
 
 struct Fetch {
@@ -108,21 +112,32 @@ impl LocalShard {
         }
     }
 
+    /// Replays as many of the buffered commits as the owner's work share allows.
     pub(super) fn replay_buffered_commits(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        while let Some((counter, _)) = self.catch_up.buffer.first_key_value()
-            && self.has_usable_log(context)
-            && self
-                .get_last_counter(context)
-                .is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
+        let account = Account { lab: self.descriptor().owner, class: WorkClass::Replication };
+        while self.has_replayable_commit(context)
+            && context.has_work_share(account)
             && let Some(commit) = self.catch_up.pop_commit()
         {
+            let previous = context.switch_account(Some(account));
             self.compare_head(context, gossip, &commit.head);
             if !self.has_head(context, &commit.head)
-                && self.replay_commit(context, gossip, &commit, None, &[]).is_err()
+                && self
+                    .replay_commit(context, gossip, &commit, None, &[])
+                    .is_err_and(|error| !error.is_unfinished())
             {
                 context.counters.rejected_commits += 1;
             }
+            context.switch_account(previous);
         }
+    }
+
+    pub(super) fn has_replayable_commit(&self, context: &Context) -> bool {
+        let Some((counter, _)) = self.catch_up.buffer.first_key_value() else { return false };
+        self.has_usable_log(context)
+            && self
+                .get_last_counter(context)
+                .is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
     }
 
     /// Starts a fetch if a gap has lasted long enough.
@@ -233,7 +248,11 @@ impl LocalShard {
             FetchReply::Refused => Err("the source refused".to_owned()),
             FetchReply::Page { index, .. } if index != fetch.next_page_index => return,
             // Such a node keeps no settled values. It could serve only an ancestor's state that no replica has replayed.
-            FetchReply::Page { .. } if from.lab == self.descriptor().owner && !self.is_owner(context) => {
+            FetchReply::Page { .. }
+                if from.lab == self.descriptor().owner
+                    && !self.is_owner(context)
+                    && sabotage::is_enforced(sabotage::Rule::ValidateTransfer) =>
+            {
                 Err("a node of the owner sent a state transfer with values".to_owned())
             }
             FetchReply::Page { index, target, page } => match self
@@ -381,7 +400,12 @@ impl LocalShard {
             self.validate_term_opening(context, anchor)?;
         }
         let branch = Vec::from_iter(commits.iter().map(|(commit, _)| &**commit).chain(omitted).chain(anchor));
+        let mut byte_count = 0;
         for (index, (commit, path)) in commits.iter().enumerate() {
+            if byte_count > MAX_TAIL_REPLY_BYTES {
+                break;
+            }
+            byte_count += commit.count_bytes();
             if self.has_head(context, &commit.head) {
                 continue;
             }

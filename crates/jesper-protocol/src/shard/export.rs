@@ -22,7 +22,7 @@ const WINDOW_PAGES: usize = 16;
 const WINDOW_BYTES: usize = 4 << 20;
 /// After this time a transfer sends a page even if other shards' transfers fill every flush.
 const MAX_PAGE_DELAY: u64 = SECOND / 10;
-const MAX_TAIL_REPLY_BYTES: usize = 8 << 20;
+pub(super) const MAX_TAIL_REPLY_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Exports(BTreeMap<NodeId, Transfer>);

@@ -14,6 +14,7 @@ mod handover;
 mod leadership;
 mod move_backoff;
 mod pacing;
+mod page_records;
 mod placement;
 mod quota;
 mod reads;
@@ -25,6 +26,7 @@ mod resumption;
 mod retries;
 mod sources;
 mod term_opening;
+mod unfinished_replays;
 mod validation;
 mod vote;
 mod witnesses;
@@ -43,10 +45,13 @@ use jesper_types::{
 
 use self::{
     catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
-    reads::WaitingRead, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
+    reads::WaitingReads, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
     writer::Writer,
 };
-pub(crate) use self::{forks::compare_with_unlogged_heads, relay::ForwardingBudget, sources::ImportCredit};
+pub(crate) use self::{
+    forks::compare_with_unlogged_heads, relay::ForwardingBudget, sources::ImportCredit,
+    write_queue::MAX_COMMIT_MUTATIONS,
+};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
@@ -61,8 +66,7 @@ pub(crate) struct LocalShard {
     catch_up: CatchUp,
     disk_space: full_disk::DiskSpace,
     exports: Exports,
-    waiting_reads: Vec<WaitingRead>,
-    history_cursors: Vec<reads::HistoryCursor>,
+    waiting_reads: WaitingReads,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
     is_divergent: bool,
@@ -95,8 +99,7 @@ impl LocalShard {
             catch_up: CatchUp::default(),
             disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
             exports: Exports::default(),
-            waiting_reads: Vec::new(),
-            history_cursors: Vec::new(),
+            waiting_reads: WaitingReads::default(),
             forks: Vec::new(),
             is_divergent: false,
             leadership: Leadership::default(),
@@ -164,7 +167,7 @@ impl LocalShard {
                 self.handle_fetch_more(context, from, id, page_index)
             }
             ShardMessage::Fetched { id, reply } => self.handle_fetched(context, gossip, from, id, reply),
-            ShardMessage::Learn if self.is_member_node(&from) => self.handle_learn(context),
+            ShardMessage::Learn => self.handle_learn(context),
             ShardMessage::Propose(plan) if is_from_owner => self.handle_proposal(context, from, &plan),
             ShardMessage::Approve(approval) => self.handle_approval(context, approval),
             ShardMessage::Complaint { node, reason } if self.is_member_node(&from) => {
@@ -265,7 +268,7 @@ impl LocalShard {
 
     fn refuse_waiting_requests(&mut self, context: &mut Context, refusal: &Refusal) {
         self.queue.refuse_all(context, refusal);
-        self.waiting_reads.drain(..).for_each(|read| context.refuse(read.token, refusal.clone()));
+        self.waiting_reads.refuse_all(context, refusal);
     }
 
     fn get_state<'a>(&self, context: &'a Context) -> &'a ShardState {

@@ -1,37 +1,75 @@
 //! Serves proofs from the certified head, and this member's vote in read quorums.
 
-use jesper_store::{ReadError, RecordLocation};
+use std::collections::BTreeMap;
+
+use jesper_store::ReadError;
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     wire::*,
     *,
 };
 
-use super::LocalShard;
-use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
+use super::{
+    LocalShard,
+    page_records::{HistoryCursors, ReadProgress, read_records},
+};
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    message::ShardMessage,
+    work_shares::{Account, WorkClass},
+};
 
 const MAX_WAITING_READS: usize = 8192;
+/// A lab may have this many waiting reads even if other labs have reached [`MAX_WAITING_READS`].
+const RESERVED_READS_PER_LAB: usize = 1024;
 /// After this long without the writer's certificate, replicas try to certify the head among themselves.
 const CERTIFICATE_TIMEOUT: u64 = 300 * MILLISECOND;
 const READ_TIMEOUT: u64 = SECOND;
 /// From this CPU utilization on, a replica asks clients to prefer the other four.
 const SATURATED_CPU_PERCENT: u8 = 80;
-const MAX_HISTORY_CURSORS: usize = 64;
 
-pub(super) struct WaitingRead {
-    pub token: u64,
-    request: ReadRequest,
-    freshness: Option<Freshness>,
-    received_at: Timestamp,
+/// The reads that wait for a certificate, for their lab's work share, or for their next step.
+#[derive(Default)]
+pub(super) struct WaitingReads {
+    reads: Vec<WaitingRead>,
+    /// Caches the number of a lab's reads until the next flush.
+    lab_counts: BTreeMap<LabId, usize>,
+    has_ready_read: bool,
+    history_cursors: HistoryCursors,
 }
 
-/// Where a full history page ended, so that a later page does not walk the chain again.
-#[derive(Clone, Copy)]
-pub(super) struct HistoryCursor {
-    /// The key's latest link at the time. The cursor applies only to a walk that reaches it.
-    latest: RecordLocation,
-    next: RecordLocation,
-    next_hash: Option<Hash>,
+struct WaitingRead {
+    token: u64,
+    lab: LabId,
+    request: ReadRequest,
+    freshness: Option<Freshness>,
+    /// The time of its arrival or of its last step.
+    active_at: Timestamp,
+    progress: ReadProgress,
+}
+
+impl WaitingReads {
+    pub fn has_ready_read(&self) -> bool {
+        self.has_ready_read
+    }
+
+    pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
+        self.reads.drain(..).for_each(|read| context.refuse(read.token, refusal.clone()));
+    }
+
+    fn add_read(&mut self, read: WaitingRead) -> Result<(), Refusal> {
+        if self.reads.len() >= MAX_WAITING_READS {
+            let count_reads = || self.reads.iter().filter(|other| other.lab == read.lab).count();
+            let read_count = self.lab_counts.entry(read.lab).or_insert_with(count_reads);
+            if *read_count >= RESERVED_READS_PER_LAB {
+                return Err(Refusal::Overloaded { retry_after_ms: 100 });
+            }
+            *read_count += 1;
+        }
+        self.reads.push(read);
+        Ok(())
+    }
 }
 
 impl WaitingRead {
@@ -97,6 +135,7 @@ impl LocalShard {
         &mut self,
         context: &mut Context,
         token: u64,
+        lab: LabId,
         request: ReadRequest,
     ) -> Result<(), Refusal> {
         if !self.descriptor().range.covers(&request.query.range) || request.query.limit > MAX_PAGE_ENTRIES {
@@ -115,7 +154,14 @@ impl LocalShard {
             Some(limit) => self.get_page_freshness(context, &request.query.range, limit).ok(),
             None => self.get_freshness(context, &request.query.range).ok(),
         };
-        let read = WaitingRead { token, request, freshness, received_at: context.now };
+        let mut read = WaitingRead {
+            token,
+            lab,
+            request,
+            freshness,
+            active_at: context.now,
+            progress: Default::default(),
+        };
         let certified_counter = self.get_certified_counter(context);
         let needed =
             read.request.min_counter.max(freshness.map(|freshness| freshness.counter).unwrap_or_default());
@@ -124,33 +170,33 @@ impl LocalShard {
         }
         self.tail.has_hot_reads |=
             needed.sequence == self.tail.requested_sequence && Some(needed) == self.get_last_counter(context);
-        if Some(read.get_awaited_counter()) <= certified_counter {
-            self.serve_read(context, &read);
-        } else if self.waiting_reads.len() < MAX_WAITING_READS {
-            self.waiting_reads.push(read);
-        } else {
-            return Err(Refusal::Overloaded { retry_after_ms: 100 });
+        if Some(read.get_awaited_counter()) <= certified_counter && self.advance_read(context, &mut read) {
+            return Ok(());
         }
-        Ok(())
+        self.waiting_reads.add_read(read)
     }
 
     pub(super) fn serve_waiting_reads(&mut self, context: &mut Context) {
-        if self.waiting_reads.is_empty() {
+        self.waiting_reads.has_ready_read = false;
+        if self.waiting_reads.reads.is_empty() {
             return;
         }
         let certified_counter = self.get_certified_counter(context);
-        let ready: Vec<_> = self
-            .waiting_reads
-            .extract_if(.., |read| Some(read.get_awaited_counter()) <= certified_counter)
-            .collect();
-        ready.iter().for_each(|read| self.serve_read(context, read));
+        let mut reads = std::mem::take(&mut self.waiting_reads.reads);
+        reads.retain_mut(|read| {
+            Some(read.get_awaited_counter()) > certified_counter || !self.advance_read(context, read)
+        });
+        self.waiting_reads.reads = reads;
+        self.waiting_reads.lab_counts.clear();
     }
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
+        let certified_counter = self.get_certified_counter(context);
         let (mut is_late, timeout) = (false, context.extend_timeout(CERTIFICATE_TIMEOUT));
-        for read in
-            self.waiting_reads.iter_mut().filter(|read| context.has_elapsed(read.received_at, timeout))
-        {
+        for read in self.waiting_reads.reads.iter_mut().filter(|read| {
+            context.has_elapsed(read.active_at, timeout)
+                && Some(read.get_awaited_counter()) > certified_counter
+        }) {
             // The pending commit may never be certified, and four other members may not hold it.
             read.request.waits_for_pending = false;
             is_late = true;
@@ -160,16 +206,18 @@ impl LocalShard {
         }
         for read in self
             .waiting_reads
-            .extract_if(.., |read| {
-                context.has_elapsed(read.received_at, context.extend_timeout(READ_TIMEOUT))
-            })
+            .reads
+            .extract_if(.., |read| context.has_elapsed(read.active_at, context.extend_timeout(READ_TIMEOUT)))
             .collect::<Vec<_>>()
         {
             let sequence = read.request.min_counter.sequence;
-            context.refuse(
-                read.token,
-                Refusal::Unavailable(format!("the replica has no certificate for sequence {sequence}")),
-            );
+            let refusal = match Some(read.get_awaited_counter()) > certified_counter {
+                true => {
+                    Refusal::Unavailable(format!("the replica has no certificate for sequence {sequence}"))
+                }
+                false => Refusal::Overloaded { retry_after_ms: 100 },
+            };
+            context.refuse(read.token, refusal);
         }
     }
 
@@ -183,14 +231,29 @@ impl LocalShard {
         }
     }
 
-    fn serve_read(&mut self, context: &mut Context, read: &WaitingRead) {
+    /// Does one step of `read`, whose head is certified, if its lab has a share left. Returns whether it is answered.
+    fn advance_read(&mut self, context: &mut Context, read: &mut WaitingRead) -> bool {
+        let account = Account { lab: read.lab, class: WorkClass::Read };
+        let previous = context.switch_account(Some(account));
+        let is_answered = context.has_work_share(account) && self.serve_read(context, read);
+        context.switch_account(previous);
+        self.waiting_reads.has_ready_read |= !is_answered;
+        is_answered
+    }
+
+    fn serve_read(&mut self, context: &mut Context, read: &mut WaitingRead) -> bool {
         let request = &read.request;
         let certified =
             self.get_certified(context).expect("a read is served only from a certified head").clone();
         let sequence = certified.head.counter.sequence;
         let (proof, locations) = context.ledger.prove(&self.shard.id, sequence, &request.query);
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
-        let response = match read_records(context, &locations, request, &mut self.history_cursors) {
+        let cursors = &mut self.waiting_reads.history_cursors;
+        let response = match read_records(context, &locations, request, cursors, &mut read.progress) {
+            Err(ReadError::Unfinished { .. }) => {
+                read.active_at = context.now;
+                return false;
+            }
             Ok(records) => Response::Page(Box::new(Page {
                 head: request
                     .known_head
@@ -209,80 +272,6 @@ impl LocalShard {
         };
         context.counters.served_reads += 1;
         context.reply(read.token, response);
+        true
     }
-}
-
-fn read_records(
-    context: &mut Context,
-    locations: &[RecordLocation],
-    request: &ReadRequest,
-    cursors: &mut Vec<HistoryCursor>,
-) -> Result<Vec<Record>, ReadError> {
-    let Content::History { mut start, min_version, with_value } = request.content else {
-        return read_entries(context, locations, request);
-    };
-    let (ledger, mut records) = (&context.ledger, Vec::new());
-    let mut next = locations.first().copied();
-    let mut latest = None;
-    let (mut has_jumped, mut skipped) = (false, None);
-    while let Some(location) = next.filter(|_| records.len() < MAX_PAGE_ENTRIES as usize) {
-        let stored = ledger.read_record(location)?;
-        let is_removed =
-            latest.get_or_insert_with(|| stored.header.clone()).is_removed(stored.header.version);
-        let is_last = stored.header.version <= min_version && !stored.header.is_amendment;
-        next = stored.previous.filter(|_| !is_last);
-        start.take_if(|hash| *hash == stored.header.compute_hash());
-        if start.is_none() {
-            let has_value = is_last && with_value && stored.header.is_live && !is_removed;
-            records.push(Record {
-                value: has_value.then(|| ledger.read_value(&stored).ok()).flatten(),
-                header: stored.header,
-            });
-        } else if !has_jumped
-            && let Some(cursor) = cursors
-                .iter()
-                .filter(|cursor| cursor.latest == location)
-                .max_by_key(|cursor| cursor.next_hash == start)
-        {
-            has_jumped = true;
-            skipped = next.replace(cursor.next);
-        } else {
-            // If `start` does not follow the cursor, it is among the skipped links.
-            next = next.or_else(|| skipped.take());
-        }
-    }
-    if let Some(next) = next {
-        if cursors.len() == MAX_HISTORY_CURSORS {
-            cursors.remove(0);
-        }
-        let next_hash = records.last().and_then(|record| record.header.previous);
-        cursors.push(HistoryCursor { latest: locations[0], next, next_hash });
-    }
-    Ok(records)
-}
-
-fn read_entries(
-    context: &mut Context,
-    locations: &[RecordLocation],
-    request: &ReadRequest,
-) -> Result<Vec<Record>, ReadError> {
-    let (mut reader, mut byte_count) = (context.ledger.create_page_reader(locations.len()), 0);
-    // A recount reads old receipts, which would fill the cache.
-    let mut cache = request.query.changed_since.map(|_| &mut context.receipt_cache);
-    let mut records = Vec::with_capacity(locations.len());
-    for &location in locations {
-        let record = if request.content != Content::Values || byte_count >= MAX_PAGE_VALUE_BYTES {
-            Record { header: context.ledger.read_record(location)?.header, value: None }
-        } else if let Some(record) = cache.as_ref().and_then(|cache| cache.get_record(location)) {
-            record.clone()
-        } else {
-            let (stored, value) = reader.read_with_value(location)?;
-            let record = Record { header: stored.header, value };
-            cache.iter_mut().for_each(|cache| cache.insert_record(location, &record, context.now));
-            record
-        };
-        byte_count += record.header.value_size as usize;
-        records.push(record);
-    }
-    Ok(records)
 }

@@ -103,9 +103,10 @@ impl LocalShard {
             }
             return Ok(());
         }
-        self.replay_commit(context, gossip, commit, None, &[])?;
-        self.replay_buffered_commits(context, gossip);
-        Ok(())
+        match self.replay_commit(context, gossip, commit, None, &[]) {
+            Err(error) if error.is_unfinished() => Ok(()),
+            result => result.map(|()| self.replay_buffered_commits(context, gossip)),
+        }
     }
 
     /// Returns the member index under which this node may now receipt the head, whose commit is durable.
@@ -165,8 +166,9 @@ impl LocalShard {
             self.truncate_tail(context, counter.sequence);
         }
         self.validate_commit(context, commit)?;
+        self.append_commit(context, commit, anchor_term)?;
+        // Not earlier: any lab can send the head with a false body.
         self.cancel_import(context);
-        context.ledger.append_commit(commit)?;
         self.record_admission(context, commit, excess_growth);
         context.counters.replayed_commits += 1;
         let is_removal =

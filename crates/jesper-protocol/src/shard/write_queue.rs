@@ -17,7 +17,7 @@ use crate::{SECOND, context::Context, gossip::Gossip};
 const MAX_QUEUE_LENGTH: usize = 8192;
 /// The limit for a node's queued and uncertified writes.
 const MAX_PENDING_WRITE_BYTES: usize = 128 << 20;
-pub(super) const MAX_COMMIT_MUTATIONS: usize = 1024;
+pub(crate) const MAX_COMMIT_MUTATIONS: usize = 1024;
 const MAX_COMMIT_BYTES: usize = 2 << 20;
 const FAILOVER_TIMEOUT: u64 = 3 * SECOND;
 const NO_QUORUM_TIMEOUT: u64 = SECOND / 2;

@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use jesper_store::{AppliedBatch, CommitError, StagedCommit};
+use jesper_store::{AppliedBatch, CommitError, ExpiryWalks, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
@@ -17,6 +17,7 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     message::{CertificateNotice, ShardMessage},
+    work_shares::CONTINUATION_DELAY,
 };
 
 const MAX_PIPELINE_LENGTH: usize = 16;
@@ -34,6 +35,8 @@ pub(super) struct Writer {
     pub latency: CertificationLatency,
     pub deferred_prepare: Option<DeferredPrepare>,
     pipeline: VecDeque<PendingCommit>,
+    /// The next commit with its tokens, while its expiries need further steps.
+    unfinished_commit: Option<(CommitBody, Vec<u64>, ExpiryWalks)>,
     /// A certificate that no message has carried yet, with the time at which it formed.
     unsent_certificate: Option<(CertificateNotice, Timestamp)>,
     /// Per replica, the sequence up to which its waiting reads need certificates at once.
@@ -118,6 +121,7 @@ impl LocalShard {
             reconfiguration: Reconfiguration::default(),
             update_count: 0,
             pipeline: VecDeque::new(),
+            unfinished_commit: None,
             unsent_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
             latency: CertificationLatency::default(),
@@ -132,16 +136,19 @@ impl LocalShard {
 
     pub fn has_pending_writes(&self) -> bool {
         !self.queue.is_empty()
-            || self
-                .writer
-                .as_ref()
-                .is_some_and(|writer| writer.pipeline.iter().any(|pending| !pending.tokens.is_empty()))
+            || self.writer.as_ref().is_some_and(|writer| {
+                writer.unfinished_commit.is_some()
+                    || writer.pipeline.iter().any(|pending| !pending.tokens.is_empty())
+            })
     }
 
     /// Returns when the queued writes may be committed, unless they wait for a certificate, or when a handover ends.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
         if let Some(prepare) = &self.writer.as_ref()?.deferred_prepare {
             return Some(prepare.get_deadline());
+        }
+        if self.writer.as_ref()?.unfinished_commit.is_some() {
+            return Some(context.now + CONTINUATION_DELAY);
         }
         let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
         if self.queue.has_full_commit() {
@@ -154,17 +161,20 @@ impl LocalShard {
     /// Returns the next commit of this node as candidate or writer, if one is due.
     pub fn stage_commit(&mut self, context: &mut Context) -> Option<UnsignedCommit> {
         if let Some(body) = self.advance_candidate(context) {
-            return self.stage_body(context, body, Vec::new());
+            return self.stage_body(context, body, Vec::new(), ExpiryWalks::default());
         }
         if !self.can_commit(context) {
             return None;
         }
+        if let Some((body, tokens, walks)) = self.writer.as_mut()?.unfinished_commit.take() {
+            return self.stage_body(context, body, tokens, walks);
+        }
         if let Some(seal) = self.advance_reconfiguration(context) {
-            return self.stage_body(context, CommitBody::Seal(seal), Vec::new());
+            return self.stage_body(context, CommitBody::Seal(seal), Vec::new(), ExpiryWalks::default());
         }
         self.get_commit_deadline(context).filter(|deadline| *deadline <= context.now)?;
         let (tokens, mutations) = self.select_mutations(context);
-        self.stage_body(context, CommitBody::Write(mutations), tokens)
+        self.stage_body(context, CommitBody::Write(mutations), tokens, ExpiryWalks::default())
     }
 
     /// Appends the signed commit and sends it to the replicas and learners.
@@ -269,6 +279,9 @@ impl LocalShard {
 
     pub(super) fn stop_writer(&mut self, context: &mut Context, reason: &str) {
         let Some(writer) = self.writer.take() else { return };
+        for token in writer.unfinished_commit.into_iter().flat_map(|(_, tokens, _)| tokens) {
+            context.refuse(token, Refusal::NotWriter { hint: None });
+        }
         for pending in writer.pipeline {
             context.pending_write_bytes -= pending.byte_count;
             pending
@@ -321,6 +334,7 @@ impl LocalShard {
         context: &mut Context,
         mut body: CommitBody,
         mut tokens: Vec<u64>,
+        mut walks: ExpiryWalks,
     ) -> Option<UnsignedCommit> {
         let term = self.get_writer_term()?;
         // Only clients' clocks advance the timestamp, so a writer's wrong clock cannot expire their request ids.
@@ -328,12 +342,23 @@ impl LocalShard {
         let timestamp =
             body.mutations().iter().map(|mutation| mutation.request_id.created_at).fold(previous, u64::max);
         while body.kind() != HeadKind::Write || !tokens.is_empty() {
-            match (context.ledger.stage_commit(&self.shard.id, term, context.me, timestamp, &body), &mut body)
-            {
+            let result = context.ledger.stage_commit_stepwise(
+                &self.shard.id,
+                term,
+                context.me,
+                timestamp,
+                &body,
+                &mut walks,
+            );
+            match (result, &mut body) {
                 (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens }),
                 (Err(CommitError::Mutation { index, reason }), CommitBody::Write(mutations)) => {
                     mutations.remove(index);
                     context.refuse(tokens.remove(index), Refusal::Invalid(reason));
+                }
+                (Err(error), _) if error.is_unfinished() => {
+                    self.writer.as_mut()?.unfinished_commit = Some((body, tokens, walks));
+                    break;
                 }
                 (Err(error), _) => {
                     tracing::warn!(shard = ?self.shard.id, %error, "the writer cannot build a commit");

@@ -1,7 +1,7 @@
 //! P1: when a client is told that a write is saved, three replicas can recover it from their disks.
 
 use jesper_protocol::Core;
-use jesper_store::{Ledger, StoredRecord};
+use jesper_store::{Ledger, ReadError, StoredRecord};
 use jesper_types::{CertifiedHead, Key, LabId, RecordHeader, ShardId};
 
 use super::{CheckResult, ensure};
@@ -101,7 +101,12 @@ pub(super) fn has_required_value(ledger: &Ledger, link: &StoredRecord, latest: &
     let header = &link.header;
     !header.is_live
         || latest.is_removed(header.version)
-        || ledger.read_value(link).is_ok_and(|value| header.matches_value(&value))
+        || match ledger.read_value(link) {
+            Err(ReadError::Unfinished { next }) => {
+                ledger.read_record(next).is_ok_and(|older| has_required_value(ledger, &older, latest))
+            }
+            result => result.is_ok_and(|value| header.matches_value(&value)),
+        }
 }
 
 fn holds_record(ledger: &Ledger, owner: LabId, header: &RecordHeader) -> bool {

@@ -5,6 +5,7 @@ mod convergence;
 mod durability;
 mod evidence;
 mod history;
+mod isolation;
 mod loss;
 mod silent_loss;
 mod statements;
@@ -42,6 +43,8 @@ pub enum Property {
     Convergence,
     /// Production code neither panics, nor spins, nor fails on an undamaged disk.
     Robustness,
+    /// While one lab lies, other labs' nodes keep their data and resource limits, and their calls succeed.
+    Isolation,
 }
 
 /// Returns a violation of `$property` from the enclosing function unless `$condition` holds.

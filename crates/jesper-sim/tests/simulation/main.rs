@@ -92,6 +92,10 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         }
         Rule::CountLiarAsHolder => (Some("hide_write_of_three_gone_members"), Property::Linearizability),
         Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),
+        Rule::ValidateTransfer => (Some("serve_invented_ancestor_state"), Property::Isolation),
+        Rule::VerifyInvitation => (Some("send_arbitrary_messages"), Property::Isolation),
+        Rule::WorkShares => (Some("flood_with_expensive_reads"), Property::Isolation),
+        Rule::ReserveGossipRequests => (Some("exhaust_gossip_requests"), Property::Isolation),
         Rule::ValidateBranch => (None, Property::Durability),
         Rule::ApproveSeal => (None, Property::Authenticity),
         Rule::PlaceForcedSeal => (Some("force_seal_with_three_own_keys"), Property::Authenticity),

@@ -8,6 +8,7 @@
 
 mod archive;
 mod background;
+mod chain_walk;
 mod checkpoint;
 mod encoding;
 mod event;
@@ -25,6 +26,7 @@ mod scrub;
 mod shard;
 mod stage;
 mod tail;
+mod work_meter;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,6 +34,7 @@ use std::ops::Bound;
 
 pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use chain_walk::ExpiryWalks;
 pub use export::{Export, MAX_ITEMS_PER_PAGE, TransferItem, TransferPage};
 use jesper_tree::Forest;
 use jesper_types::ShardId;
@@ -57,6 +60,7 @@ pub struct Ledger {
     next_export_id: u64,
     background: background::Background,
     scrubber: scrub::Scrubber,
+    work_meter: work_meter::WorkMeter,
     /// The first damaged or undecodable entry that a read found. It ends the ledger's use.
     damage: OnceCell<StoreError>,
 }

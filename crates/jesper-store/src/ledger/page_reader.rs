@@ -24,6 +24,8 @@ pub struct PageReader<'a> {
     remaining_count: usize,
     value_hint: usize,
     record_hint: usize,
+    /// What all walks past amendments may still read.
+    walk_budget_bytes: u64,
 }
 
 impl Ledger {
@@ -35,6 +37,7 @@ impl Ledger {
             remaining_count: record_count,
             value_hint: INITIAL_VALUE_HINT,
             record_hint: RECORD_FRAME_HINT,
+            walk_budget_bytes: self.get_walk_budget(),
         }
     }
 }
@@ -64,7 +67,7 @@ impl PageReader<'_> {
         {
             _ if !record.header.is_live => None,
             Some(value) => Some(window.slice_ref(value)),
-            None => Some(ledger.read_value(&record)?),
+            None => Some(ledger.read_value_within(&record, &mut self.walk_budget_bytes)?),
         };
         Ok((record, value))
     }

@@ -46,17 +46,28 @@ impl Ledger {
     }
 
     /// Returns the checksummed value. A removed value may stay readable until compaction, so the
-    /// caller checks the key's latest header.
+    /// caller checks the key's latest header. After [`ReadError::Unfinished`], the record at `next` has the same value.
     pub fn read_value(&self, record: &StoredRecord) -> Result<Bytes, ReadError> {
+        self.read_value_within(record, &mut self.get_walk_budget())
+    }
+
+    pub(super) fn read_value_within(
+        &self,
+        record: &StoredRecord,
+        budget_bytes: &mut u64,
+    ) -> Result<Bytes, ReadError> {
         let value_size = record.header.value_size as usize;
         if value_size == 0 {
             return Ok(Bytes::new());
         }
         let location = if record.header.is_amendment {
-            self.find_link(record.previous, |link| !link.is_amendment)?.and_then(|link| link.value_location)
+            let original =
+                self.find_link_within(record.previous, budget_bytes, |link| !link.header.is_amendment)?;
+            original.and_then(|link| link.value_location)
         } else {
             record.value_location
         };
+        self.work_meter.add_read(value_size);
         let value =
             location.and_then(|location| self.log.read_entry(location, EntryKind::Value, value_size).ok());
         value.ok_or(ReadError::ValueUnavailable)
@@ -89,23 +100,8 @@ impl Ledger {
         records.inspect_err(|error| self.note_damage(error))
     }
 
-    /// Returns the newest link of the chain from `next` that satisfies `is_match`.
-    pub(super) fn find_link(
-        &self,
-        mut next: Option<RecordLocation>,
-        mut is_match: impl FnMut(&RecordHeader) -> bool,
-    ) -> Result<Option<StoredRecord>, ReadError> {
-        while let Some(location) = next {
-            let link = self.load_record(location)?;
-            if is_match(&link.header) {
-                return Ok(Some(link));
-            }
-            next = link.previous;
-        }
-        Ok(None)
-    }
-
     pub(super) fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {
+        self.work_meter.add_read(payload.len());
         let mut record = decode_record(location, payload)?;
         record.previous = record.previous.or_else(|| self.state.deferred_links.get(&location).copied());
         Some(record)

@@ -37,7 +37,7 @@ pub(super) enum ReleaseWork {
 }
 
 /// Sorted, disjoint ranges of one key's versions.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct RemovedVersions(Vec<std::ops::Range<u64>>);
 
 impl RemovedVersions {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::record::create_leaf;
 use super::release::RemovedVersions;
-use super::{AppliedBatch, Ledger, RecordLocation, ShardState};
+use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation, ShardState};
 use crate::{CommitError, ReadError};
 
 /// The greatest height of one namespace's keys. The other levels are left for the branches between namespaces.
@@ -42,7 +42,7 @@ struct DerivedRecords {
 }
 
 impl Ledger {
-    /// Derives the commit that applies `body` at the shard's next sequence.
+    /// Derives the commit that applies `body` at the shard's next sequence, however long that takes.
     pub fn stage_commit(
         &mut self,
         shard_id: &ShardId,
@@ -51,10 +51,25 @@ impl Ledger {
         timestamp: Timestamp,
         body: &CommitBody,
     ) -> Result<StagedCommit, CommitError> {
+        run_all_steps(|walks| self.stage_commit_stepwise(shard_id, term, signer, timestamp, body, walks))
+    }
+
+    /// Does one bounded step of [`Self::stage_commit`]. See [`CommitError::is_unfinished`].
+    pub fn stage_commit_stepwise(
+        &mut self,
+        shard_id: &ShardId,
+        term: Term,
+        signer: Member,
+        timestamp: Timestamp,
+        body: &CommitBody,
+        walks: &mut ExpiryWalks,
+    ) -> Result<StagedCommit, CommitError> {
+        walks.budget_bytes = self.get_walk_budget();
+        self.work_meter.add_mutations(body.mutations().len());
         let shard = &self.state.shards[shard_id];
         let counter = Counter { term, sequence: shard.next_sequence() };
         let DerivedRecords { headers, predecessors } =
-            self.derive_records(shard, body.mutations(), counter, timestamp)?;
+            self.derive_records(shard, body.mutations(), counter, timestamp, walks)?;
         let digests = RecordHeader::compute_hashes(headers.iter());
 
         // The locations are set when the records are appended.
@@ -117,6 +132,7 @@ impl Ledger {
         mutations: &[Mutation],
         commit: Counter,
         timestamp: Timestamp,
+        walks: &mut ExpiryWalks,
     ) -> Result<DerivedRecords, CommitError> {
         let mut derived = DerivedRecords {
             headers: Vec::with_capacity(mutations.len()),
@@ -150,7 +166,7 @@ impl Ledger {
             {
                 let expired = RemovedVersions::from_difference(current, &header);
                 if self
-                    .sum_value_sizes(&derived, predecessor, &expired)?
+                    .sum_value_sizes(&derived, predecessor, &expired, walks)?
                     .is_some_and(|sum| sum != *byte_count)
                 {
                     return Err(reject_mutation(index, MutationError::InvalidExpiry));
@@ -168,22 +184,39 @@ impl Ledger {
         derived: &DerivedRecords,
         mut predecessor: Predecessor,
         versions: &RemovedVersions,
+        walks: &mut ExpiryWalks,
     ) -> Result<Option<u64>, ReadError> {
         let mut byte_count = 0;
-        let mut add_link = |link: &RecordHeader| {
-            if versions.contains_link(link) {
-                byte_count += u64::from(link.value_size);
-            }
-            versions.is_last_link(link)
-        };
-        let is_complete = loop {
+        loop {
             match predecessor {
-                Predecessor::Staged(index) if add_link(&derived.headers[index]) => break true,
-                Predecessor::Staged(index) => predecessor = derived.predecessors[index],
-                Predecessor::Stored(location) => break self.find_link(location, add_link)?.is_some(),
+                Predecessor::Staged(index) => {
+                    let link = &derived.headers[index];
+                    byte_count += if versions.contains_link(link) { u64::from(link.value_size) } else { 0 };
+                    if versions.is_last_link(link) {
+                        return Ok(Some(byte_count));
+                    }
+                    predecessor = derived.predecessors[index];
+                }
+                Predecessor::Stored(None) => return Ok(None),
+                Predecessor::Stored(Some(location)) => {
+                    return Ok(self
+                        .sum_stored_value_sizes(location, versions, walks)?
+                        .map(|sum| sum + byte_count));
+                }
             }
-        };
-        Ok(is_complete.then_some(byte_count))
+        }
+    }
+}
+
+pub(super) fn run_all_steps<T>(
+    mut run_step: impl FnMut(&mut ExpiryWalks) -> Result<T, CommitError>,
+) -> Result<T, CommitError> {
+    let mut walks = ExpiryWalks::default();
+    loop {
+        match run_step(&mut walks) {
+            Err(error) if error.is_unfinished() => {}
+            result => return result,
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use super::event::Event;
 use super::record::{MAX_ADJACENT_VALUE_BYTES, append_record, append_value};
 use super::release::{Release, ReleaseWork};
 use super::shard::{StoredBody, TailCommit};
-use super::stage::{PerMutation, Predecessor};
-use super::{Ledger, StagedCommit, StoredRecord};
+use super::stage::{PerMutation, Predecessor, run_all_steps};
+use super::{ExpiryWalks, Ledger, StagedCommit, StoredRecord};
 use crate::CommitError;
 
 /// The tree nodes that one mutation of a large commit copies.
@@ -81,11 +81,26 @@ impl Ledger {
         batch
     }
 
-    /// Replays `commit` and appends it if that yields its head.
+    /// Replays `commit` and appends it if that yields its head, however long that takes.
     pub fn append_commit(&mut self, commit: &Commit) -> Result<(), CommitError> {
+        run_all_steps(|walks| self.append_commit_stepwise(commit, walks))
+    }
+
+    /// Does one bounded step of [`Self::append_commit`]. See [`CommitError::is_unfinished`].
+    pub fn append_commit_stepwise(
+        &mut self,
+        commit: &Commit,
+        walks: &mut ExpiryWalks,
+    ) -> Result<(), CommitError> {
         let head = &commit.head;
-        let staged =
-            self.stage_commit(&head.shard, head.counter.term, head.signer, head.timestamp, &commit.body)?;
+        let staged = self.stage_commit_stepwise(
+            &head.shard,
+            head.counter.term,
+            head.signer,
+            head.timestamp,
+            &commit.body,
+            walks,
+        )?;
         if staged.head != **head {
             let field = find_differing_field(&staged.head, head);
             self.discard_staged(staged);

@@ -197,3 +197,25 @@ fn the_keys_of_one_namespace_leave_tree_depth_for_the_others() {
         assert!((353..400).contains(&accepted_count), "{accepted_count} keys in {namespace}");
     }
 }
+
+#[test]
+fn an_expiry_of_old_versions_is_checked_in_bounded_steps() {
+    let (mut writer, shard_id) = TestNode::with_shard(true);
+    let (mut replica, _) = TestNode::with_shard(true);
+    let puts = writer.commit(&shard_id, vec![create_put("key", "abc"); 1000]);
+    replica.ledger.append_commit(&puts).unwrap();
+    let wrong_size = writer.append(&shard_id, vec![create_expiry("key", 1, 500, 1499)]);
+    assert!(matches!(wrong_size, Err(jesper_store::CommitError::Mutation { index: 0, .. })));
+
+    let expiries = vec![create_expiry("key", 1, 500, 1500), create_expiry("key", 501, 600, 300)];
+    let commit = writer.commit(&shard_id, expiries);
+    let (mut walks, mut step_work_us) = (Default::default(), Vec::new());
+    while replica.ledger.get_shard(&shard_id).unwrap().last_head() != Some(&commit.head) {
+        let start_us = replica.ledger.get_total_work_us();
+        let error = replica.ledger.append_commit_stepwise(&commit, &mut walks).err();
+        assert!(error.is_none_or(|error| error.is_unfinished()));
+        step_work_us.push(replica.ledger.get_total_work_us() - start_us);
+    }
+    let total_us: u64 = step_work_us.iter().sum();
+    assert!(step_work_us.iter().all(|work_us| *work_us < total_us / 50), "{step_work_us:?}");
+}

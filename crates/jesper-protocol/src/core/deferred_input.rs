@@ -1,0 +1,205 @@
+//! Holds the input that exceeds its lab's work share until a later flush, and divides lists of signed items into
+//! parts that each take a bounded time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::BorshSerialize;
+use jesper_types::{
+    wire::{Refusal, Response},
+    *,
+};
+
+use super::Core;
+use crate::{
+    MILLISECOND,
+    gossip::GossipMessage,
+    message::PeerMessage,
+    work_shares::{Account, WorkClass, get_encoded_length},
+};
+
+/// A further message is dropped, which every protocol tolerates.
+const MAX_QUEUE_BYTES: u64 = 32 << 20;
+/// The memory of a message beyond its encoding.
+const MESSAGE_OVERHEAD_BYTES: u64 = 512;
+const MAX_PART_US: u64 = 8 * MILLISECOND;
+/// Verifying an item takes this long, plus its size over [`VERIFIED_BYTES_PER_US`].
+const SIGNED_ITEM_US: u64 = 50;
+const VERIFIED_BYTES_PER_US: u64 = 25;
+const MAX_PUBLICATIONS_PER_LAB: usize = 4;
+
+#[derive(Default)]
+pub(super) struct DeferredInput {
+    /// No queue is empty.
+    queues: BTreeMap<Account, MessageQueue>,
+    publications: Vec<Publication>,
+}
+
+#[derive(Default)]
+struct MessageQueue {
+    /// Each message with its sender and size.
+    messages: VecDeque<(NodeId, PeerMessage, u64)>,
+    byte_count: u64,
+}
+
+/// A client's request to publish membership updates.
+struct Publication {
+    token: u64,
+    lab: LabId,
+    remaining_parts: VecDeque<Vec<MembershipUpdate>>,
+    first_error: Option<MembershipError>,
+}
+
+impl DeferredInput {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty() && self.publications.is_empty()
+    }
+}
+
+impl Core {
+    /// Returns the estimated microseconds of all work so far. Only differences are meaningful.
+    pub fn get_total_work_us(&self) -> u64 {
+        self.context.get_total_work_us()
+    }
+
+    /// Processes as much of `message` as the share of its sender's lab allows, and defers the rest.
+    pub(super) fn schedule_message(&mut self, from: NodeId, message: PeerMessage) {
+        use GossipMessage::*;
+        use PeerMessage::{Gossip, Lineage};
+        match message {
+            Lineage(items) => self.schedule_list(from, items, Lineage),
+            Gossip(Membership(items)) => self.schedule_list(from, items, |part| Gossip(Membership(part))),
+            Gossip(Evidence(items)) => self.schedule_list(from, items, |part| Gossip(Evidence(part))),
+            Gossip(Successions(items)) => self.schedule_list(from, items, |part| Gossip(Successions(part))),
+            Gossip(Sizes(items)) => self.schedule_list(from, items, |part| Gossip(Sizes(part))),
+            message => self.schedule_part(from, message),
+        }
+    }
+
+    /// Applies `updates` over as many flushes as they need, and then answers `token`.
+    pub(super) fn schedule_publication(
+        &mut self,
+        token: u64,
+        lab: LabId,
+        updates: Vec<MembershipUpdate>,
+    ) -> Result<(), Refusal> {
+        let pending = self.deferred_input.publications.iter().filter(|publication| publication.lab == lab);
+        if pending.count() >= MAX_PUBLICATIONS_PER_LAB {
+            return Err(Refusal::Overloaded { retry_after_ms: 100 });
+        }
+        self.advance_publication(Publication {
+            token,
+            lab,
+            remaining_parts: split_list(updates),
+            first_error: None,
+        });
+        Ok(())
+    }
+
+    /// Call it before any new message is scheduled: a queue then remains only if its account has no share left.
+    pub(super) fn process_deferred_input(&mut self) {
+        for (account, mut queue) in std::mem::take(&mut self.deferred_input.queues) {
+            while self.context.has_work_share(account)
+                && let Some((from, message, byte_count)) = queue.messages.pop_front()
+            {
+                queue.byte_count -= byte_count;
+                self.process_charged_message(Some(account), from, message);
+            }
+            if !queue.messages.is_empty() {
+                self.deferred_input.queues.insert(account, queue);
+            }
+        }
+        for publication in std::mem::take(&mut self.deferred_input.publications) {
+            self.advance_publication(publication);
+        }
+        for id in &self.dirty {
+            if let Some(local) = self.shards.get_mut(id) {
+                local.continue_replays(&mut self.context, &mut self.gossip);
+            }
+        }
+    }
+
+    fn schedule_list<T: BorshSerialize>(
+        &mut self,
+        from: NodeId,
+        items: Vec<T>,
+        create_message: fn(Vec<T>) -> PeerMessage,
+    ) {
+        split_list(items).into_iter().for_each(|part| self.schedule_part(from, create_message(part)));
+    }
+
+    fn schedule_part(&mut self, from: NodeId, message: PeerMessage) {
+        let class = match message {
+            PeerMessage::Gossip(_) => WorkClass::Gossip,
+            // Receipts and pings take constant time, so the admission control's estimate is exact.
+            _ if message.may_overtake_commits() => return self.process_charged_message(None, from, message),
+            _ => WorkClass::Replication,
+        };
+        let account = Account { lab: from.lab, class };
+        if self.context.has_work_share(account) {
+            return self.process_charged_message(Some(account), from, message);
+        }
+        let queue = self.deferred_input.queues.entry(account).or_default();
+        if queue.byte_count < MAX_QUEUE_BYTES {
+            let byte_count = MESSAGE_OVERHEAD_BYTES + get_encoded_length(&message);
+            queue.byte_count += byte_count;
+            queue.messages.push_back((from, message, byte_count));
+        }
+    }
+
+    fn process_charged_message(&mut self, account: Option<Account>, from: NodeId, message: PeerMessage) {
+        let previous = self.context.switch_account(account);
+        self.context.work_shares.add_work(match &message {
+            PeerMessage::Lineage(items) | PeerMessage::Gossip(GossipMessage::Successions(items)) => {
+                estimate_verification_us(items)
+            }
+            PeerMessage::CompareHeads(items) => estimate_verification_us(items),
+            PeerMessage::Gossip(GossipMessage::Membership(items)) => estimate_verification_us(items),
+            PeerMessage::Gossip(GossipMessage::Evidence(items)) => estimate_verification_us(items),
+            PeerMessage::Gossip(GossipMessage::Sizes(items)) => estimate_verification_us(items),
+            _ => 0,
+        });
+        self.process_message(from, message);
+        self.activate_successions();
+        self.context.switch_account(previous);
+    }
+
+    fn advance_publication(&mut self, mut publication: Publication) {
+        let (context, account) =
+            (&mut self.context, Account { lab: publication.lab, class: WorkClass::Request });
+        let previous = context.switch_account(Some(account));
+        while context.has_work_share(account)
+            && let Some(updates) = publication.remaining_parts.pop_front()
+        {
+            context.work_shares.add_work(estimate_verification_us(&updates));
+            let error = self.gossip.publish_membership(context, updates).err();
+            publication.first_error = publication.first_error.or(error);
+        }
+        context.switch_account(previous);
+        match &publication.first_error {
+            _ if !publication.remaining_parts.is_empty() => {
+                self.deferred_input.publications.push(publication)
+            }
+            Some(error) => context.refuse(publication.token, Refusal::Invalid(error.to_string())),
+            None => context.reply(publication.token, Response::Done),
+        }
+    }
+}
+
+fn estimate_verification_us<T: BorshSerialize>(items: &[T]) -> u64 {
+    SIGNED_ITEM_US * items.len() as u64 + get_encoded_length(&items) / VERIFIED_BYTES_PER_US
+}
+
+/// Each part ends at the first item past [`MAX_PART_US`].
+fn split_list<T: BorshSerialize>(items: Vec<T>) -> VecDeque<Vec<T>> {
+    let (mut parts, mut part, mut part_us) = (VecDeque::new(), Vec::new(), 0);
+    for item in items {
+        part_us += estimate_verification_us(std::slice::from_ref(&item));
+        part.push(item);
+        if part_us >= MAX_PART_US {
+            parts.push_back(std::mem::take(&mut part));
+            part_us = 0;
+        }
+    }
+    parts.extend(Some(part).filter(|part| !part.is_empty()));
+    parts
+}

@@ -1,0 +1,83 @@
+//! Walks of version chains. A chain can have any length, so one call reads about `step_bytes` of links and then
+//! returns [`ReadError::Unfinished`]. The caller owns the progress, so no other lab's walk can evict it.
+
+use foldhash::HashMap;
+use jesper_types::RecordHeader;
+
+use super::release::RemovedVersions;
+use super::{Ledger, RecordLocation, StoredRecord};
+use crate::ReadError;
+
+/// The progress in checking the `byte_count` of one commit's expiries. No log position is ever reused, so an entry
+/// stays correct whatever happens to the shard.
+#[derive(Default)]
+pub struct ExpiryWalks {
+    walks: HashMap<(RecordLocation, RemovedVersions), ExpiryWalk>,
+    /// What the current step may still read.
+    pub(super) budget_bytes: u64,
+}
+
+struct ExpiryWalk {
+    next: Option<RecordLocation>,
+    byte_count: u64,
+    is_complete: bool,
+}
+
+impl Ledger {
+    /// Returns the link bytes that one step of a walk may read.
+    pub fn get_walk_budget(&self) -> u64 {
+        self.log.config().step_bytes as u64
+    }
+
+    /// Returns the newest link of the chain from `next` that satisfies `is_match`, and deducts the links read from
+    /// `budget_bytes`.
+    pub fn find_link_within(
+        &self,
+        mut next: Option<RecordLocation>,
+        budget_bytes: &mut u64,
+        mut is_match: impl FnMut(&StoredRecord) -> bool,
+    ) -> Result<Option<StoredRecord>, ReadError> {
+        while let Some(location) = next {
+            if *budget_bytes == 0 {
+                return Err(ReadError::Unfinished { next: location });
+            }
+            let link = self.load_record(location)?;
+            *budget_bytes = budget_bytes.saturating_sub(link.header.count_link_bytes());
+            if is_match(&link) {
+                return Ok(Some(link));
+            }
+            next = link.previous;
+        }
+        Ok(None)
+    }
+
+    /// As [`Self::find_link_within`], for a link that a bounded walk has already reached.
+    pub(super) fn find_link(
+        &self,
+        next: Option<RecordLocation>,
+        mut is_match: impl FnMut(&RecordHeader) -> bool,
+    ) -> Result<Option<StoredRecord>, ReadError> {
+        let mut budget_bytes = u64::MAX;
+        self.find_link_within(next, &mut budget_bytes, |link| is_match(&link.header))
+    }
+
+    /// Returns the total size of `versions` in the chain from `start`, or `None` if an index lacks some of their links.
+    pub(super) fn sum_stored_value_sizes(
+        &self,
+        start: RecordLocation,
+        versions: &RemovedVersions,
+        progress: &mut ExpiryWalks,
+    ) -> Result<Option<u64>, ReadError> {
+        let initial = ExpiryWalk { next: Some(start), byte_count: 0, is_complete: false };
+        let walk = progress.walks.entry((start, versions.clone())).or_insert(initial);
+        let result = self.find_link_within(walk.next, &mut progress.budget_bytes, |link| {
+            if versions.contains_link(&link.header) {
+                walk.byte_count += u64::from(link.header.value_size);
+            }
+            walk.is_complete = versions.is_last_link(&link.header);
+            walk.next = link.previous.filter(|_| !walk.is_complete);
+            walk.is_complete
+        });
+        result.map(|_| walk.is_complete.then_some(walk.byte_count))
+    }
+}
