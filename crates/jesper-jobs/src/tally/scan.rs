@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use jesper_client::{ChangeCursor, Consistency, Error, ProvedPage, ReadOptions, RecordClient, Verified};
 use jesper_types::{
     Key, KeyRange, LabId, Membership, RECEIPTS_NAMESPACE, ShardId, Verifier, WorkReceipt, WorkReceiptError,
+    list_possible_losses,
     wire::{MAX_PAGE_ENTRIES, Record},
 };
 use parking_lot::Mutex;
@@ -93,7 +94,9 @@ pub(super) async fn read_receipt_page(
         Expectation::Receipts => (Consistency::Saved, MAX_PAGE_ENTRIES),
         Expectation::Idle(consistency) => (consistency, IDLE_PAGE_ENTRIES),
     };
-    client.read_changes(owner, range, cursor, limit, ReadOptions { consistency, ..Default::default() }).await
+    let options = ReadOptions { consistency, ..Default::default() };
+    let page = client.read_changes(owner, range, cursor, limit, options).await?;
+    client.require_no_loss(&page).map(|()| page)
 }
 
 #[derive(Clone, Copy)]
@@ -116,7 +119,7 @@ struct RequesterTally {
     cursor: ChangeCursor,
     counts_by_worker: BTreeMap<LabId, u64>,
     invalid_count: u64,
-    /// The shards with a forced seal that were known when `cursor` was last reset.
+    /// The ids of the accepted losses that were known when `cursor` was last reset.
     forced_shards: BTreeSet<ShardId>,
     /// A forced seal can lose a counted receipt, which a retry then writes at a new sequence.
     needs_reset: bool,
@@ -240,7 +243,7 @@ impl Scanner {
     ) -> Vec<KeyRange> {
         let shards = self.client.list_shards(progress.owner, range).await.unwrap_or_default();
         let unread_shard = shards.first().map(|shard| shard.id);
-        unread_shard.iter().for_each(|shard| self.record_forced_seals(progress.owner, shard));
+        unread_shard.iter().for_each(|shard| self.record_accepted_losses(progress.owner, shard));
         progress.record_failure(unread_shard, error);
         shards.iter().skip(1).map(|shard| shard.descriptor.range.intersect(range)).collect()
     }
@@ -297,7 +300,7 @@ impl Scanner {
             let _thread = self.threads.acquire().await;
             (page, workers) = self.verify_page(page).await;
         }
-        self.record_forced_seals(owner, &shard);
+        self.record_accepted_losses(owner, &shard);
         let mut state = self.state.lock();
         let tally = state.0.entry(owner).or_default();
         if tally.needs_reset {
@@ -313,14 +316,14 @@ impl Scanner {
         Ok(())
     }
 
-    /// Requests a reset if the lineage of `shard` has a forced seal that the tally of `owner` has not seen.
-    fn record_forced_seals(&self, owner: LabId, shard: &ShardId) {
+    /// Requests a reset if the lineage of `shard` has an accepted loss that the tally of `owner` has not seen.
+    /// Until the acceptance the shard is unread, and the receipts that were counted in it stay counted.
+    fn record_accepted_losses(&self, owner: LabId, shard: &ShardId) {
+        let losses = list_possible_losses(&self.client.get_lineage(shard));
         let mut state = self.state.lock();
         let tally = state.0.entry(owner).or_default();
-        for succession in
-            self.client.get_lineage(shard).iter().filter(|succession| succession.seal.forced.is_some())
-        {
-            tally.needs_reset |= tally.forced_shards.insert(succession.certificate.certified.head.shard);
+        for loss in losses.iter().filter(|loss| loss.is_accepted) {
+            tally.needs_reset |= tally.forced_shards.insert(loss.get_id());
         }
     }
 

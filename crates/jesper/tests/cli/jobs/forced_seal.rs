@@ -2,20 +2,37 @@
 
 use jesper_client::RecordClient;
 use jesper_jobs::{Attempt, TallyReport, fetch_tally, recount_receipts, run_attempt};
+use jesper_types::LabId;
 
 use super::JobPool;
 use crate::harness::wait_until;
 
-/// Waits until the tally and a recount of `client` report the loss. The tally must keep its `expected_count`.
-pub(super) fn wait_for_refused_tally(pool: &JobPool, client: &RecordClient, expected_count: u64) {
+/// Waits until the tally and a recount of `client` report the loss of `requester`. The tally must keep `expected_count`.
+pub(super) fn wait_for_refused_tally(
+    pool: &JobPool,
+    client: &RecordClient,
+    requester: LabId,
+    expected_count: u64,
+) {
     let reports_loss = |report: &TallyReport| {
-        report.unread_shards.iter().any(|shard| shard.cause.contains("jesper accept-loss"))
+        report
+            .unread_shards
+            .iter()
+            .any(|shard| shard.owner == requester && shard.cause.contains("jesper accept-loss"))
     };
     wait_until("the tally and a recount report the loss", || {
         let tally = pool.runtime.block_on(fetch_tally(client)).unwrap();
-        assert!(tally.get_total_count() <= expected_count);
+        assert_eq!(tally.get_total_count(), expected_count);
         reports_loss(&tally)
             && reports_loss(&pool.runtime.block_on(recount_receipts(&client.new_session())).unwrap())
+    });
+}
+
+/// The destroyed nodes were replicas of other labs' shards too.
+pub(super) fn accept_all_losses(pool: &JobPool, client: &RecordClient) {
+    wait_until("every lab has accepted its loss", || {
+        (0..pool.clients.len()).for_each(|lab_index| drop(pool.run(lab_index, &["accept-loss"])));
+        pool.runtime.block_on(recount_receipts(&client.new_session())).unwrap().unread_shards.is_empty()
     });
 }
 
@@ -46,9 +63,8 @@ fn requester_runs_tasks_and_jobs_after_losing_a_receipt() {
 
     others[2..].iter().chain(&worker).for_each(|node| node.kill().and_then(|()| node.wipe()).unwrap());
     pool.start_all().unwrap();
-    wait_for_refused_tally(&pool, client, 2);
-    assert!(run_task("lost").is_err(), "a receipt was written although the range may have lost one");
-    pool.run_line("accept-loss").assert_success();
+    wait_for_refused_tally(&pool, client, client.lab(), 2);
+    accept_all_losses(&pool, client);
     wait_for_count(1);
     assert!(
         String::from_utf8_lossy(&pool.run_line("status").stdout)

@@ -7,6 +7,7 @@ use jesper_client::Error;
 use jesper_jobs::{fetch_tally, fetch_tiers, recount_receipts};
 use jesper_types::{Key, RECEIPTS_NAMESPACE, encode};
 
+use super::forced_seal::{accept_all_losses, wait_for_refused_tally};
 use super::{JobPool, read_size};
 use crate::harness::{EXECUTABLE, Output, run_command, wait_until};
 
@@ -80,8 +81,11 @@ fn tally_is_exact_after_a_forced_seal_that_loses_counted_receipts() {
     wait_until("the shard accepts writes", || {
         pool.runtime.block_on(pool.clients[1].put(key.clone(), vec![])).is_ok()
     });
-    super::forced_seal::wait_for_refused_tally(&pool, &observer, 150);
-    pool.run(1, &["accept-loss"]).assert_success();
+    wait_for_refused_tally(&pool, &observer, pool.clients[1].lab(), 150);
+    let lost_key = pool.sign_receipt(1, 0, 100).result().task.get_receipt_key();
+    let result = pool.runtime.block_on(pool.clients[1].put(lost_key, vec![]));
+    assert!(matches!(result, Err(jesper_client::Error::PossibleLoss { .. })), "{result:?}");
+    accept_all_losses(&pool, &observer);
     wait_for_count(&pool, 100);
     save_receipts(&pool, 1, 100..150);
     wait_for_count(&pool, 150);
