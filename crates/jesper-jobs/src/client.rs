@@ -13,7 +13,7 @@ use jesper_client::{Address, Client};
 use jesper_types::{JobId, LabId, NodeId, Timestamp, WorkReceipt, get_system_time, wire::Condition};
 
 use crate::{
-    JobError, JobProgress, JobRequest, Result, TaskFailure,
+    JobError, JobHeader, JobProgress, JobRequest, Result, TaskFailure,
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
     store::{JobOutcome, JobRecord, JobStore, JobSummary},
@@ -79,13 +79,28 @@ impl JobClient {
     }
 
     /// Saves the job and queues it. The same request gives the same id: a failed or cancelled job
-    /// then continues with its unfinished tasks, and any other is left as it is.
+    /// then continues with its unfinished tasks, and any other is left as it is. In every case the
+    /// request's name then refers to this job.
     pub async fn submit_job(&self, request: &JobRequest) -> Result<JobId> {
+        let id = self.queue_job(request).await?;
+        self.store.assign_name(&request.name, id).await?;
+        Ok(id)
+    }
+
+    async fn queue_job(&self, request: &JobRequest) -> Result<JobId> {
         let spec = build_spec(&self.store, request).await?;
         let header = spec.create_header(&self.store.get_namespace_key()?);
         let id = header.compute_job_id();
         match self.get_status(id).await {
-            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {}
+            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, submitted_at, .. }) => {
+                // An empty log is not saved, so a task that now succeeds would keep the log of its failure.
+                let failures = JobRecord::Failure { job: id, submitted_at, index: 0 };
+                let clear_log = |index| async move {
+                    self.client().put(&JobRecord::Log(id, index).to_key(), Bytes::new()).await.map(drop)
+                };
+                let indexes = stream::iter(self.store.list_indexes(failures).await?).map(Ok);
+                indexes.try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log).await?;
+            }
             Ok(JobStatus { state: JobState::Deleted, .. }) => {
                 return Err(JobError::Invalid(
                     "this job was deleted, and its tasks cannot be accepted twice; use another --name".into(),
@@ -120,11 +135,16 @@ impl JobClient {
         Ok(())
     }
 
-    /// Returns the latest job with the name `reference`, or else the job whose id starts with it.
+    /// Returns the job that was last submitted with the name `reference`, preferably by this client's key,
+    /// or else the job whose id starts with `reference`.
     pub async fn resolve_job(&self, reference: &str) -> Result<JobId> {
         if let Ok(Ok(hash)) = hex::decode(reference).map(TryInto::try_into) {
             return Ok(JobId(hash));
         }
+        if let Some(id) = self.store.find_named_job(reference).await? {
+            return Ok(id);
+        }
+        // Jobs of version 0.1.0 have no name record.
         let summaries = self.read_summaries().await?;
         if let Some(summary) = summaries.iter().rfind(|summary| summary.name == reference) {
             return Ok(summary.header.compute_job_id());
@@ -142,12 +162,7 @@ impl JobClient {
     pub async fn get_status(&self, id: JobId) -> Result<JobStatus> {
         // A scheduler saves the outcome before it dequeues the job, so the queue is read first.
         let is_queued = self.is_queued(id).await?;
-        let summary = self.store.read_record(JobRecord::Summary(id)).await?;
-        self.describe_job(
-            summary.ok_or_else(|| JobError::NotFound(format!("no job has the id {id}")))?.0,
-            is_queued,
-        )
-        .await
+        self.describe_job(self.read_summary(id).await?, is_queued).await
     }
 
     /// Returns all jobs, oldest first.
@@ -202,6 +217,11 @@ impl JobClient {
         Ok(object.stream_all().map_err(JobError::from).boxed())
     }
 
+    /// Returns the header whose [`JobHeader::create_output_hasher`] checks copies of the job's outputs.
+    pub async fn get_header(&self, id: JobId) -> Result<JobHeader> {
+        Ok(self.read_summary(id).await?.header)
+    }
+
     /// Returns the ascending indexes of the finished tasks that have a log.
     pub async fn list_logs(&self, id: JobId) -> Result<Vec<u32>> {
         self.store.list_indexes(JobRecord::Log(id, 0)).await
@@ -218,6 +238,11 @@ impl JobClient {
 
     async fn is_queued(&self, id: JobId) -> Result<bool> {
         Ok(self.store.read_record::<()>(JobRecord::Queue(id)).await?.is_some())
+    }
+
+    async fn read_summary(&self, id: JobId) -> Result<JobSummary> {
+        let summary = self.store.read_record(JobRecord::Summary(id)).await?;
+        Ok(summary.ok_or_else(|| JobError::NotFound(format!("no job has the id {id}")))?.0)
     }
 
     async fn read_summaries(&self) -> Result<Vec<JobSummary>> {

@@ -15,6 +15,7 @@ mod delete;
 mod dispatch;
 mod environment;
 mod error;
+mod names;
 mod program;
 pub mod protocol;
 pub mod sandbox;

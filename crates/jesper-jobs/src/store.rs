@@ -71,6 +71,8 @@ pub(crate) enum JobRecord {
     Queue(JobId),
     Summary(JobId),
     Spec(JobId),
+    /// Holds the id of the job that was last submitted with the name that has this keyed hash.
+    Name(blake3::Hash),
     /// A program, file or environment, named by its keyed hash.
     File(blake3::Hash),
     /// The digest in the key keeps a losing attempt from replacing the accepted output.
@@ -102,6 +104,7 @@ impl JobRecord {
             Self::Queue(job) => format!("queue/{job}"),
             Self::Summary(job) => format!("summary/{job}"),
             Self::Spec(job) => format!("spec/{job}"),
+            Self::Name(hash) => format!("name/{hash}"),
             Self::File(hash) => format!("file/{hash}"),
             Self::Output(WorkResult { task, output_digest, .. }) => {
                 format!("output/{}/{:010}/{}", task.job, task.index, hex::encode(output_digest))

@@ -2,6 +2,7 @@
 
 mod definition;
 mod directives;
+mod result_directory;
 mod results;
 mod status;
 

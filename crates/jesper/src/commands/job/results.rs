@@ -6,13 +6,13 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_jobs::{ExcludedLab, JobClient, JobState, JobStatus, TaskArray};
 use jesper_types::WorkReceipt;
 use serde_json::json;
 
-use super::status::list_exclusions;
+use super::{result_directory::ResultDirectory, status::list_exclusions};
 use crate::{
     context::Context,
     exit::ExitCode,
@@ -34,7 +34,7 @@ pub struct TaskSelection {
 pub struct ResultArguments {
     #[command(flatten)]
     selection: TaskSelection,
-    /// Write each output to DIRECTORY/INDEX.out
+    /// Write each output to DIRECTORY/INDEX.out. It fails if outputs of another job would remain there
     #[arg(long = "output", short, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
     /// Skip the tasks that have no result, or an unconfirmed one from a lab that returned a wrong output
@@ -56,30 +56,30 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     if !partial {
         require_all_results(jobs, &status, &selection, &excluded_labs).await?;
     }
-    if let Some(directory) = &output_directory {
-        std::fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-    }
-    let receipts = jobs.list_receipts(id).try_filter(|receipt| {
-        ready(selection.contains(receipt.result().task.index) && !is_suspect(receipt, &excluded_labs))
-    });
-    let reads = receipts.map_ok(|receipt| async move { Ok((jobs.open_output(&receipt).await?, receipt)) });
-    let mut outputs = reads.try_buffered(MAX_CONCURRENT_READS);
+    let is_selected = |receipt: &WorkReceipt| {
+        selection.contains(receipt.result().task.index) && !is_suspect(receipt, &excluded_labs)
+    };
+    let directory = match output_directory {
+        Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected).await?),
+        None => None,
+    };
+    // Returns the pieces that go to standard output.
+    let fetch_output = async |receipt: WorkReceipt| -> Result<_> {
+        let pieces = match &directory {
+            Some(directory) => {
+                directory.stage_output(jobs, &receipt).await.map(|()| stream::empty().boxed())?
+            }
+            None if context.json => stream::empty().boxed(),
+            None => jobs.open_output(&receipt).await?,
+        };
+        Ok((pieces, receipt))
+    };
+    let receipts = jobs.list_receipts(id).try_filter(|receipt| ready(is_selected(receipt)));
+    let mut outputs = receipts.err_into().map_ok(&fetch_output).try_buffered(MAX_CONCURRENT_READS);
     while let Some((mut pieces, receipt)) = outputs.try_next().await? {
         let result = receipt.result();
-        if let Some(directory) = &output_directory {
-            let path = directory.join(format!("{}.out", result.task.index));
-            let (partial_path, describe_error) =
-                (path.with_extension("partial"), || format!("cannot write {}", path.display()));
-            let mut file = std::fs::File::create(&partial_path).with_context(describe_error)?;
-            while let Some(piece) = pieces.try_next().await? {
-                file.write_all(&piece).with_context(describe_error)?;
-            }
-            std::fs::rename(partial_path, &path).with_context(describe_error)?;
-        } else if !context.json {
-            while let Some(piece) = pieces.try_next().await? {
-                io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
-            }
+        while let Some(piece) = pieces.try_next().await? {
+            io::stdout().write_all(&piece).map_err(convert_stdout_error)?;
         }
         if context.json {
             print_json(&json!({
@@ -91,6 +91,7 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
             }))?;
         }
     }
+    directory.iter().try_for_each(ResultDirectory::commit_outputs)?;
     io::stdout().flush().map_err(convert_stdout_error)
 }
 
