@@ -3,23 +3,25 @@
 //! | Path | Contents |
 //! |---|---|
 //! | `root.toml` | secret: the root key and the lab data key |
-//! | `lab.toml` | public: the signed node list |
+//! | `lab.toml` | public: the signed node list and key ring |
 //! | `client.toml`, `users/NAME/` | secret: client configs |
 //! | `nodes/NAME/` | secret: everything that one node needs |
 //! | `pool.toml`, `pool.updates` | public: the pool config and the last known membership |
 //!
 //! Changes to the node list stay in memory until [`LabDirectory::save_list`] signs and writes them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    DataKeys, FileMode, Hash, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, Scope,
-    SecretKey, Signable, SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
+    DataKeys, FileMode, Hash, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, PublicKey,
+    Scope, SecretKey, SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::public_files::{LAB_FILE_VERSION, compute_list_hash};
 use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 
 /// The unrestricted user whose config is `client.toml`.
@@ -32,7 +34,14 @@ pub struct LabDirectory {
     pub(crate) path: PathBuf,
     pub(crate) list: NodeList,
     secrets: RootSecrets,
-    membership: Option<Membership>,
+    /// It lacks an unpublished key ring, because clients that read `pool.updates` would encrypt with its keys.
+    pub(crate) membership: Option<Membership>,
+    /// The contents of `lab.toml`, unless that is lost.
+    pub(crate) file: Option<LabFile>,
+    /// The published list that has replaced the one in an outdated or lost `file`.
+    adopted_list: Option<NodeList>,
+    /// The user keys of every list that this value has held. Those that `list` omits are revoked.
+    pub(crate) issued_user_keys: BTreeSet<PublicKey>,
     /// Excludes other commands, which would sign a second list with the same version.
     _lock: File,
 }
@@ -59,7 +68,7 @@ impl LabDirectory {
             application_hashes: Vec::new(),
             data_keys,
         };
-        let mut lab = Self { path: path.into(), list, secrets, membership: None, _lock: lock };
+        let mut lab = Self::new(path, list, secrets, lock);
         lab.save_secrets()?;
         lab.issue_user(ADMIN_USER_NAME, Scope::new_unrestricted(), admin_key)?;
         lab.save_list()?;
@@ -84,9 +93,11 @@ impl LabDirectory {
         }
         let find_published_list =
             || Some(membership.as_ref()?.get_lab(&secrets.lab)?.get_current_list().clone());
-        let list = file.map(|file| file.lab).or_else(find_published_list);
+        let list = file.as_ref().map(|file| file.lab.clone()).or_else(find_published_list);
         let list = list.ok_or_else(|| AdminError::NotMember(secrets.lab.to_string()))?;
-        Ok(Self { path: path.into(), list, secrets, membership, _lock: lock })
+        let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
+        lab.adopt_published_list();
+        Ok(lab)
     }
 
     pub fn id(&self) -> LabId {
@@ -120,24 +131,42 @@ impl LabDirectory {
         self.save_list()
     }
 
-    /// Stores a newer view of the pool. Adopts the lab's published node list if `lab.toml` is an older backup.
-    pub fn set_membership(&mut self, membership: Membership) -> Result<(), AdminError> {
-        if let Some(published) = membership.get_lab(&self.id()).map(|lab| lab.get_current_list())
-            && published.get_precedence() > self.list.get_precedence()
+    /// Stores a newer view of the pool. Adopts the lab's published node list if `lab.toml` is outdated.
+    pub fn set_membership(&mut self, mut membership: Membership) -> Result<(), AdminError> {
+        if let Some(published) = membership.get_lab(&self.id())
+            && let Some(file) = &self.file
+            && file.pool == membership.pool_id()
+            && !file.is_outdated(published)
         {
-            self.list = published.clone();
+            let update = MembershipUpdate::NodeList(file.to_signed_list().into());
+            membership.apply_update(&update, &Verifier::new(file.pool))?;
         }
         membership.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
         self.membership = Some(membership);
+        self.adopt_published_list();
         Ok(())
     }
 
-    /// Signs the node list as its next version and writes `lab.toml`.
+    /// Returns whether `lab.toml` lacks a published change. Of its own unpublished changes, the next list then
+    /// keeps only revocations and retirements.
+    pub fn has_outdated_file(&self) -> bool {
+        self.file.is_some() && self.adopted_list.is_some()
+    }
+
+    /// Returns the last known membership with everything that `lab.toml` adds to it.
+    pub fn build_publication(&self) -> Result<Membership, AdminError> {
+        let mut membership = self.get_membership()?.clone();
+        if let Some(file) = self.file.as_ref().filter(|_| !self.has_outdated_file()) {
+            membership.apply_updates(&file.list_updates(), &Verifier::new(file.pool))?;
+        }
+        Ok(membership)
+    }
+
+    /// Signs the node list as its next version, with its key ring, and writes `lab.toml`.
     pub fn save_list(&mut self) -> Result<(), AdminError> {
-        self.list.version += 1;
-        let update = self.write_lab_file()?;
-        if let Some(mut membership) = self.membership.clone() {
-            membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
+        self.list.version = self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version)) + 1;
+        self.write_lab_file()?;
+        if let Some(membership) = self.membership.clone() {
             self.set_membership(membership)?;
             self.distribute_pool_files()?;
         } else {
@@ -147,7 +176,7 @@ impl LabDirectory {
         Ok(())
     }
 
-    /// Makes `next` the root key. Node keys, user keys, the lab id and the data key do not change.
+    /// Makes `next` the root key. Node keys, user keys and the lab id do not change.
     pub fn rotate_root_key(&mut self, next: SecretKey) -> Result<(), AdminError> {
         let current = self.get_root_key()?.clone();
         self.list.rotate_root_key(&current, next.public_key());
@@ -175,11 +204,37 @@ impl LabDirectory {
                 .map_err(AdminError::wrap_io("create", &link))?;
         }
         self.membership = Some(membership.clone());
-        self.write_lab_file().map(drop)
+        self.write_lab_file()
     }
 
     pub(crate) fn get_data_keys(&self) -> &DataKeys {
         &self.secrets.data_keys
+    }
+
+    fn new(path: &Path, list: NodeList, secrets: RootSecrets, lock: File) -> Self {
+        let issued_user_keys = list.users.iter().map(|user| user.key).collect();
+        let (membership, file, adopted_list) = Default::default();
+        Self {
+            path: path.into(),
+            list,
+            secrets,
+            membership,
+            file,
+            adopted_list,
+            issued_user_keys,
+            _lock: lock,
+        }
+    }
+
+    fn adopt_published_list(&mut self) {
+        if let Some(published) =
+            self.membership.as_ref().and_then(|membership| membership.get_lab(&self.id()))
+            && self.file.as_ref().is_none_or(|file| file.is_outdated(published))
+        {
+            self.list = published.get_current_list().clone();
+            self.issued_user_keys.extend(self.list.users.iter().map(|user| user.key));
+            self.adopted_list = Some(self.list.clone());
+        }
     }
 
     fn check_entry(&self, membership: &Membership) -> Result<(), AdminError> {
@@ -196,13 +251,28 @@ impl LabDirectory {
         }
     }
 
-    fn write_lab_file(&self) -> Result<MembershipUpdate, AdminError> {
+    fn write_lab_file(&mut self) -> Result<(), AdminError> {
         self.list.validate()?;
-        let pool = self.membership.as_ref().map_or(NO_POOL, Membership::pool_id);
-        let signed = self.get_root_key()?.sign(&pool, self.list.clone());
-        LabFile { pool, signature: signed.signature.clone(), lab: self.list.clone() }
-            .save(&self.get_lab_file_path())?;
-        Ok(MembershipUpdate::NodeList(Arc::new(signed)))
+        let key_ring = self.build_key_ring()?;
+        let identify_list = |list: &NodeList| (list.version, compute_list_hash(list));
+        let mut ancestors = match (&self.adopted_list, &self.file) {
+            (None, Some(file)) => [&file.ancestors[..], &[identify_list(&file.lab)]].concat(),
+            (adopted_list, _) => adopted_list.iter().map(identify_list).collect(),
+        };
+        ancestors.dedup();
+        let (pool, root_key) =
+            (self.membership.as_ref().map_or(NO_POOL, Membership::pool_id), self.get_root_key()?);
+        let file = LabFile {
+            format_version: Some(LAB_FILE_VERSION),
+            pool,
+            signature: root_key.sign(&pool, self.list.clone()).signature,
+            ancestors,
+            key_ring: key_ring.map(|ring| Arc::new(root_key.sign(&pool, ring))),
+            lab: self.list.clone(),
+        };
+        file.save(&self.get_lab_file_path())?;
+        (self.file, self.adopted_list) = (Some(file), None);
+        Ok(())
     }
 
     /// Copies `pool.toml` and `pool.updates` into the node and user directories, so that each can be moved alone.
@@ -210,14 +280,17 @@ impl LabDirectory {
         let pool_path = self.path.join(POOL_FILE_NAME);
         let pool_text = fs::read(&pool_path).map_err(AdminError::wrap_io("read", &pool_path))?;
         let user_directories = self.list.users.iter().map(|user| self.get_user_directory(&user.name));
-        for directory in
-            self.list_node_directories().chain(user_directories.filter(|directory| directory.exists()))
+        let (publication, membership) = (self.build_publication()?, self.get_membership()?);
+        let user_directories = user_directories.filter(|directory| directory.exists());
+        let node_directories = self.list_node_directories().map(|directory| (directory, &publication));
+        for (directory, membership) in
+            node_directories.chain(user_directories.map(|directory| (directory, membership)))
         {
             let copy_path = directory.join(POOL_FILE_NAME);
             if !copy_path.exists() {
                 write_file(&copy_path, &pool_text, FileMode::Public)?;
             }
-            self.get_membership()?.save_updates(&get_updates_path(&copy_path))?;
+            membership.save_updates(&get_updates_path(&copy_path))?;
         }
         Ok(())
     }
@@ -256,10 +329,6 @@ struct RootSecrets {
 
 #[derive(Serialize, Deserialize)]
 struct RootKey(#[serde(with = "jesper_types::secret_key_encoding")] SecretKey);
-
-fn compute_list_hash(list: &NodeList) -> Hash {
-    list.compute_digest(&NO_POOL)
-}
 
 fn lock_directory(path: &Path) -> Result<File, AdminError> {
     let file = jesper_store::open_lock_file(&path.join(LOCK_FILE_NAME));

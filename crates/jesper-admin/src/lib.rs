@@ -3,10 +3,12 @@
 
 mod dev;
 mod error;
+mod key_rotation;
 mod lab_directory;
 mod lab_members;
 mod node_config;
 mod public_files;
+mod root_key_file;
 
 pub use dev::{
     DevHosts, DevLayout, DevNode, DevPool, attach_to_parent, compute_uneven_node_counts,
@@ -16,7 +18,8 @@ pub use error::AdminError;
 pub use lab_directory::{ADMIN_USER_NAME, LabDirectory};
 pub use lab_members::NodeOptions;
 pub use node_config::NodeConfig;
-pub use public_files::{CertificateFile, LabFile, found_pool, load_update};
+pub use public_files::{CertificateFile, LabFile, PublicFile, found_pool};
+pub use root_key_file::RootKeyFile;
 
 pub const POOL_FILE_NAME: &str = "pool.toml";
 pub const CLIENT_FILE_NAME: &str = "client.toml";

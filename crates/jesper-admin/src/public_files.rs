@@ -1,25 +1,42 @@
 //! The public files that labs exchange: a lab's signed node list, and a certificate that sponsors sign in turn.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use jesper_types::{
-    ConfigError, FileMode, MembershipUpdate, NodeList, PoolConfig, PoolId, PoolSettings, Signature, Signed,
-    SponsorCertificate, Verifier, read_toml, write_toml,
+    ConfigError, FileMode, Hash, KeyRing, Lab, MembershipUpdate, NO_POOL, NodeList, PoolConfig, PoolId,
+    PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier, read_toml, write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::AdminError;
 
+pub(crate) const LAB_FILE_VERSION: u8 = 2;
+
 /// The contents of `lab.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LabFile {
-    /// [`jesper_types::NO_POOL`] until the lab has joined a pool.
+    /// Version 1 lacks this field, `ancestors` and `key_ring`.
+    pub format_version: Option<u8>,
+    /// [`NO_POOL`] until the lab has joined a pool.
     pub pool: PoolId,
     #[serde(with = "jesper_types::hex_encoding")]
     pub signature: Signature,
+    /// The version and hash of each list from which `lab` was derived, oldest first. They start at a file of
+    /// version 1, or at a list that was adopted from the pool.
+    #[serde(default, with = "jesper_types::hex_encoding")]
+    pub ancestors: Vec<(u64, Hash)>,
+    #[serde(default, with = "jesper_types::hex_encoding", skip_serializing_if = "Option::is_none")]
+    pub key_ring: Option<Arc<Signed<KeyRing>>>,
     pub lab: NodeList,
+}
+
+/// A file that `jesper pool publish` accepts.
+pub enum PublicFile {
+    Lab(Box<LabFile>),
+    Certificate(CertificateFile),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,25 +52,31 @@ pub fn found_pool(lab_paths: &[PathBuf], settings: PoolSettings) -> Result<PoolC
     Ok(PoolConfig::found(lists?, settings)?)
 }
 
-/// Reads the lab file or certificate file at `path` as an update for `pool`.
-pub fn load_update(path: &Path, pool: PoolId) -> Result<MembershipUpdate, ConfigError> {
-    #[derive(Deserialize)]
-    struct FileHeader {
-        pool: PoolId,
-        certificate: Option<IgnoredAny>,
+impl PublicFile {
+    /// Reads `path`, which must be signed for `pool`.
+    pub fn load(path: &Path, pool: PoolId) -> Result<Self, ConfigError> {
+        #[derive(Deserialize)]
+        struct FileHeader {
+            pool: PoolId,
+            certificate: Option<IgnoredAny>,
+        }
+        let header: FileHeader = read_toml(path)?;
+        check_pool(path, header.pool, pool)?;
+        Ok(match header.certificate {
+            Some(_) => Self::Certificate(CertificateFile::load(path, pool)?),
+            None => Self::Lab(LabFile::load(path)?.into()),
+        })
     }
-    let header: FileHeader = read_toml(path)?;
-    check_pool(path, header.pool, pool)?;
-    Ok(match header.certificate {
-        Some(_) => MembershipUpdate::Certificate(CertificateFile::load(path, pool)?.certificate.into()),
-        None => MembershipUpdate::NodeList(LabFile::load(path)?.to_signed_list().into()),
-    })
 }
 
 impl LabFile {
     /// Reads `path` and verifies the lab's signature.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: Self = read_toml(path)?;
+        if let Some(version) = file.format_version.filter(|&version| version != LAB_FILE_VERSION) {
+            let reason = format!("it has format version {version}; expected {LAB_FILE_VERSION}");
+            return Err(ConfigError::new_invalid(path, reason));
+        }
         match file.to_signed_list().verify(&Verifier::new(file.pool)) {
             Ok(()) => Ok(file),
             Err(error) => Err(ConfigError::new_invalid(
@@ -65,6 +88,24 @@ impl LabFile {
 
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         write_toml(path, "Jesper lab file. Public. Do not edit: it is signed.", self, FileMode::Public)
+    }
+
+    /// Returns the node list and then the key ring.
+    pub fn list_updates(&self) -> Vec<MembershipUpdate> {
+        let list = MembershipUpdate::NodeList(self.to_signed_list().into());
+        [list].into_iter().chain(self.key_ring.clone().map(MembershipUpdate::KeyRing)).collect()
+    }
+
+    /// Returns whether the signer of this file did not know a change in `published`, which the file would undo.
+    pub fn is_outdated(&self, published: &Lab) -> bool {
+        let list = published.get_current_list();
+        let oldest_version = self.ancestors.first().map_or(self.lab.version, |(version, _)| *version);
+        let is_ancestor = list.get_precedence() < self.lab.get_precedence()
+            && (list.version < oldest_version
+                || self.ancestors.contains(&(list.version, compute_list_hash(list))));
+        let has_ring =
+            |ring: &Arc<Signed<KeyRing>>| self.key_ring.as_ref().is_some_and(|own| own.supersedes(ring));
+        !(*list == self.lab || (is_ancestor && published.key_rings.iter().all(has_ring)))
     }
 
     pub fn to_signed_list(&self) -> Signed<NodeList> {
@@ -88,6 +129,10 @@ impl CertificateFile {
             FileMode::Public,
         )
     }
+}
+
+pub(crate) fn compute_list_hash(list: &NodeList) -> Hash {
+    list.compute_digest(&NO_POOL)
 }
 
 fn check_pool(path: &Path, actual: PoolId, expected: PoolId) -> Result<(), ConfigError> {

@@ -210,7 +210,10 @@ impl Pool {
         let thread_counts = ThreadCounts::new(options.threads.map(|count| count.get().into()), core_count);
         let first = RecordClient::new(membership, configs[0].lab, &configs[0].secret_key)
             .with_timeout(options.timeout);
-        let create_client = |config| Client::new(create_identity(&first, config), config.data_keys.clone());
+        let create_client = |config| {
+            Client::new(create_identity(&first, config), config.data_keys.clone())
+                .with_secret_key(&config.secret_key)
+        };
         Ok(Self {
             dev_pool,
             clients: configs.iter().map(create_client).collect(),

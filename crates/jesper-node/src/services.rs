@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use jesper_admin::NodeConfig;
+use jesper_admin::{NodeConfig, RootKeyFile};
 use jesper_client::{Client, NetEnvironment, RecordClient, run_maintenance_service};
 use jesper_jobs::{JobService, SERVICE_NAME, ServiceContext};
 use jesper_net::Responder;
@@ -37,6 +37,7 @@ pub struct Services {
     pub runtime: Handle,
     pub client: RecordClient,
     jobs: JobService,
+    root_key_file: Arc<RootKeyFile>,
     call_permits: Arc<Mutex<BTreeMap<LabId, Arc<Semaphore>>>>,
 }
 
@@ -63,7 +64,8 @@ impl Services {
         let records =
             RecordClient::from_environment(environment, membership, config.lab, core.verifier().clone())
                 .with_spill_directory(&config.data_directory);
-        let client = Client::new(records.clone(), config.data_keys.clone());
+        let client =
+            Client::new(records.clone(), config.data_keys.clone()).with_secret_key(&config.secret_key);
         let jobs = JobService::new(ServiceContext {
             client: client.clone(),
             key: config.secret_key.clone(),
@@ -75,7 +77,13 @@ impl Services {
         })?;
         handle.spawn(jobs.clone().run());
         scan_runtime.handle.spawn(run_maintenance_service(client, config.get_node_id()));
-        let services = Self { runtime: handle.clone(), client: records, jobs, call_permits: Arc::default() };
+        let services = Self {
+            runtime: handle.clone(),
+            client: records,
+            jobs,
+            root_key_file: Arc::new(RootKeyFile::new(config)),
+            call_permits: Arc::default(),
+        };
         Ok((services, [runtime, scan_runtime]))
     }
 
@@ -109,6 +117,12 @@ impl Services {
     }
 
     pub fn set_membership(&self, membership: Arc<Membership>) {
+        let (file, saved_membership) = (self.root_key_file.clone(), membership.clone());
+        self.runtime.spawn_blocking(move || {
+            if let Err(error) = file.save_rotations(&saved_membership) {
+                tracing::warn!(%error, "cannot save the root key rotations");
+            }
+        });
         let client = self.client.clone();
         self.runtime.spawn(async move {
             client.apply_membership_updates(

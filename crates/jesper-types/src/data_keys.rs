@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[serde(try_from = "String", into = "String")]
 pub struct DataKey([u8; 32]);
 
-/// The data keys that one client holds: the lab data key, or the keys of single namespaces.
+/// The first data keys, as one config file holds them: the lab data key, or the keys of single namespaces.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DataKeys {
@@ -31,6 +31,11 @@ impl DataKeys {
         Self { lab: Some(lab), namespaces: BTreeMap::new() }
     }
 
+    /// Derives the lab data key of a later generation, which a [`crate::KeyRing`] distributes.
+    pub(crate) fn derive_generation_key(root_seed: &[u8; 32], id: &crate::GenerationId) -> DataKey {
+        DataKey(blake3::derive_key("jesper 2 lab data key", &[&root_seed[..], id].concat()))
+    }
+
     /// Returns the keys for a user whose scope is `namespaces`, without the lab data key.
     pub fn restrict_to<'a>(&self, namespaces: impl IntoIterator<Item = &'a str>) -> Self {
         let namespaces = namespaces
@@ -43,7 +48,7 @@ impl DataKeys {
     /// Returns the key of `namespace`, or `None` if these keys do not cover it.
     pub fn get_namespace_key(&self, namespace: &str) -> Option<DataKey> {
         match &self.lab {
-            Some(lab) => Some(lab.derive_child("namespace", &[namespace.as_bytes()])),
+            Some(lab) => Some(lab.derive_namespace_key(namespace)),
             None => self.namespaces.get(namespace).cloned(),
         }
     }
@@ -57,6 +62,10 @@ impl DataKey {
             hasher.update(&(input.len() as u32).to_le_bytes()).update(input);
         }
         Self(hasher.finalize().into())
+    }
+
+    pub(crate) fn derive_namespace_key(&self, namespace: &str) -> Self {
+        self.derive_child("namespace", &[namespace.as_bytes()])
     }
 
     pub fn as_bytes(&self) -> &[u8; 32] {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_types::{DataKey, Hash, Key, LabId, RecordHeader, decode, encode};
+use jesper_types::{DataKey, ENVELOPE_TAG, Hash, Key, LabId, RecordHeader, Salt, decode, encode};
 
 use super::cipher::{Purpose, RecordCipher};
 use super::error::{ObjectError, ObjectResult};
@@ -39,9 +39,6 @@ pub struct ObjectInfo {
     pub(crate) cipher: Option<RecordCipher>,
 }
 
-/// The random input from which a private record's key is derived.
-pub(crate) type Salt = [u8; 16];
-
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Envelope {
     pub(crate) size: u64,
@@ -51,9 +48,6 @@ pub(crate) struct Envelope {
     /// The output of [`Metadata::encrypt`].
     pub(crate) metadata: Bytes,
 }
-
-/// Starts every envelope; the last byte is the format version.
-const ENVELOPE_TAG: [u8; 3] = *b"JO\x01";
 
 impl Metadata {
     /// Returns the stored form, which is empty for empty metadata.

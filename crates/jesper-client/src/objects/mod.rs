@@ -8,6 +8,7 @@ mod cipher;
 mod comparison;
 mod envelope;
 mod error;
+mod key_generations;
 mod manifest;
 mod namespace;
 mod part;
@@ -29,7 +30,7 @@ pub use comparison::compare_value_offline;
 pub(crate) use envelope::Envelope;
 pub use envelope::{MAX_OBJECT_METADATA_BYTES, Metadata, ObjectInfo};
 pub use error::{MissingState, ObjectError, ObjectResult};
-use jesper_types::{ClientConfig, DataKeys, LabId};
+use jesper_types::{ClientConfig, DataKeys, LabId, SecretKey};
 pub use manifest::{CHUNK_BYTES, UploadId};
 pub(crate) use manifest::{ManifestCursor, ManifestStep};
 pub use namespace::{Namespace, Visibility};
@@ -55,6 +56,8 @@ pub struct Client {
     /// `records` reads and which fixes their hashes, so their watermarks stay in memory and cost no fsync.
     upload_records: RecordClient,
     data_keys: Arc<DataKeys>,
+    secret_key: Option<Arc<SecretKey>>,
+    namespace_keys: Arc<key_generations::NamespaceKeyCache>,
     /// The own lab's namespaces that this client has seen. A visibility never changes.
     visibilities: Arc<parking_lot::RwLock<HashMap<String, Visibility>>>,
     chunk_windows: Arc<chunk_windows::ChunkWindows>,
@@ -70,7 +73,8 @@ impl Client {
     }
 
     pub fn from_config(config: &ClientConfig) -> ObjectResult<Self> {
-        Ok(Self::new(RecordClient::from_config(config)?, config.data_keys.clone()))
+        Ok(Self::new(RecordClient::from_config(config)?, config.data_keys.clone())
+            .with_secret_key(&config.secret_key))
     }
 
     pub fn new(records: RecordClient, data_keys: DataKeys) -> Self {
@@ -78,11 +82,19 @@ impl Client {
             upload_records: records.new_session(),
             records,
             data_keys: Arc::new(data_keys),
+            secret_key: None,
+            namespace_keys: Arc::default(),
             visibilities: Arc::default(),
             chunk_windows: Arc::default(),
             upload_purge_permits: Arc::new(Semaphore::new(remove::MAX_UPLOAD_PURGES_IN_FLIGHT)),
             inline_limit: DEFAULT_INLINE_LIMIT,
         }
+    }
+
+    /// Sets the user or node key that decrypts the lab's key ring. Without it, a client from [`Self::new`] has
+    /// only the first data keys, which a revocation replaces.
+    pub fn with_secret_key(self, secret_key: &SecretKey) -> Self {
+        Self { secret_key: Some(Arc::new(secret_key.clone())), namespace_keys: Arc::default(), ..self }
     }
 
     /// Returns a client with its own empty watermarks: see [`RecordClient::new_session`].
@@ -115,6 +127,7 @@ impl Client {
         &self.records
     }
 
+    /// Returns the first data keys. Later generations are in the lab's key ring.
     pub fn data_keys(&self) -> &DataKeys {
         &self.data_keys
     }

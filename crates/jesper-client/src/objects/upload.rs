@@ -11,12 +11,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
-    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Timestamp, UPLOADS_NAMESPACE,
-    decode, encode,
+    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Salt, Timestamp,
+    UPLOADS_NAMESPACE, decode, encode,
 };
 
 use super::cipher::RecordCipher;
-use super::envelope::{Envelope, Salt};
+use super::envelope::Envelope;
 use super::manifest::ChunkKeys;
 use super::{Client, Metadata, ObjectError, ObjectResult, Part, PutOptions, Saved, UploadId, Visibility};
 use crate::{Error, ReadOptions, WriteOptions};
@@ -105,18 +105,17 @@ impl Client {
         metadata: Metadata,
         is_multipart: bool,
     ) -> ObjectResult<Upload> {
-        let marker = Marker {
-            id: UploadId(rand::random()),
-            key: key.clone(),
-            visibility,
-            is_multipart,
-            state: State::Open,
+        let metadata = &metadata;
+        let write_marker = |salt, options| async move {
+            let marker =
+                Marker { id: UploadId(salt), key: key.clone(), visibility, is_multipart, state: State::Open };
+            let upload = self.attach_upload(marker)?;
+            let operation =
+                Operation::Put { value: metadata.encrypt(&upload.cipher)?, metadata: encode(&upload.marker) };
+            self.upload_records.write(upload.marker.build_key(), operation, options).await?;
+            Ok(Upload { metadata: metadata.clone(), ..upload })
         };
-        let upload = self.attach_upload(marker)?;
-        let operation =
-            Operation::Put { value: metadata.encrypt(&upload.cipher)?, metadata: encode(&upload.marker) };
-        self.write_record(&upload.marker.build_key(), operation, Condition::Always).await?;
-        Ok(Upload { metadata, ..upload })
+        self.write_with_salt(visibility, write_marker).await
     }
 
     /// Advances the clean-up of an upload that has been idle since `idle_since`. Returns the bytes removed.

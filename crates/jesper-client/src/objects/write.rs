@@ -4,12 +4,12 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
-    CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE,
+    CHUNKS_NAMESPACE, Key, NAMESPACES_NAMESPACE, Operation, SNAPSHOTS_NAMESPACE, Salt, UPLOADS_NAMESPACE,
 };
 use tokio::io::AsyncRead;
 
 use super::cipher::{Purpose, RecordCipher};
-use super::envelope::{Envelope, Salt, derive_record_key};
+use super::envelope::{Envelope, derive_record_key};
 use super::namespace::{create_reserved_error, is_reserved};
 use super::part::read_chunk;
 use super::{Client, Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload, Visibility};
@@ -120,7 +120,7 @@ impl Client {
 
     pub(super) fn create_cipher(&self, key: &Key, salt: Option<&Salt>) -> ObjectResult<RecordCipher> {
         let Some(salt) = salt else { return Ok(RecordCipher { record_key: None }) };
-        let namespace_key = self.data_keys.get_namespace_key(key.namespace());
+        let namespace_key = self.find_namespace_key(key.namespace(), salt);
         let namespace_key = namespace_key.ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
         Ok(RecordCipher { record_key: Some(derive_record_key(&namespace_key, key, salt)) })
     }
@@ -132,17 +132,24 @@ impl Client {
         visibility: Visibility,
         options: PutOptions,
     ) -> ObjectResult<Saved> {
-        let salt = (visibility == Visibility::Private).then(rand::random);
-        let cipher = self.create_cipher(key, salt.as_ref())?;
-        let envelope = Envelope {
-            size: value.len() as u64,
-            upload_id: None,
-            encryption: salt.zip(cipher.compute_key_commitment()),
-            metadata: options.metadata.encrypt(&cipher)?,
+        let (value, PutOptions { condition, metadata, .. }) = (&value, &options);
+        let write = |salt, write_options| async move {
+            let salt = (visibility == Visibility::Private).then_some(salt);
+            let cipher = self.create_cipher(key, salt.as_ref())?;
+            let envelope = Envelope {
+                size: value.len() as u64,
+                upload_id: None,
+                encryption: salt.zip(cipher.compute_key_commitment()),
+                metadata: metadata.encrypt(&cipher)?,
+            };
+            let operation = Operation::Put {
+                value: cipher.encrypt(Purpose::Value, value.clone()),
+                metadata: envelope.encode(),
+            };
+            let write_options = WriteOptions { condition: *condition, ..write_options };
+            Ok(self.records.write(key.clone(), operation, write_options).await?)
         };
-        let operation =
-            Operation::Put { value: cipher.encrypt(Purpose::Value, value), metadata: envelope.encode() };
-        Ok(self.write_record(key, operation, options.condition).await?)
+        self.write_with_salt(visibility, write).await
     }
 }
 

@@ -93,7 +93,8 @@ impl<E: Environment> RecordClient<E> {
     /// Combines `claim` with the membership updates that its verification needs.
     pub fn create_proof_file(&self, claim: ProofClaim) -> ProofFile {
         let membership = self.get_membership();
-        let membership_updates = membership.list_missing_updates(&MembershipDigest::default());
+        let mut membership_updates = membership.list_missing_updates(&MembershipDigest::default());
+        membership_updates.retain(|update| !matches!(update, MembershipUpdate::KeyRing(_)));
         ProofFile { pool: membership.pool_id(), membership_updates, claim }
     }
 

@@ -18,9 +18,9 @@ use super::{Consistency, Environment, ReadOptions, RecordClient};
 use crate::{Answer, Answers, Error, Result, Verified, Violation};
 
 /// Pool-wide questions go to one node in each of this many labs.
-const SAMPLED_LAB_COUNT: usize = 6;
+pub(super) const SAMPLED_LAB_COUNT: usize = 6;
 /// After the first answer to a pool-wide question, slower nodes get this much time.
-const STRAGGLER_TIMEOUT_US: u64 = 500_000;
+pub(super) const STRAGGLER_TIMEOUT_US: u64 = 500_000;
 const OWNER_RETRY_INTERVAL_US: u64 = 100_000;
 /// A node of the owner gets this much time for a split or resumption before the next one is asked.
 const OWNER_REQUEST_TIMEOUT_US: u64 = 3_000_000;
@@ -58,7 +58,7 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    /// Applies the valid ones among `updates`.
+    /// Applies the valid ones among `updates`. The caller trusts their source to use no replaced root key.
     pub fn apply_membership_updates(&self, updates: &[MembershipUpdate]) {
         if self.view().apply_membership_updates(updates)
             && let Some(config) = self.shared.config.get()
@@ -66,17 +66,6 @@ impl<E: Environment> RecordClient<E> {
             // The file is a cache: without it the next process fetches the updates again.
             let _ = config.save_membership(&self.get_membership());
         }
-    }
-
-    /// Fetches membership updates from nodes of several labs.
-    pub async fn refresh_membership(&self) -> Result<()> {
-        let request = Request::Membership(self.get_membership().compute_digest());
-        for response in self.call_nodes(self.select_pool_nodes(SAMPLED_LAB_COUNT), request).await? {
-            if let Response::Membership(updates) = response {
-                self.apply_membership_updates(&updates);
-            }
-        }
-        Ok(())
     }
 
     /// Returns the lab with the name or hexadecimal id `name`. An unknown name refreshes the membership.
@@ -206,7 +195,7 @@ impl<E: Environment> RecordClient<E> {
         Answers(answers.into_iter().map(|(node, answer)| (membership.get_node_name(&node), answer)).collect())
     }
 
-    async fn call_until(
+    pub(super) async fn call_until(
         &self,
         node: NodeId,
         request: Request,
@@ -285,7 +274,7 @@ impl<E: Environment> RecordClient<E> {
     }
 
     /// Blames the caller if every node did.
-    fn create_error(&self, answers: Vec<(NodeId, Answer)>) -> Error {
+    pub(super) fn create_error(&self, answers: Vec<(NodeId, Answer)>) -> Error {
         let final_errors = answers.iter().map(|(_, answer)| match answer {
             Answer::Refused(refusal) => Error::from_final_refusal(refusal),
             _ => None,

@@ -11,10 +11,12 @@ use std::{
 
 use futures::FutureExt;
 use jesper_types::{
-    Evidence, KeyRange, Membership, NodeId, Succession, Timestamp,
+    Evidence, KeyRange, LabId, Membership, MembershipUpdate, NodeId, Succession, Timestamp,
     wire::{Refusal, Request, Response},
 };
 
+use super::control::SAMPLED_LAB_COUNT;
+use super::membership::{CONFIRMING_LAB_COUNT, MembershipResponses};
 use super::{Environment, LinkError, RecordClient, view::Route};
 use crate::{Answer, Answers, Violation};
 
@@ -37,6 +39,9 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     /// Parallel to `calls`.
     replies: Vec<E::Reply>,
     discovery_replies: Vec<E::Reply>,
+    /// Parallel to `discovery_replies`.
+    discoveries: Vec<Discovery>,
+    membership_responses: MembershipResponses,
     /// Successions that may verify once the membership is refreshed.
     unverified_successions: Vec<Arc<Succession>>,
     may_be_sealed: bool,
@@ -67,6 +72,12 @@ pub(super) struct DiscoveryBackoff {
     interval: u64,
 }
 
+struct Discovery {
+    lab: LabId,
+    /// The request checks another node's membership updates.
+    is_confirmation: bool,
+}
+
 enum Input {
     Reply(usize, Result<Response, LinkError>),
     Discovery(usize, Result<Response, LinkError>),
@@ -84,6 +95,8 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             calls: Vec::new(),
             replies: Vec::new(),
             discovery_replies: Vec::new(),
+            discoveries: Vec::new(),
+            membership_responses: MembershipResponses::default(),
             unverified_successions: Vec::new(),
             may_be_sealed: false,
             timer: None,
@@ -112,7 +125,8 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             Input::Timer => Event::Wake,
             Input::Discovery(index, result) => {
                 drop(self.discovery_replies.remove(index));
-                self.handle_discovery(result);
+                let discovery = self.discoveries.remove(index);
+                self.handle_discovery(discovery, result);
                 Event::Wake
             }
             Input::Reply(index, result) => self.complete_call(index, result),
@@ -159,7 +173,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         for node in nodes.into_iter().flatten() {
             self.request_membership(node);
             let request = Request::Routes { shard: self.route.shard.id, range: KeyRange::point(self.key) };
-            self.send_discovery(node, request);
+            self.send_discovery(node, request, false);
         }
     }
 
@@ -251,20 +265,35 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     }
 
     fn request_membership(&mut self, node: NodeId) {
-        self.send_discovery(node, Request::Membership(self.membership.compute_digest()));
+        self.send_discovery(node, Request::Membership(self.membership.compute_digest()), false);
     }
 
-    fn send_discovery(&mut self, node: NodeId, request: Request) {
+    fn send_discovery(&mut self, node: NodeId, request: Request, is_confirmation: bool) {
+        self.discoveries.push(Discovery { lab: node.lab, is_confirmation });
         self.discovery_replies.push(self.client.environment().send_request(&self.membership, node, request));
     }
 
+    /// Applies the confirmed ones among `updates`, and asks more labs if there are others.
+    fn handle_membership(&mut self, discovery: Discovery, updates: Vec<MembershipUpdate>) {
+        self.membership_responses.insert(discovery.lab, updates);
+        let (updates, is_confirmed) =
+            self.membership_responses.list_confirmed_updates(&self.membership, CONFIRMING_LAB_COUNT);
+        self.client.apply_membership_updates(&updates);
+        self.membership = self.client.get_membership();
+        if !is_confirmed && !discovery.is_confirmation {
+            let request = Request::Membership(self.membership.compute_digest());
+            for node in self.client.select_pool_nodes(SAMPLED_LAB_COUNT) {
+                self.send_discovery(node, request.clone(), true);
+            }
+        }
+    }
+
     /// A failed discovery changes nothing: the members' own answers explain a refusal.
-    fn handle_discovery(&mut self, result: Result<Response, LinkError>) {
+    fn handle_discovery(&mut self, discovery: Discovery, result: Result<Response, LinkError>) {
         let successions = match result {
             Ok(Response::Routes(successions)) => successions,
             Ok(Response::Membership(updates)) => {
-                self.client.apply_membership_updates(&updates);
-                self.membership = self.client.get_membership();
+                self.handle_membership(discovery, updates);
                 std::mem::take(&mut self.unverified_successions)
             }
             _ => return,

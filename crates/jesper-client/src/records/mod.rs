@@ -16,6 +16,7 @@ mod heads;
 mod health;
 mod history;
 mod manual;
+mod membership;
 mod network;
 pub(crate) mod page;
 mod pool_window;

@@ -217,6 +217,7 @@ impl<E: Environment> RecordClient<E> {
                 self.check_read_after_loss(&page, content)?;
             }
             self.advance_watermark(&route, &range.start, &page.head, watermark, deadline).await?;
+            self.fetch_missing_key_ring(&page).await?;
             route.set_live_count(page.shard_live_count);
             page.is_stale = !needs_quorum;
             page.next_start = page.covered.end.as_ref().filter(|end| range.contains(end)).cloned();

@@ -8,5 +8,6 @@ mod pool_window;
 mod prefetch;
 mod proof_files;
 mod reads;
+mod root_keys;
 mod watermarks;
 mod writes;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Incarnation, MembershipDigest, MembershipError, MembershipUpdate, NodeId, decode, encode,
+    Incarnation, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError, MembershipUpdate, NodeId,
+    decode, encode,
 };
 
 use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
@@ -14,7 +15,6 @@ use crate::context::Context;
 /// Certificates and node lists, in one entry because they depend on each other's order. Incarnations change more
 /// often, so each node's has its own entry, whose key extends this one and therefore sorts after it.
 const METADATA_KEY: &[u8] = b"gossip/membership";
-const MAX_RESPONSE_BYTES: usize = 4 << 20;
 
 impl Gossip {
     /// Applies the valid ones among `updates`, and returns the first error. The next tick forwards them.
@@ -54,7 +54,7 @@ impl Gossip {
         digest: &MembershipDigest,
     ) -> Vec<MembershipUpdate> {
         let mut updates = context.membership.list_missing_updates(digest);
-        updates.truncate(count_fitting_items(&updates, MAX_RESPONSE_BYTES));
+        updates.truncate(count_fitting_items(&updates, MAX_MEMBERSHIP_RESPONSE_BYTES));
         updates
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
-use super::{Membership, NamespaceSettings, UserEntry};
+use super::{Membership, NamespaceSettings, RecordSalt, UserEntry, get_salt_generation};
 use crate::{
     CHUNKS_NAMESPACE, Key, KeyRange, LabId, NAMESPACES_NAMESPACE, NodeId, Operation, PublicKey,
     RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, UPLOADS_NAMESPACE, hash_object,
@@ -83,6 +83,12 @@ pub enum AccessError {
         "the snapshot is outside the scope of user {0}, who can read only snapshots of a single namespace in that scope"
     )]
     SnapshotOutOfScope(String),
+    #[error("the value is encrypted with a data key that its lab has replaced")]
+    ReplacedDataKey,
+    #[error(
+        "two copies of the lab directory have revoked different keys; private writes resume after `jesper lab publish`"
+    )]
+    DivergentKeyRings,
 }
 
 impl Principal {
@@ -126,7 +132,9 @@ impl Membership {
         key: &Key,
         operation: &Operation,
     ) -> Result<(), AccessError> {
-        let Some(user) = self.find_restrictions(principal)? else { return Ok(()) };
+        let restrictions = self.find_restrictions(principal)?;
+        self.require_current_data_key(&principal.lab(), key, operation)?;
+        let Some(user) = restrictions else { return Ok(()) };
         let permission = match operation {
             // The writer cannot always check an expiry's byte count, and a false one stalls the shard.
             Operation::Expire { .. } => {
@@ -207,6 +215,25 @@ impl Membership {
         permission: Permission,
     ) -> Result<(), AccessError> {
         self.find_restrictions(principal)?.map_or(Ok(()), |user| user.require_permission(permission))
+    }
+
+    /// Refuses a new private value that a revoked key can decrypt. An unknown generation is newer than this node's.
+    fn require_current_data_key(
+        &self,
+        lab: &LabId,
+        key: &Key,
+        operation: &Operation,
+    ) -> Result<(), AccessError> {
+        if let Operation::Put { metadata, .. } = operation
+            && let Some(RecordSalt { salt, is_new: true }) = RecordSalt::find(key, metadata)
+            && let Some(rings) = self.get_lab(lab).map(|lab| &lab.key_rings)
+            && let generation = get_salt_generation(&salt)
+            && generation.is_none_or(|id| rings.has_generation(id))
+            && generation != rings.get_current_generation()?
+        {
+            return Err(AccessError::ReplacedDataKey);
+        }
+        Ok(())
     }
 
     /// Returns the user entry that restricts a valid `principal`, or `None` for a node or root key.

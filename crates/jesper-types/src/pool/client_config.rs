@@ -52,11 +52,18 @@ impl ClientConfig {
 
     /// Reads the pool config with the updates beside it and those in the state directory.
     pub fn load_membership(&self) -> Result<Membership, ConfigError> {
-        let Some(directory) = &self.state_directory else { return Membership::load(&self.pool) };
-        let config = PoolConfig::load_cached(&self.pool, &directory.join(CACHE_FILE_NAME), &self.secret_key)?;
-        let mut membership = Membership::new(&config);
-        membership.load_updates(&get_updates_path(&self.pool))?;
-        membership.load_updates(&directory.join(UPDATES_FILE_NAME))?;
+        let mut membership = match &self.state_directory {
+            None => Membership::load(&self.pool)?,
+            Some(directory) => {
+                let config =
+                    PoolConfig::load_cached(&self.pool, &directory.join(CACHE_FILE_NAME), &self.secret_key)?;
+                let mut membership = Membership::new(&config);
+                membership.load_updates(&get_updates_path(&self.pool))?;
+                membership.load_updates(&directory.join(UPDATES_FILE_NAME))?;
+                membership
+            }
+        };
+        membership.remove_key_rings_before_user(&self.lab, &self.secret_key.public_key());
         Ok(membership)
     }
 

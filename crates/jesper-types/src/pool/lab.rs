@@ -2,14 +2,15 @@
 //!
 //! The list with the highest precedence decides users, addresses, weights and draining. The sets of known
 //! and of retired nodes only grow: an older list is kept as long as it is the only proof of one of their
-//! elements, so a lab can neither disown a signer nor reactivate a retired node.
+//! elements, so a lab can neither disown a signer nor reactivate a retired node. No list reinstates a user whose
+//! key a key ring has revoked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    Admission, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState, SponsorCertificate,
-    UserEntry,
+    Admission, KeyRings, MAX_NODES_PER_LAB, MembershipError, NodeEntry, NodeList, NodeState,
+    SponsorCertificate, UserEntry,
 };
 use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, hash_object};
 
@@ -28,6 +29,7 @@ pub struct Lab {
     pub nodes: Vec<NodeEntry>,
     /// The capped sum of the active nodes' weights.
     pub weight: u64,
+    pub key_rings: KeyRings,
     /// `None` for a founder.
     pub(super) admission: Option<Arc<SponsorCertificate>>,
     pub(super) removal: Option<Arc<SponsorCertificate>>,
@@ -62,7 +64,11 @@ impl Lab {
     }
 
     pub fn find_user(&self, key: &PublicKey) -> Option<&UserEntry> {
-        self.get_current_list().users.iter().find(|user| user.key == *key)
+        self.get_current_list()
+            .users
+            .iter()
+            .find(|user| user.key == *key)
+            .filter(|_| !self.key_rings.is_revoked(key))
     }
 
     /// Returns the nodes that are not retired, in the order of the lab's list.
@@ -82,6 +88,7 @@ impl Lab {
             first_descriptor: admission.build_first_descriptor(),
             nodes: Vec::new(),
             weight: 0,
+            key_rings: KeyRings::default(),
             admission: certificate,
             removal: None,
             lists: Vec::new(),

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    Admission, Decision, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList, SponsorCertificate,
-    compute_default_weight_cap,
+    Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
+    SponsorCertificate, compute_default_weight_cap,
 };
 use crate::{Hash, Incarnation, LabId, Signed, Slot, Verifier, VerifyError, hash_object};
+
+/// A node ends its response to a membership request with the update that reaches this size.
+pub const MAX_MEMBERSHIP_RESPONSE_BYTES: usize = 4 << 20;
 
 /// A self-verifying change to the membership. Applying one twice has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +20,7 @@ pub enum MembershipUpdate {
     Certificate(Arc<SponsorCertificate>),
     NodeList(Arc<Signed<NodeList>>),
     Incarnation(Box<Signed<Incarnation>>),
+    KeyRing(Arc<Signed<KeyRing>>),
 }
 
 /// A summary of a membership, with one entry per lab that changed since the founding.
@@ -59,6 +63,8 @@ pub enum MembershipError {
     TooFewLabs(usize),
     #[error("invalid pool settings: {0}")]
     InvalidSettings(String),
+    #[error("invalid key ring: {0}")]
+    InvalidKeyRing(&'static str),
 }
 
 impl Membership {
@@ -72,6 +78,7 @@ impl Membership {
             MembershipUpdate::Certificate(certificate) => self.merge_certificate(certificate, verifier)?,
             MembershipUpdate::NodeList(list) => self.merge_node_list(list, verifier)?,
             MembershipUpdate::Incarnation(notice) => self.merge_incarnation(notice, verifier)?,
+            MembershipUpdate::KeyRing(ring) => self.merge_key_ring(ring, verifier)?,
         };
         Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
     }
@@ -103,6 +110,9 @@ impl Membership {
             if local.list_hash != remote.list_hash && local.precedence.0 >= remote.precedence.0 {
                 updates.extend(lab.lists.iter().rev().cloned().map(MembershipUpdate::NodeList));
             }
+            if local.key_ring_hash != remote.key_ring_hash && local.precedence.0 >= remote.precedence.0 {
+                updates.extend(lab.key_rings.iter().cloned().map(MembershipUpdate::KeyRing));
+            }
             if local.incarnation_hash != remote.incarnation_hash {
                 updates.extend(
                     lab.incarnations
@@ -116,6 +126,17 @@ impl Membership {
         }
         updates.append(&mut removals);
         updates
+    }
+
+    /// Returns this membership without the node lists and key rings that `labs` signed after they entered.
+    pub fn without_lab_changes(&self, labs: &[LabId]) -> Self {
+        let mut membership = self.clone();
+        for mut lab in labs.iter().filter_map(|id| self.get_lab(id)).cloned() {
+            (lab.lists, lab.key_rings, lab.incarnations) = Default::default();
+            lab.rebuild_nodes();
+            membership.store_lab(lab);
+        }
+        membership
     }
 
     /// Returns the terms for admitting the lab of `list`, with its first shard placed on the current nodes.
@@ -203,6 +224,26 @@ impl Membership {
         lab.merge_list(list)
     }
 
+    fn merge_key_ring(
+        &self,
+        ring: &Arc<Signed<KeyRing>>,
+        verifier: &Verifier,
+    ) -> Result<Option<Lab>, MembershipError> {
+        let lab = self.require_lab(&ring.lab)?;
+        if ring.root_key != lab.get_current_list().get_root_key()
+            || lab.key_rings.iter().any(|known| known == ring)
+        {
+            return Ok(None);
+        }
+        verifier.verify(&ring.root_key, ring)?;
+        let key_rings = lab.key_rings.merge_ring(ring)?;
+        Ok((key_rings != lab.key_rings).then(|| {
+            let mut merged = lab.clone();
+            merged.key_rings = key_rings;
+            merged
+        }))
+    }
+
     fn merge_incarnation(
         &self,
         notice: &Signed<Incarnation>,
@@ -241,6 +282,7 @@ struct LabDigest {
     precedence: (u64, u64),
     list_hash: Option<Hash>,
     incarnation_hash: Option<Hash>,
+    key_ring_hash: Option<Hash>,
 }
 
 impl LabDigest {
@@ -252,6 +294,7 @@ impl LabDigest {
             precedence: lab.lists.first().map(|list| list.get_precedence()).unwrap_or_default(),
             list_hash: (!lab.lists.is_empty()).then_some(lab.list_hash),
             incarnation_hash: (!members.is_empty()).then(|| hash_object("jesper.incarnations", &members)),
+            key_ring_hash: lab.key_rings.compute_hash(),
         }
     }
 }

@@ -40,11 +40,12 @@ impl LabArguments {
     /// Opens the lab directory and brings its membership up to date.
     pub async fn open_session<'a>(&self, context: &'a Context) -> Result<LabSession<'a>> {
         let mut session = self.open_unrefreshed_session(context)?;
-        if session.is_online {
-            let client = session.connect(session.lab.get_membership()?).await;
-            let client = client
-                .context("cannot reach the pool, so nothing was changed; --offline works without it")?;
-            session.lab.set_membership((*client.get_membership()).clone())?;
+        let result = session.refresh_membership().await;
+        result.context("cannot reach the pool, so nothing was changed; --offline works without it")?;
+        if session.lab.has_outdated_file() {
+            eprintln!(
+                "warning: lab.toml lacks a published change, so the published node list replaces it; repeat any unpublished change other than a revocation or retirement"
+            );
         }
         Ok(session)
     }
@@ -56,6 +57,15 @@ impl LabArguments {
 }
 
 impl LabSession<'_> {
+    /// Stores the pool's membership in the lab directory, unless the session is offline.
+    pub async fn refresh_membership(&mut self) -> Result<()> {
+        if self.is_online {
+            let client = self.connect(self.lab.get_membership()?).await?;
+            self.lab.set_membership(client.fetch_published_membership(&[self.lab.id()]).await?)?;
+        }
+        Ok(())
+    }
+
     /// Returns a client that the pool accepts and that has fetched the updates that `membership` lacks.
     pub async fn connect(&self, membership: &Membership) -> Result<RecordClient> {
         let mut last_error = None;
@@ -86,8 +96,8 @@ impl LabSession<'_> {
     }
 
     pub async fn publish_membership(&self) -> Result<()> {
-        let membership = self.lab.get_membership()?;
-        publish_membership(membership, self.create_clients(membership)).await
+        let membership = self.lab.build_publication()?;
+        publish_membership(&membership, self.create_clients(&membership)).await
     }
 
     fn create_clients(&self, membership: &Membership) -> impl Iterator<Item = RecordClient> {

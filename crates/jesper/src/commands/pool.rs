@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use jesper_admin::{AdminError, CertificateFile, LabFile, found_pool, load_update};
+use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
 use jesper_types::{
     Decision, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate, Verifier,
 };
@@ -194,21 +194,21 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
 
 async fn publish_file(path: &Path, context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
-    let update = load_update(path, client.get_membership().pool_id())?;
-    client.refresh_membership().await?;
-    let mut membership = (*client.get_membership()).clone();
-    membership.apply_update(&update, client.verifier())?;
-    if let MembershipUpdate::NodeList(list) = &update {
-        let is_current = membership
-            .get_lab(&list.compute_lab_id())
-            .is_some_and(|lab| *lab.get_current_list() == list.payload);
+    let (updates, lab_file) = match PublicFile::load(path, client.get_membership().pool_id())? {
+        PublicFile::Lab(file) => (file.list_updates(), Some(file)),
+        PublicFile::Certificate(file) => (vec![MembershipUpdate::Certificate(file.certificate.into())], None),
+    };
+    let signer = lab_file.as_ref().map_or(client.lab(), |file| file.lab.compute_lab_id());
+    let mut membership = client.fetch_published_membership(&[signer, client.lab()]).await?;
+    if let Some((file, published)) = lab_file.zip(membership.get_lab(&signer)) {
         ensure!(
-            is_current,
-            "the pool already has a newer node list of lab {} than version {}",
-            list.name,
-            list.version
+            !file.is_outdated(published),
+            "the pool has a newer node list of lab {} than the one that version {} was derived from; repeat the change without --offline, or after copying a current pool.updates into the lab directory",
+            file.lab.name,
+            file.lab.version
         );
     }
+    membership.apply_updates(&updates, client.verifier())?;
     publish_membership(&membership, [client]).await?;
     context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
 }

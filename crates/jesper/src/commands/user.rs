@@ -63,7 +63,10 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
             }
             UserCommand::List(lab) => {
-                let session = lab.open_unrefreshed_session(context)?;
+                let mut session = lab.open_unrefreshed_session(context)?;
+                if session.refresh_membership().await.is_err() {
+                    eprintln!("warning: cannot reach the pool; this list is from the lab directory");
+                }
                 context.print_list(&session.lab.list().users, ["USER", "PERMISSIONS", "NAMESPACES"], |user| {
                     let namespaces = user.scope.namespaces.as_ref().map_or("all".into(), join_names);
                     [user.name.clone(), join_names(&user.scope.permissions), namespaces]

@@ -1,0 +1,30 @@
+//! Derives a lab's revoked keys and its next key ring from a change to its node list.
+
+use jesper_types::{KeyRing, NodeState};
+
+use crate::{AdminError, LabDirectory};
+
+impl LabDirectory {
+    /// Applies every known revocation to the node list, and returns the key ring for that list.
+    pub(crate) fn build_key_ring(&mut self) -> Result<Option<KeyRing>, AdminError> {
+        let root_keys = Vec::from_iter(self.list_root_keys().cloned());
+        let entry = self.membership.as_ref().and_then(|membership| membership.get_lab(&self.id()));
+        let published_rings = entry.iter().flat_map(|entry| entry.key_rings.iter());
+        let rings = self.file.iter().flat_map(|file| &file.key_ring).chain(published_rings);
+        let previous = Vec::from_iter(rings.map(|ring| &ring.payload));
+
+        let list = &mut self.list;
+        self.issued_user_keys.extend(list.users.iter().map(|user| user.key));
+        let mut revoked_keys = self.issued_user_keys.clone();
+        revoked_keys.retain(|key| list.users.iter().all(|user| user.key != *key));
+        let nodes = list.nodes.iter().chain(entry.iter().flat_map(|entry| &entry.nodes));
+        revoked_keys.extend(nodes.filter(|node| node.is_retired()).map(|node| node.key));
+        revoked_keys.extend(previous.iter().flat_map(|ring| &ring.revoked_keys));
+
+        list.users.retain(|user| !revoked_keys.contains(&user.key));
+        for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains(&node.key)) {
+            node.state = NodeState::Retired;
+        }
+        Ok(KeyRing::build(list, revoked_keys, &previous, &root_keys)?)
+    }
+}

@@ -1,0 +1,86 @@
+//! Selects the generation of data keys for a new private record, and finds the keys of any generation.
+
+use std::collections::HashMap;
+
+use jesper_types::wire::Refusal;
+use jesper_types::{DataKey, GenerationId, Salt, create_salt, get_salt_generation};
+
+use super::{Client, ObjectError, ObjectResult, Visibility};
+use crate::{Answer, Environment, Error, WriteOptions};
+
+/// The namespace keys that a client has decrypted from its lab's key ring.
+pub(super) type NamespaceKeyCache = parking_lot::RwLock<HashMap<GenerationId, HashMap<String, DataKey>>>;
+
+impl Client {
+    /// Returns the key of `namespace` in the generation that `salt` names.
+    pub(super) fn find_namespace_key(&self, namespace: &str, salt: &Salt) -> Option<DataKey> {
+        let Some(id) = get_salt_generation(salt) else { return self.data_keys.get_namespace_key(namespace) };
+        if let Some(key) = self.namespace_keys.read().get(&id).and_then(|keys| keys.get(namespace)) {
+            return Some(key.clone());
+        }
+        let (membership, secret_key) = (self.records.get_membership(), self.secret_key.as_ref()?);
+        let key =
+            membership.get_lab(&self.lab())?.key_rings.decrypt_namespace_key(id, namespace, secret_key)?;
+        self.namespace_keys.write().entry(id).or_default().insert(namespace.into(), key.clone());
+        Some(key)
+    }
+
+    /// Calls `write` with a new salt. A node refuses a private record whose generation is replaced, and `write`
+    /// is then called again with a salt of the new one. Both calls get one request id, so at most one applies.
+    pub(super) async fn write_with_salt<T, F: Future<Output = ObjectResult<T>>>(
+        &self,
+        visibility: Visibility,
+        write: impl Fn(Salt, WriteOptions) -> F,
+    ) -> ObjectResult<T> {
+        let mut options =
+            WriteOptions { request_id: Some(self.records.create_request_id()), ..WriteOptions::default() };
+        if self.get_current_generation(visibility).is_err() {
+            Box::pin(self.records.refresh_membership()).await?;
+        }
+        let mut generation = self.get_current_generation(visibility)?;
+        let mut open_error = None;
+        loop {
+            let generate_random = || u128::from(self.records.environment().generate_random());
+            let salt = create_salt(generation, (generate_random() << 64 | generate_random()).to_le_bytes());
+            let error = match write(salt, options).await {
+                Ok(result) => return Ok(result),
+                Err(error) => error,
+            };
+            let refused_generation = generation;
+            if visibility == Visibility::Private
+                && is_denied(&error)
+                && Box::pin(self.records.refresh_membership()).await.is_ok()
+            {
+                generation = self.get_current_generation(visibility).unwrap_or(generation);
+            }
+            if generation == refused_generation {
+                return Err(open_error.unwrap_or(error));
+            }
+            if matches!(error, ObjectError::Record(Error::OutcomeUnknown(_))) {
+                (options.is_retry, open_error) = (true, Some(error));
+            }
+        }
+    }
+
+    fn get_current_generation(&self, visibility: Visibility) -> Result<Option<GenerationId>, Error> {
+        if visibility == Visibility::Shared {
+            return Ok(None);
+        }
+        let membership = self.records.get_membership();
+        let generation =
+            membership.get_lab(&self.lab()).map_or(Ok(None), |lab| lab.key_rings.get_current_generation());
+        generation.map_err(|error| Error::PermissionDenied(error.to_string()))
+    }
+}
+
+fn is_denied(error: &ObjectError) -> bool {
+    match error {
+        ObjectError::Record(Error::PermissionDenied(_)) => true,
+        // An attempt at a node that has just been retired can still be open.
+        ObjectError::Record(Error::OutcomeUnknown(answers)) => answers
+            .0
+            .iter()
+            .any(|(_, answer)| matches!(answer, Answer::Refused(Refusal::PermissionDenied(_)))),
+        _ => false,
+    }
+}

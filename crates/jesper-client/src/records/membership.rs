@@ -1,0 +1,190 @@
+//! Fetches membership updates.
+//!
+//! A replaced root key can still sign node lists, key rings and another rotation, and nothing in them shows that
+//! it is replaced. A client therefore accepts them only under the root key that nodes of several labs report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{Either, select, select_all};
+use jesper_types::{
+    LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NodeId, PublicKey, QUORUM_SIZE,
+    RecordSalt, get_salt_generation, hash_object,
+    wire::{Request, Response},
+};
+
+use super::control::{SAMPLED_LAB_COUNT, STRAGGLER_TIMEOUT_US};
+use super::{Environment, ProvedPage, RecordClient};
+use crate::{Answer, Result, Violation};
+
+/// The number of labs that confirm a root key while more responses can arrive.
+pub(super) const CONFIRMING_LAB_COUNT: usize = 3;
+/// The number that suffices once all other labs have failed to respond. One liar cannot reach it.
+const MIN_CONFIRMING_LAB_COUNT: usize = 2;
+
+/// The latest response of each lab to a membership request.
+#[derive(Default)]
+pub(super) struct MembershipResponses(BTreeMap<LabId, MembershipResponse>);
+
+struct MembershipResponse {
+    updates: Vec<MembershipUpdate>,
+    /// The signer of each lab's last node list or key ring in `updates`.
+    root_keys: BTreeMap<LabId, PublicKey>,
+    is_truncated: bool,
+}
+
+impl MembershipResponses {
+    pub fn insert(&mut self, sender: LabId, updates: Vec<MembershipUpdate>) {
+        let root_keys = updates.iter().filter_map(get_root_signer).collect();
+        let is_truncated =
+            borsh::object_length(&updates).is_ok_and(|size| size >= MAX_MEMBERSHIP_RESPONSE_BYTES);
+        self.0.insert(sender, MembershipResponse { updates, root_keys, is_truncated });
+    }
+
+    /// Returns the updates to `known` that are safe to apply, and whether none still lacks a confirmation.
+    pub fn list_confirmed_updates(
+        &self,
+        known: &Membership,
+        required_count: usize,
+    ) -> (Vec<MembershipUpdate>, bool) {
+        let labs: BTreeSet<_> = self.0.values().flat_map(|response| response.root_keys.keys()).collect();
+        let root_keys: BTreeMap<_, _> = labs
+            .into_iter()
+            .map(|lab| (lab, self.find_confirmed_root_key(known, lab, required_count)))
+            .collect();
+        // Nodes keep a list from before a rotation if it is the only proof of a node.
+        let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut confirmed = Vec::new();
+        for (sender, response) in &self.0 {
+            for update in &response.updates {
+                let is_current =
+                    get_root_signer(update).is_none_or(|(lab, key)| root_keys[&lab] == Some(key));
+                let hash = (!is_current).then(|| hash_object("jesper.update", update));
+                senders.entry(hash).or_default().insert(sender);
+                confirmed.push((hash, update));
+            }
+        }
+        confirmed.retain(|(hash, _)| hash.is_none() || self.is_majority(senders[hash].len(), required_count));
+        (
+            confirmed.into_iter().map(|(_, update)| update.clone()).collect(),
+            root_keys.values().all(Option::is_some),
+        )
+    }
+
+    fn find_confirmed_root_key(
+        &self,
+        known: &Membership,
+        lab: &LabId,
+        required_count: usize,
+    ) -> Option<PublicKey> {
+        let known_key = known.get_lab(lab).map(|lab| lab.get_current_list().get_root_key());
+        // A complete response without an update of the lab confirms what the client knows.
+        let keys = Vec::from_iter(self.0.values().filter_map(|response| {
+            response
+                .root_keys
+                .get(lab)
+                .copied()
+                .or((!response.is_truncated).then(|| known_key.unwrap_or_default()))
+        }));
+        let count_reports = |key: &PublicKey| keys.iter().filter(|other| *other == key).count();
+        keys.iter().copied().find(|key| self.is_majority(count_reports(key), required_count))
+    }
+
+    fn is_majority(&self, lab_count: usize, required_count: usize) -> bool {
+        lab_count >= required_count && 2 * lab_count > self.0.len()
+    }
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Fetches membership updates from nodes of several labs.
+    pub async fn refresh_membership(&self) -> Result<()> {
+        let known = self.get_membership();
+        let (responses, _) = self.collect_responses(&known).await?;
+        self.apply_membership_updates(&responses.list_confirmed_updates(&known, MIN_CONFIRMING_LAB_COUNT).0);
+        Ok(())
+    }
+
+    /// Returns the membership with exactly those node lists and key rings of `labs` that the pool holds. This
+    /// client's own can include unpublished ones, if its config is in a lab directory.
+    pub async fn fetch_published_membership(&self, labs: &[LabId]) -> Result<Membership> {
+        self.refresh_membership().await?;
+        let mut membership = self.get_membership().without_lab_changes(labs);
+        let (responses, answers) = self.collect_responses(&membership).await?;
+        if labs.iter().any(|lab| {
+            responses.find_confirmed_root_key(&membership, lab, MIN_CONFIRMING_LAB_COUNT).is_none()
+        }) {
+            return Err(self.create_error(answers));
+        }
+        let (updates, _) = responses.list_confirmed_updates(&membership, MIN_CONFIRMING_LAB_COUNT);
+        // A lying node can add invalid updates.
+        let _ = membership.apply_updates(&updates, self.verifier());
+        Ok(membership)
+    }
+
+    /// Fetches this lab's key ring if a record of `page` names a generation of data keys that the client lacks.
+    pub(super) async fn fetch_missing_key_ring(&self, page: &ProvedPage) -> Result<()> {
+        let salts = page
+            .records
+            .iter()
+            .filter_map(|record| RecordSalt::find(&record.header.key, &record.header.metadata));
+        let mut generations = salts.filter_map(|record_salt| get_salt_generation(&record_salt.salt));
+        let is_known = |id| {
+            self.get_membership().get_lab(&self.lab()).is_some_and(|lab| lab.key_rings.has_generation(id))
+        };
+        if page.owner() != self.lab() || generations.all(is_known) {
+            return Ok(());
+        }
+        Box::pin(self.refresh_membership()).await
+    }
+
+    /// Asks a sample of labs for the updates to `known`, and another lab for each one that fails. Also returns each
+    /// node's answer. Fails if no node responds.
+    async fn collect_responses(
+        &self,
+        known: &Membership,
+    ) -> Result<(MembershipResponses, Vec<(NodeId, Answer)>)> {
+        let (request, deadline) = (Request::Membership(known.compute_digest()), self.compute_deadline());
+        let request = &request;
+        let call_node = |node: NodeId| {
+            Box::pin(async move { (node, self.call_until(node, request.clone(), deadline).await) })
+        };
+        let mut unasked_nodes = self.select_pool_nodes(usize::MAX).into_iter();
+        let mut calls = Vec::from_iter(unasked_nodes.by_ref().take(SAMPLED_LAB_COUNT).map(call_node));
+        let (mut responses, mut answers) = (MembershipResponses::default(), Vec::new());
+        let final_deadline = deadline.saturating_add(STRAGGLER_TIMEOUT_US);
+        let (mut wake_at, mut straggler_deadline) = (final_deadline, None);
+        while !calls.is_empty()
+            && let Either::Left((((node, result), _, other_calls), _)) =
+                select(select_all(calls), self.environment().sleep_until(wake_at)).await
+        {
+            calls = other_calls;
+            let Ok(Response::Membership(updates)) = result else {
+                answers.push((node, result.err().unwrap_or(Violation::UnexpectedResponse.into())));
+                if let Some(node) = unasked_nodes.next().filter(|_| self.environment().get_time() < deadline)
+                {
+                    calls.push(call_node(node));
+                }
+                continue;
+            };
+            responses.insert(node.lab, updates);
+            answers.push((node, Answer::Voted));
+            let (_, is_confirmed) = responses.list_confirmed_updates(known, CONFIRMING_LAB_COUNT);
+            let has_quorum = responses.0.len() >= QUORUM_SIZE;
+            if is_confirmed && has_quorum {
+                break;
+            }
+            let straggler_deadline =
+                straggler_deadline.get_or_insert(self.environment().get_time() + STRAGGLER_TIMEOUT_US);
+            wake_at = if is_confirmed || has_quorum { *straggler_deadline } else { final_deadline };
+        }
+        if responses.0.is_empty() { Err(self.create_error(answers)) } else { Ok((responses, answers)) }
+    }
+}
+
+/// Returns the lab and the root key that claims to have signed `update`.
+fn get_root_signer(update: &MembershipUpdate) -> Option<(LabId, PublicKey)> {
+    match update {
+        MembershipUpdate::NodeList(list) => Some((list.compute_lab_id(), list.get_root_key())),
+        MembershipUpdate::KeyRing(ring) => Some((ring.lab, ring.root_key)),
+        MembershipUpdate::Certificate(_) | MembershipUpdate::Incarnation(_) => None,
+    }
+}

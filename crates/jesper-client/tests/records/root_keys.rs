@@ -1,0 +1,52 @@
+//! A new client, and a lying lab that serves what a replaced root key has signed.
+
+use std::sync::Arc;
+
+use jesper_client::*;
+use jesper_types::{wire::*, *};
+
+use crate::driver::{Reaction, create_client, read_value, run_operation};
+use crate::fake_pool::FakePool;
+
+/// Returns a list of lab 0 with a new node, after `rotation_count` rotations. `seed` selects all new keys.
+fn sign_list(pool: &FakePool, seed: u8, rotation_count: u8) -> (MembershipUpdate, NodeId) {
+    let mut lab = pool.keys.labs[0].clone();
+    for index in 1..=rotation_count {
+        let next_key = SecretKey::from_seed([seed + index; 32]);
+        lab.list.rotate_root_key(&lab.root_key, next_key.public_key());
+        lab.root_key = next_key;
+    }
+    let key = SecretKey::from_seed([seed; 32]).public_key();
+    let entry = NodeEntry { name: "new".into(), key, ..lab.list.nodes[0].clone() };
+    (lab.update_list(&pool.pool_id, |list| list.nodes.push(entry)), NodeId { lab: lab.id, key })
+}
+
+#[test]
+fn a_replaced_root_key_adds_no_node_on_a_new_client() {
+    let founding_pool = FakePool::new();
+    let mut pool = founding_pool.clone();
+    let (rotation, honest_node) = sign_list(&pool, 10, 1);
+    Arc::make_mut(&mut pool.keys).membership.apply_update(&rotation, &Verifier::new(pool.pool_id)).unwrap();
+    for (rotation_count, is_refresh) in (0..3).flat_map(|count| [(count, true), (count, false)]) {
+        let (client, (forged_list, forged_node)) =
+            (create_client(&founding_pool), sign_list(&pool, 20, rotation_count));
+        let mut lying_lab = None;
+        for is_partitioned in [true, false] {
+            // The first lab that is asked lies. During the partition, no other lab is reachable.
+            let react = |node: NodeId, request: &Request| match request {
+                Request::Membership(_) if *lying_lab.get_or_insert(node.lab) == node.lab => {
+                    Response::Membership(vec![forged_list.clone()]).into()
+                }
+                Request::Membership(_) if !is_partitioned => pool.respond(request).into(),
+                _ => Reaction::Disconnect { is_unsent: true },
+            };
+            if is_refresh {
+                run_operation(&client, client.refresh_membership(), react).unwrap();
+            } else {
+                read_value(&client, "a", ReadOptions::default(), react).unwrap_err();
+            }
+            assert!(!client.get_membership().is_known_node(&forged_node));
+            assert_eq!(client.get_membership().is_known_node(&honest_node), !is_partitioned);
+        }
+    }
+}

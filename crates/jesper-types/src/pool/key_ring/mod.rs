@@ -1,0 +1,185 @@
+//! A lab's signed key ring: its revoked keys, and its data keys encrypted for all other nodes and users.
+//!
+//! Each revocation, retirement and root key rotation starts a generation of data keys. The first data keys belong
+//! to no generation and are in the config files, so a lab has no key ring until one of these happens.
+
+mod grant;
+mod salt;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use salt::*;
+
+use self::grant::Grant;
+use super::{AccessError, Membership, MembershipError, NodeList};
+use crate::{DataKey, DataKeys, Hash, LabId, PublicKey, SecretKey, Signable, Signed, encode, hash_object};
+
+pub const MAX_KEY_RING_BYTES: usize = 1 << 20;
+/// A lab has more than one only between a publication from an outdated lab directory and its next one.
+const MAX_RETAINED_KEY_RINGS: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRing {
+    pub lab: LabId,
+    /// The signer.
+    pub root_key: PublicKey,
+    /// The precedence of the node list whose nodes and users receive the keys.
+    pub precedence: (u64, u64),
+    pub revoked_keys: BTreeSet<PublicKey>,
+    /// The last one encrypts new values, and no key in `revoked_keys` has ever received it.
+    generations: Vec<Generation>,
+    grants: Vec<Grant>,
+}
+
+/// Its lab data key is derived from `id` and the lab's root key at `root_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Generation {
+    id: GenerationId,
+    root_index: u8,
+}
+
+/// The key rings of one lab and root key, highest precedence first. Each has a generation that those before it lack.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct KeyRings(Vec<Arc<Signed<KeyRing>>>);
+
+impl Signable for KeyRing {
+    const DOMAIN: &'static str = "jesper.key-ring";
+}
+
+impl KeyRing {
+    /// Returns the ring for `list` that supersedes all of `previous`, or `None` if the lab needs none.
+    /// `revoked_keys` includes those of `previous`. `root_keys` holds the secrets of the root keys of `list`.
+    pub fn build(
+        list: &NodeList,
+        revoked_keys: BTreeSet<PublicKey>,
+        previous: &[&KeyRing],
+        root_keys: &[SecretKey],
+    ) -> Result<Option<Self>, MembershipError> {
+        if revoked_keys.is_empty() && list.rotations.is_empty() {
+            return Ok(None);
+        }
+        let (root_key, root_index) = (list.get_root_key(), list.rotations.len() as u8);
+        let mut generations = Vec::new();
+        for generation in previous.iter().flat_map(|ring| &ring.generations) {
+            if generation.root_index <= root_index && !generations.contains(generation) {
+                generations.push(*generation);
+            }
+        }
+        let unchanged =
+            previous.iter().find(|ring| ring.root_key == root_key && ring.revoked_keys == revoked_keys);
+        let current = unchanged.and_then(|ring| ring.generations.last().copied()).unwrap_or_else(|| {
+            // A counter would repeat a key in a lab directory that is restored from a backup.
+            let is_unused = |id: &GenerationId| generations.iter().all(|generation| generation.id != *id);
+            let id = std::iter::repeat_with(rand::random).find(is_unused).expect("the iterator is infinite");
+            Generation { id, root_index }
+        });
+        generations.retain(|generation| *generation != current);
+        generations.push(current);
+
+        let derive_keys = |generation: &Generation| {
+            let public_key = list.list_root_keys().nth(generation.root_index.into());
+            let secret_key = root_keys.iter().find(|key| Some(key.public_key()) == public_key)?;
+            Some(DataKeys::derive_generation_key(secret_key.seed(), &generation.id))
+        };
+        let lab_keys: Option<Vec<_>> = generations.iter().map(derive_keys).collect();
+        let lab_keys = lab_keys.ok_or(MembershipError::InvalidKeyRing("an earlier root key is missing"))?;
+        let grants = Grant::build_all(list, &revoked_keys, &lab_keys);
+        let (lab, precedence) = (list.compute_lab_id(), list.get_precedence());
+        let ring = Self { lab, root_key, precedence, revoked_keys, generations, grants };
+        ring.validate().map(|()| Some(ring))
+    }
+
+    /// Returns whether this ring holds the generations of `other`, and therefore its revoked keys.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        other.generations.last().is_none_or(|generation| self.generations.contains(generation))
+    }
+
+    fn validate(&self) -> Result<(), MembershipError> {
+        if self.generations.is_empty() {
+            return Err(MembershipError::InvalidKeyRing("it has no generation"));
+        }
+        let byte_count = borsh::object_length(self).unwrap_or(usize::MAX);
+        MembershipError::check_list_sizes(&[("bytes in its key ring", byte_count, MAX_KEY_RING_BYTES)])
+    }
+}
+
+impl KeyRings {
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Signed<KeyRing>>> {
+        self.0.iter()
+    }
+
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.iter().any(|ring| ring.revoked_keys.contains(key))
+    }
+
+    pub fn has_generation(&self, id: GenerationId) -> bool {
+        self.iter().any(|ring| ring.generations.iter().rev().any(|generation| generation.id == id))
+    }
+
+    /// Returns the generation for new values, or `None` for the first data keys.
+    pub fn get_current_generation(&self) -> Result<Option<GenerationId>, AccessError> {
+        match self
+            .iter()
+            .find(|ring| self.iter().all(|other| Arc::ptr_eq(ring, other) || ring.supersedes(other)))
+        {
+            None if !self.0.is_empty() => Err(AccessError::DivergentKeyRings),
+            ring => Ok(ring.and_then(|ring| ring.generations.last()).map(|generation| generation.id)),
+        }
+    }
+
+    /// Decrypts the key of `namespace` in generation `id`. Returns `None` if no ring grants it to `recipient`.
+    pub fn decrypt_namespace_key(
+        &self,
+        id: GenerationId,
+        namespace: &str,
+        recipient: &SecretKey,
+    ) -> Option<DataKey> {
+        self.iter().find_map(|ring| {
+            let index = ring.generations.iter().position(|generation| generation.id == id)?;
+            ring.grants.iter().find_map(|grant| grant.decrypt_namespace_key(index, namespace, recipient))
+        })
+    }
+
+    /// Returns these rings with `ring`, which the lab's current root key has signed.
+    pub(super) fn merge_ring(&self, ring: &Arc<Signed<KeyRing>>) -> Result<Self, MembershipError> {
+        ring.validate()?;
+        let mut candidates =
+            Vec::from_iter(self.iter().filter(|known| known.root_key == ring.root_key).chain([ring]));
+        candidates.sort_by_cached_key(|ring| std::cmp::Reverse((ring.precedence, encode(ring.as_ref()))));
+        let mut merged = Self::default();
+        for candidate in candidates {
+            if !merged.iter().any(|kept| kept.supersedes(candidate)) {
+                merged.0.push(candidate.clone());
+            }
+        }
+        MembershipError::check_list_sizes(&[(
+            "divergent key rings",
+            merged.0.len(),
+            MAX_RETAINED_KEY_RINGS,
+        )])?;
+        Ok(merged)
+    }
+
+    /// A verified signature identifies its ring, and is much shorter.
+    pub(super) fn compute_hash(&self) -> Option<Hash> {
+        let signatures = Vec::from_iter(self.iter().map(|ring| &ring.signature));
+        (!signatures.is_empty()).then(|| hash_object("jesper.key-rings", &signatures))
+    }
+}
+
+impl Membership {
+    /// Removes the key rings of `lab` if they are older than its user `key`, who then fetches the published ones.
+    pub(super) fn remove_key_rings_before_user(&mut self, lab: &LabId, key: &PublicKey) {
+        if let Some(lab) = self.get_lab(lab).filter(|lab| !lab.key_rings.0.is_empty())
+            && !lab.key_rings.iter().flat_map(|ring| &ring.grants).any(|grant| grant.has_recipient(key))
+        {
+            let mut lab = lab.clone();
+            lab.key_rings = KeyRings::default();
+            self.store_lab(lab);
+        }
+    }
+}

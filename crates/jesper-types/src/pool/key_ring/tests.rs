@@ -1,0 +1,90 @@
+//! Tests of who can decrypt a key ring, and of merging rings.
+
+use std::sync::Arc;
+
+use crate::*;
+
+fn sign_ring(
+    pool: &GeneratedPool,
+    revoked_keys: &[&SecretKey],
+    previous: &[&KeyRing],
+) -> Arc<Signed<KeyRing>> {
+    let (lab, revoked_keys) = (&pool.labs[0], revoked_keys.iter().map(|key| key.public_key()).collect());
+    let ring = KeyRing::build(&lab.list, revoked_keys, previous, std::slice::from_ref(&lab.root_key));
+    Arc::new(lab.root_key.sign(&pool.config.id, ring.unwrap().unwrap()))
+}
+
+fn apply_rings(pool: &GeneratedPool, rings: &[&Arc<Signed<KeyRing>>]) -> KeyRings {
+    let updates = Vec::from_iter(rings.iter().map(|&ring| MembershipUpdate::KeyRing(ring.clone())));
+    let mut membership = pool.membership.clone();
+    membership.apply_updates(&updates, &Verifier::new(pool.config.id)).unwrap();
+    membership.get_lab(&pool.labs[0].id).unwrap().key_rings.clone()
+}
+
+fn create_pool() -> GeneratedPool {
+    GeneratedPool::new(1, &[2; 6], PoolSettings::default())
+}
+
+#[test]
+fn each_key_decrypts_only_its_scope_and_a_revoked_key_nothing() {
+    let (mut pool, scoped_key) = (create_pool(), SecretKey::from_seed([3; 32]));
+    let scope = Scope { namespaces: Some(["raw".into()].into()), ..Scope::new_unrestricted() };
+    pool.labs[0].list.users.push(UserEntry { name: "scoped".into(), key: scoped_key.public_key(), scope });
+    let GeneratedLab { node_keys, user_key, .. } = &pool.labs[0];
+    let first = sign_ring(&pool, &[user_key], &[]);
+    let second = sign_ring(&pool, &[user_key, &node_keys[1]], &[&first]);
+    let (old_rings, rings) = (apply_rings(&pool, &[&first]), apply_rings(&pool, &[&second]));
+    let [old_id, id] = [&old_rings, &rings].map(|rings| rings.get_current_generation().unwrap().unwrap());
+
+    let old_key = old_rings.decrypt_namespace_key(old_id, "raw", &node_keys[1]);
+    let key = rings.decrypt_namespace_key(id, "raw", &node_keys[0]);
+    assert!(old_key.is_some() && key.is_some() && key != old_key);
+    assert_eq!(rings.decrypt_namespace_key(old_id, "raw", &scoped_key), old_key);
+    assert_eq!(rings.decrypt_namespace_key(id, "raw", &scoped_key), key);
+    for recipient in [&scoped_key, user_key, &node_keys[1], &pool.labs[1].node_keys[0]] {
+        assert_eq!(rings.decrypt_namespace_key(id, "notes", recipient), None);
+    }
+    let unchanged = sign_ring(&pool, &[user_key, &node_keys[1]], &[&second]);
+    assert_eq!(apply_rings(&pool, &[&unchanged]).get_current_generation(), Ok(Some(id)));
+}
+
+#[test]
+fn divergent_rings_keep_both_revocations_and_select_no_generation_until_they_are_merged() {
+    let mut pool = create_pool();
+    let keys = [&pool.labs[0].user_key.clone(), &pool.labs[0].node_keys[1].clone()];
+    let [first, second] = keys.map(|key| sign_ring(&pool, &[key], &[]));
+    let rings = apply_rings(&pool, &[&first, &second]);
+    assert_eq!(rings, apply_rings(&pool, &[&second, &first]));
+    assert!(keys.iter().all(|key| rings.is_revoked(&key.public_key())));
+    assert_eq!(rings.get_current_generation(), Err(AccessError::DivergentKeyRings));
+
+    pool.labs[0].list.version += 1;
+    let merged = sign_ring(&pool, &keys, &[&first, &second]);
+    assert_eq!(merged.generations.len(), 3);
+    assert_eq!(apply_rings(&pool, &[&first, &merged, &second]), apply_rings(&pool, &[&merged]));
+}
+
+#[test]
+fn a_later_node_list_does_not_reinstate_a_revoked_key() {
+    let mut pool = create_pool();
+    let revocation = MembershipUpdate::KeyRing(sign_ring(&pool, &[&pool.labs[0].user_key], &[]));
+    let outdated_list = pool.labs[0].update_list(&pool.config.id, |list| list.version = 100);
+    pool.membership.apply_updates(&[revocation, outdated_list], &Verifier::new(pool.config.id)).unwrap();
+    let result = pool.membership.authorize_admin(&pool.labs[0].get_user());
+    assert!(matches!(result, Err(AccessError::UnknownKey { .. })));
+}
+
+#[test]
+fn only_the_current_root_key_signs_a_ring() {
+    let mut pool = create_pool();
+    let (ring, verifier) = (sign_ring(&pool, &[&pool.labs[0].user_key], &[]), Verifier::new(pool.config.id));
+    let forged = pool.labs[0].node_keys[0].sign(&pool.config.id, ring.payload.clone());
+    assert!(pool.membership.apply_update(&MembershipUpdate::KeyRing(forged.into()), &verifier).is_err());
+
+    let next_key = SecretKey::from_seed([4; 32]);
+    let old_key = std::mem::replace(&mut pool.labs[0].root_key, next_key.clone());
+    let rotation = pool.labs[0]
+        .update_list(&pool.config.id, |list| list.rotate_root_key(&old_key, next_key.public_key()));
+    pool.membership.apply_update(&rotation, &verifier).unwrap();
+    assert_eq!(apply_rings(&pool, &[&ring]), KeyRings::default());
+}

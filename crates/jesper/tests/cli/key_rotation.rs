@@ -1,0 +1,130 @@
+//! Data keys after a revocation, and changes from outdated lab directories.
+
+use std::fs;
+
+use futures::TryStreamExt;
+use jesper_admin::{DevLayout, NodeConfig};
+use jesper_client::{CHUNK_BYTES, Client, Metadata, PutOptions, RecordClient};
+use jesper_types::{ClientConfig, DataKeys, Key, Membership, SecretKey};
+use serde_json::json;
+
+use crate::data::generate_bytes;
+use crate::harness::{TestPool, wait_until};
+
+async fn connect_admin(pool: &TestPool) -> Client {
+    Client::connect(pool.get_client_config_path(0)).await.unwrap()
+}
+
+/// Returns whether `secrets` decrypt `notes/NAME` of lab-00, given its header and all public membership updates.
+async fn can_decrypt(pool: &TestPool, secrets: &(SecretKey, DataKeys), name: &str) -> bool {
+    let admin = connect_admin(pool).await;
+    let header = admin.get_info(admin.lab(), &Key::new("notes", name).unwrap()).await.unwrap().header;
+    admin.records().refresh_membership().await.unwrap();
+    let records = RecordClient::new((*admin.records().get_membership()).clone(), admin.lab(), &secrets.0);
+    let client = Client::new(records, secrets.1.clone()).with_secret_key(&secrets.0);
+    client.describe_header(admin.lab(), header).get_record_key().is_some()
+}
+
+fn copy_lab_directory(pool: &TestPool, name: &str) {
+    fs::create_dir(pool.get_path(name)).unwrap();
+    for file_name in ["root.toml", "lab.toml", "client.toml", "pool.toml", "pool.updates"] {
+        fs::copy(pool.get_lab_directory(0).join(file_name), pool.get_path(name).join(file_name)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_user_decrypts_no_later_value_and_running_clients_continue() {
+    let pool = TestPool::start_with_namespaces();
+    let eve = ClientConfig::load(&pool.add_user("eve", "")).unwrap();
+    let scoped = Client::connect(pool.add_user("alice", "--namespace notes")).await.unwrap();
+    let (writer, reader) = (connect_admin(&pool).await, connect_admin(&pool).await);
+    let build_key = |name| Key::new("notes", name).unwrap();
+    let metadata = Metadata { user: [("a".into(), "b".into())].into(), ..Metadata::default() };
+    let options = PutOptions { metadata: metadata.clone(), ..PutOptions::default() };
+    writer.put_with(&build_key("old"), "old", options.clone()).await.unwrap();
+    let upload = writer.create_upload(&build_key("spanning"), options.clone()).await.unwrap();
+
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    let large = generate_bytes(1, CHUNK_BYTES + 1);
+    writer.put_with(&build_key("small"), "small", options.clone()).await.unwrap();
+    scoped.put_with(&build_key("large"), large.clone(), options.clone()).await.unwrap();
+    upload.complete(&[upload.write_part(&b"spanning"[..]).await.unwrap()], options).await.unwrap();
+    let objects = reader.list(reader.lab(), Key::get_namespace_range("notes"), u64::MAX);
+    let listed: Vec<_> = objects.map_ok(|info| info.metadata).try_collect().await.unwrap();
+    assert_eq!(listed, vec![metadata; 4]);
+    let secrets = (eve.secret_key, eve.data_keys);
+    for (name, expected) in [("old", true), ("small", false), ("large", false)] {
+        assert_eq!(can_decrypt(&pool, &secrets, name).await, expected, "{name}");
+    }
+
+    pool.run_line(0, "lab rotate-key --lab-dir pool/lab-00").assert_success();
+    scoped.put(&build_key("rotated"), "rotated").await.unwrap();
+    pool.add_user("bob", "--namespace notes");
+    fs::create_dir(pool.get_path("recovered")).unwrap();
+    for file_name in ["root.toml", "pool.toml"] {
+        fs::copy(pool.get_lab_directory(0).join(file_name), pool.get_path("recovered").join(file_name))
+            .unwrap();
+    }
+    pool.stop_all().unwrap();
+    pool.start_all().unwrap();
+    pool.run_line(0, "user rotate admin --lab-dir recovered").assert_success();
+    for directory in ["recovered", "pool/lab-00/users/alice", "pool/lab-00/users/bob"] {
+        let get_value =
+            |name| pool.run_line(0, &format!("--config {directory}/client.toml get lab-00:notes/{name}"));
+        for name in ["old", "small", "spanning", "rotated"] {
+            assert_eq!(get_value(name).into_text(), name);
+        }
+        assert!(get_value("large").assert_success().stdout == large);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_retired_offline_decrypts_no_value_written_after_the_publication() {
+    let pool = TestPool::start_with(&DevLayout::new(6, 2));
+    pool.run_line(0, "namespace create notes").assert_success();
+    let stolen = NodeConfig::load(&pool.get_lab_directory(0).join("nodes/n01")).unwrap();
+    pool.find_node("lab-00.n01").unwrap().kill().unwrap();
+    pool.run_line(0, "node retire n01 --force --offline --lab-dir pool/lab-00").assert_success();
+    pool.put_value("notes/before", "before");
+    pool.run_line(1, "pool publish pool/lab-00/lab.toml").assert_success();
+    pool.put_value("notes/after", "after");
+    let secrets = (stolen.secret_key, stolen.data_keys);
+    assert!(can_decrypt(&pool, &secrets, "before").await);
+    assert!(!can_decrypt(&pool, &secrets, "after").await);
+    let remaining = NodeConfig::load(&pool.get_lab_directory(0).join("nodes/n00")).unwrap();
+    assert!(can_decrypt(&pool, &(remaining.secret_key, remaining.data_keys), "after").await);
+}
+
+#[test]
+fn offline_changes_from_an_old_lab_directory_undo_no_published_change() {
+    let pool = TestPool::start_with_namespaces();
+    pool.add_user("eve", "");
+    pool.add_user("mallory", "");
+    copy_lab_directory(&pool, "backup");
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    pool.add_user("alice", "");
+    for change in ["add first", "add second", "revoke mallory"] {
+        pool.run_line(0, &format!("user {change} --offline --lab-dir backup")).assert_success();
+        for config in ["pool/lab-01/client.toml", "backup/client.toml"] {
+            let output = pool.run_line(0, &format!("--config {config} pool publish backup/lab.toml"));
+            output.assert_failure(1, "newer node list");
+        }
+    }
+    let output = pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    assert!(output.stderr.contains("lacks a published change"), "{}", output.stderr);
+    assert_eq!(pool.list_field("user list --lab-dir pool/lab-00", "name"), json!(["admin", "alice"]));
+    for name in ["eve", "mallory"] {
+        pool.run_as_user(name, "put - lab-00:notes/a").assert_failure(8, "revoked");
+    }
+    pool.run_as_user("alice", "put - lab-00:notes/a").assert_success();
+}
+
+#[test]
+fn a_node_keeps_root_key_rotations_outside_its_data_directory() {
+    let pool = TestPool::start();
+    pool.run_line(0, "lab rotate-key --lab-dir pool/lab-00").assert_success();
+    wait_until("a node of another lab has saved the rotation", || {
+        let membership = Membership::load(&pool.get_lab_directory(1).join("nodes/n00/pool.toml")).unwrap();
+        membership.find_lab("lab-00").unwrap().get_current_list().rotations.len() == 1
+    });
+}
