@@ -52,3 +52,8 @@ def bucket(s3):
 def target(bucket):
     """The arguments that select one absent object."""
     return {"Bucket": bucket, "Key": "directory/key"}
+
+
+@pytest.fixture
+def url(gateway, target):
+    return "{}/{Bucket}/{Key}".format(gateway.endpoint, **target)

@@ -1,13 +1,18 @@
 """Runs pools and gateways, and asserts on S3 errors."""
 
 import contextlib
+import http.client
 import json
 import os
 import subprocess
+from urllib.parse import urlsplit
 
 import boto3
 import pytest
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 ACCESS_KEY = "test-access-key"
@@ -91,3 +96,17 @@ def read_object(s3, target, **options):
 def list_keys(s3, bucket, **options):
     pages = s3.get_paginator("list_objects_v2").paginate(Bucket=bucket, **options)
     return [item["Key"] for page in pages for item in page.get("Contents", [])]
+
+
+def sign_headers(method, url, payload_hash="UNSIGNED-PAYLOAD", headers=None, keys=(ACCESS_KEY, SECRET_KEY)):
+    request = AWSRequest(method, url, headers={"X-Amz-Content-SHA256": payload_hash} | (headers or {}))
+    SigV4Auth(Credentials(*keys), "s3", "us-east-1").add_auth(request)
+    return dict(request.headers)
+
+
+def send_request(method, url, headers, body=b""):
+    address = urlsplit(url)
+    connection = http.client.HTTPConnection(address.netloc, timeout=60)
+    connection.request(method, address._replace(scheme="", netloc="").geturl(), body, headers)
+    response = connection.getresponse()
+    return response.status, response.read()

@@ -68,6 +68,7 @@ def test_invalid_completion_leaves_the_upload_open(s3, target):
         ([third | {"ChecksumCRC32": "AAAAAA=="}], {}, 400, "InvalidPart"),
         ([third, second], {}, 400, "InvalidPartOrder"),
         ([third], {"MpuObjectSize": 2}, 400, "InvalidRequest"),
+        ([third], {"ChecksumType": "FULL_OBJECT"}, 400, "InvalidRequest"),
         ([third], {"IfNoneMatch": "*"}, 412, "PreconditionFailed"),
     ]:
         with expect_error(status, code):

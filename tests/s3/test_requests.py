@@ -9,30 +9,17 @@ import zlib
 from urllib.parse import urlsplit
 
 import pytest
-from botocore.auth import SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
 
-from support import ACCESS_KEY, MIB, SECRET_KEY, expect_error, list_keys, read_object
-
-
-def sign_headers(method, url, payload_hash="UNSIGNED-PAYLOAD", headers=None, keys=(ACCESS_KEY, SECRET_KEY)):
-    request = AWSRequest(method, url, headers={"X-Amz-Content-SHA256": payload_hash} | (headers or {}))
-    SigV4Auth(Credentials(*keys), "s3", "us-east-1").add_auth(request)
-    return dict(request.headers)
-
-
-def send_request(method, url, headers, body=b""):
-    address = urlsplit(url)
-    connection = http.client.HTTPConnection(address.netloc, timeout=60)
-    connection.request(method, address._replace(scheme="", netloc="").geturl(), body, headers)
-    response = connection.getresponse()
-    return response.status, response.read()
-
-
-@pytest.fixture
-def url(gateway, target):
-    return "{}/{Bucket}/{Key}".format(gateway.endpoint, **target)
+from support import (
+    ACCESS_KEY,
+    MIB,
+    SECRET_KEY,
+    expect_error,
+    list_keys,
+    read_object,
+    send_request,
+    sign_headers,
+)
 
 
 def test_only_sigv4_with_the_configured_keys_is_accepted(gateway, s3, target, url):

@@ -46,10 +46,26 @@ def test_rclone_uses_a_shared_namespace_with_native_objects(pool, gateway, tmp_p
     pool.run_command("namespace", "create", "Raw_data", "--shared")
     pool.run_command("sync", tmp_path, "lab-00:Raw_data/")
     (tmp_path / "new").write_text("new")
-    gateway.run_rclone("sync", tmp_path, "jesper:Raw_data")
+    # Old versions of rclone send the ACL `private` by default.
+    acl = "--s3-acl=bucket-owner-full-control"
+    with pytest.raises(subprocess.CalledProcessError):
+        gateway.run_rclone("sync", "--s3-acl=private", tmp_path, "jesper:Raw_data")
+    assert [row["key"] for row in pool.read_rows("ls", "lab-00:Raw_data")] == ["native"]
+    gateway.run_rclone("sync", acl, tmp_path, "jesper:Raw_data")
     gateway.run_rclone("check", "--download", tmp_path, "jesper:Raw_data")
-    gateway.run_rclone("moveto", "jesper:Raw_data/native", "jesper:Raw_data/moved")
+    gateway.run_rclone("moveto", acl, "jesper:Raw_data/native", "jesper:Raw_data/moved")
     assert pool.run_command("get", "lab-00:Raw_data/moved", lab="lab-01") == b"native"
+
+
+@pytest.mark.parametrize("options", [[], ["--s3-list-chunk=1"], ["--s3-list-version=2", "--s3-list-chunk=2"]])
+def test_rclone_lists_a_bucket_with_names_that_xml_cannot_carry(pool, gateway, bucket, tmp_path, options):
+    for size, name in enumerate([b"a b+c", b"caf\xe9.txt", b"caf\xea.txt", b"d\x01", b"z"]):
+        (tmp_path / os.fsdecode(name)).write_bytes(bytes(size))
+    pool.run_command("sync", tmp_path, f"lab-00:{bucket}")
+    listing, _ = gateway.run_rclone(
+        "lsf", "--format=s", "--low-level-retries=2", *options, f"jesper:{bucket}"
+    )
+    assert sorted(listing.split()) == list("01234")
 
 
 @pytest.mark.parametrize("options", [{"zarr_format": 2}, {}, {"shards": (100, 100)}])

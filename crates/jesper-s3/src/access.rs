@@ -5,24 +5,13 @@ use hyper::{HeaderMap, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
-use crate::attributes::get_header;
+use crate::allowlist::check_request;
+use crate::attributes::{get_header, get_parameter};
 
-/// Ignoring a header with one of these prefixes would give the caller a false guarantee.
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 5] = [
-    "x-amz-grant-",
-    "x-amz-if-match-",
-    "x-amz-object-lock-",
-    "x-amz-server-side-encryption",
-    "x-amz-write-offset-bytes",
-];
-/// These headers are supported only if they are empty or have one of the listed values.
-const RESTRICTED_HEADERS: [(&str, &[&str]); 3] = [
-    ("x-amz-acl", &["private", "bucket-owner-full-control"]),
-    ("x-amz-bucket-object-lock-enabled", &["false"]),
-    ("x-amz-tagging", &[]),
-];
-
-pub(crate) struct RequestFilter;
+pub(crate) struct RequestFilter {
+    /// False only behind a route that has checked the signature.
+    pub requires_signature: bool,
+}
 
 pub(crate) struct RequestHead<'a> {
     /// Whether s3s verified a signature.
@@ -32,22 +21,19 @@ pub(crate) struct RequestHead<'a> {
     pub headers: &'a HeaderMap,
 }
 
-impl RequestHead<'_> {
-    pub fn check_access(&self) -> S3Result<()> {
-        require_signature(self)?;
-        refuse_unsupported_features(self)
-    }
-}
-
 #[async_trait::async_trait]
 impl S3Access for RequestFilter {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let (is_signed, operation) = (request.credentials().is_some(), request.s3_op().name());
-        RequestHead { is_signed, operation, uri: request.uri(), headers: request.headers() }.check_access()
+        let (uri, headers) = (request.uri(), request.headers());
+        if self.requires_signature {
+            require_signature(&RequestHead { is_signed, operation, uri, headers })?;
+        }
+        check_request(operation, uri.query().unwrap_or_default(), headers)
     }
 }
 
-fn require_signature(request: &RequestHead<'_>) -> S3Result<()> {
+pub(crate) fn require_signature(request: &RequestHead<'_>) -> S3Result<()> {
     let signed_headers = find_signed_headers(request).filter(|_| request.is_signed).ok_or_else(|| {
         s3_error!(
             AccessDenied,
@@ -70,34 +56,15 @@ fn require_signature(request: &RequestHead<'_>) -> S3Result<()> {
 fn find_signed_headers(request: &RequestHead<'_>) -> Option<String> {
     let authorization = get_header(request.headers, AUTHORIZATION.as_str());
     if request.operation == "PostObject"
-        || get_parameter(request, "Signature").is_some()
+        || get_parameter(request.uri, "Signature").is_some()
         || authorization.as_ref().is_some_and(|value| !value.starts_with("AWS4-"))
     {
         return None;
     }
-    if get_parameter(request, "X-Amz-Signature").is_some() {
-        return get_parameter(request, "X-Amz-SignedHeaders");
+    if get_parameter(request.uri, "X-Amz-Signature").is_some() {
+        return get_parameter(request.uri, "X-Amz-SignedHeaders");
     }
     authorization?.split([',', ' ']).find_map(|field| field.strip_prefix("SignedHeaders=")).map(String::from)
-}
-
-fn refuse_unsupported_features(request: &RequestHead<'_>) -> S3Result<()> {
-    for (name, value) in request.headers {
-        let is_restricted = |&(restricted, allowed): &(&str, &[&str])| {
-            name == restricted && !allowed.iter().any(|text| value == text)
-        };
-        let is_unsupported =
-            UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.as_str().starts_with(prefix));
-        if !value.is_empty() && (is_unsupported || RESTRICTED_HEADERS.iter().any(is_restricted)) {
-            return Err(s3_error!(NotImplemented, "the gateway does not support the header {name}"));
-        }
-    }
-    if matches!(request.operation, "GetObject" | "HeadObject")
-        && get_parameter(request, "partNumber").is_some()
-    {
-        return Err(s3_error!(NotImplemented, "the gateway does not support reads by partNumber; use Range"));
-    }
-    refuse_version_id(get_parameter(request, "versionId").as_deref())
 }
 
 pub(crate) fn refuse_version_id(version_id: Option<&str>) -> S3Result<()> {
@@ -107,9 +74,4 @@ pub(crate) fn refuse_version_id(version_id: Option<&str>) -> S3Result<()> {
             Err(s3_error!(NotImplemented, "the gateway does not support versionId; use `jesper history`"))
         }
     }
-}
-
-fn get_parameter(request: &RequestHead<'_>, name: &str) -> Option<String> {
-    let mut parameters = form_urlencoded::parse(request.uri.query()?.as_bytes());
-    parameters.find(|(key, _)| key == name).map(|(_, value)| value.into())
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
+use hyper::{HeaderMap, Uri};
 use jesper_client::{Metadata, ObjectInfo};
 use s3s::dto::{self, ETag};
+use s3s::{S3Result, s3_error};
 
 pub(crate) type Attributes = BTreeMap<String, String>;
 
@@ -16,8 +17,16 @@ const CONTENT_TYPE: &str = "content-type";
 const CONTENT_HEADERS: [&str; 6] =
     ["cache-control", "content-disposition", CONTENT_ENCODING, "content-language", CONTENT_TYPE, "expires"];
 
+/// As in HTTP, the values of a repeated header form one list.
 pub(crate) fn get_header(headers: &HeaderMap, name: &str) -> Option<String> {
-    headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()).into())
+    let values =
+        headers.get_all(name).iter().map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+    values.reduce(|list, value| format!("{list},{value}"))
+}
+
+pub(crate) fn get_parameter(uri: &Uri, name: &str) -> Option<String> {
+    let mut parameters = form_urlencoded::parse(uri.query()?.as_bytes());
+    parameters.find(|(key, _)| key == name).map(|(_, value)| value.into())
 }
 
 /// Returns the metadata that a request asks to store.
@@ -33,15 +42,19 @@ pub(crate) fn collect_metadata(headers: &HeaderMap, user: Option<dto::Metadata>)
     Metadata { user: user.into_iter().flatten().collect(), system }
 }
 
-/// Returns the stored content headers, with the `response-*` overrides of the request's `query`.
-pub(crate) fn build_content_headers(attributes: &Attributes, query: Option<&str>) -> HeaderMap {
-    let parameters = form_urlencoded::parse(query.unwrap_or_default().as_bytes());
-    let overrides =
-        parameters.filter_map(|(name, value)| Some((name.strip_prefix("response-")?.into(), value.into())));
-    let mut attributes = attributes.clone();
-    attributes.extend(overrides);
-    attributes.entry(CONTENT_TYPE.into()).or_insert_with(|| "application/octet-stream".into());
-    build_headers(&attributes, |name| CONTENT_HEADERS.contains(&name))
+/// Returns the stored content headers, with the `response-*` overrides in the request's `uri`.
+pub(crate) fn build_content_headers(attributes: &Attributes, uri: &Uri) -> S3Result<HeaderMap> {
+    let mut headers = build_headers(attributes, |name| CONTENT_HEADERS.contains(&name));
+    headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
+    for name in CONTENT_HEADERS {
+        if let Some(text) = get_parameter(uri, &format!("response-{name}")) {
+            let value = HeaderValue::try_from(&text).map_err(|_| {
+                s3_error!(InvalidArgument, "response-{name} is {text:?}, which is invalid in a header")
+            })?;
+            headers.insert(name, value);
+        }
+    }
+    Ok(headers)
 }
 
 pub(crate) fn build_checksum_headers(attributes: &Attributes) -> HeaderMap {

@@ -1,11 +1,13 @@
 //! Buckets: `NAMESPACE` is one of this lab's namespaces, and `OWNER.NAMESPACE` another lab's shared one.
 
+use hyper::HeaderMap;
 use jesper_client::{ObjectError, Visibility};
 use jesper_types::{Key, LabId};
 use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
 use s3s::validation::NameValidation;
 use s3s::{S3Result, s3_error};
 
+use crate::attributes::get_header;
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 
@@ -50,6 +52,17 @@ impl Gateway {
         self.open_own_bucket(bucket_name).await?.build_key(name)
     }
 
+    /// As [`Self::build_own_key`], for a request whose `headers` can name the ACL of a new object.
+    pub async fn build_destination_key(
+        &self,
+        bucket_name: &str,
+        name: &str,
+        headers: &HeaderMap,
+    ) -> S3Result<Key> {
+        let key = self.build_own_key(bucket_name, name).await?;
+        self.check_acl(key.namespace(), headers).await.map(|()| key)
+    }
+
     /// Checks with a fresh read that the bucket exists and that this lab may read it.
     pub async fn check_bucket(&self, name: &str) -> S3Result<()> {
         let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
@@ -61,7 +74,7 @@ impl Gateway {
     }
 
     /// Creates a private namespace, unless the name exists with either visibility.
-    pub async fn create_namespace(&self, name: &str) -> S3Result<()> {
+    pub async fn create_namespace(&self, name: &str, headers: &HeaderMap) -> S3Result<()> {
         let Bucket { owner, namespace } = self.require_ownership(self.resolve_bucket(name).await?)?;
         let result = match self.client.get_namespace(owner, &namespace).await {
             Err(ObjectError::NamespaceNotFound(_)) => {
@@ -69,7 +82,8 @@ impl Gateway {
             }
             result => result,
         };
-        result.map(drop).map_s3_error()
+        result.map_s3_error()?;
+        self.check_acl(&namespace, headers).await
     }
 
     pub async fn list_namespaces(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
@@ -91,6 +105,20 @@ impl Gateway {
             prefix: input.prefix,
             owner: None,
         })
+    }
+
+    /// Fails if `headers` ask for privacy in a `namespace` of this lab that every lab can read.
+    async fn check_acl(&self, namespace: &str, headers: &HeaderMap) -> S3Result<()> {
+        if get_header(headers, "x-amz-acl").as_deref() == Some("private")
+            && self.client.get_visibility(namespace).await.map_s3_error()? == Visibility::Shared
+        {
+            return Err(s3_error!(
+                NotImplemented,
+                "x-amz-acl is private, but every lab can read the shared namespace {namespace}; send no ACL, or \
+                 bucket-owner-full-control (in rclone: --s3-acl bucket-owner-full-control)"
+            ));
+        }
+        Ok(())
     }
 
     async fn resolve_bucket(&self, name: &str) -> S3Result<Bucket> {

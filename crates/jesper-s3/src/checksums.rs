@@ -20,7 +20,7 @@ const CRC32C: &str = "x-amz-checksum-crc32c";
 const CRC64NVME: &str = "x-amz-checksum-crc64nvme";
 const SHA1: &str = "x-amz-checksum-sha1";
 const SHA256: &str = "x-amz-checksum-sha256";
-const ALGORITHMS: [Algorithm; 5] = [CRC32, CRC32C, CRC64NVME, SHA1, SHA256];
+pub(crate) const ALGORITHMS: [Algorithm; 5] = [CRC32, CRC32C, CRC64NVME, SHA1, SHA256];
 
 /// The name of the header that carries the algorithm's checksum.
 pub(crate) type Algorithm = &'static str;
@@ -88,8 +88,8 @@ pub(crate) fn list_requested_algorithms(headers: &HeaderMap) -> S3Result<Vec<Alg
     let names = headers
         .keys()
         .map(ToString::to_string)
-        .chain(get_header(headers, "x-amz-trailer"))
-        .filter(is_checksum);
+        .filter(is_checksum)
+        .chain(get_header(headers, "x-amz-trailer"));
     let selections =
         [CHECKSUM_ALGORITHM, "x-amz-sdk-checksum-algorithm"].map(|name| get_header(headers, name));
     names.chain(selections.into_iter().flatten()).map(|name| parse_algorithm(&name)).collect()
@@ -111,6 +111,17 @@ pub(crate) fn verify_checksums(headers: &HeaderMap, computed: &Attributes) -> S3
     Ok(())
 }
 
+/// Fails if `headers` name another checksum type than the upload with `attributes` has.
+pub(crate) fn verify_checksum_type(headers: &HeaderMap, attributes: &Attributes) -> S3Result<()> {
+    let actual = attributes.get(CHECKSUM_TYPE).map_or("no checksum algorithm", String::as_str);
+    match get_header(headers, CHECKSUM_TYPE).filter(|expected| expected != actual) {
+        Some(expected) => {
+            Err(s3_error!(InvalidRequest, "{CHECKSUM_TYPE} is {expected:?}, but the upload has {actual}"))
+        }
+        None => Ok(()),
+    }
+}
+
 pub(crate) fn verify_content_md5(headers: &HeaderMap, computed: &Attributes) -> S3Result<()> {
     let Some(expected) = get_header(headers, "content-md5") else { return Ok(()) };
     match BASE64.decode_to_vec(&expected) {
@@ -124,7 +135,9 @@ pub(crate) fn verify_content_md5(headers: &HeaderMap, computed: &Attributes) -> 
 
 /// Returns the checksum algorithm and type of a new multipart upload, if it has any.
 pub(crate) fn collect_upload_settings(headers: &HeaderMap) -> S3Result<Attributes> {
-    let Some(name) = get_header(headers, CHECKSUM_ALGORITHM) else { return Ok(Attributes::new()) };
+    let Some(name) = get_header(headers, CHECKSUM_ALGORITHM) else {
+        return verify_checksum_type(headers, &Attributes::new()).map(|()| Attributes::new());
+    };
     let algorithm = parse_algorithm(&name)?;
     let checksum_type = match (algorithm, get_header(headers, CHECKSUM_TYPE).as_deref()) {
         (CRC64NVME, None) | (CRC32 | CRC32C | CRC64NVME, Some(FULL_OBJECT)) => FULL_OBJECT,

@@ -3,40 +3,57 @@
 use std::time::{Duration, SystemTime};
 
 use hyper::HeaderMap;
-use jesper_client::{ObjectError, ObjectInfo};
-use jesper_types::Key;
+use jesper_client::{Consistency, ObjectError, ObjectInfo};
 use jesper_types::wire::Condition;
-use s3s::dto::{ETagCondition, Timestamp, TimestampFormat};
+use jesper_types::{Key, RecordHeader};
+use s3s::dto::{ETag, Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
 use crate::attributes::{get_etag, get_header};
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 
+type Comparison = fn(&ETag, &ETag) -> bool;
+
 /// Evaluates the preconditions whose header names start with `prefix`. Returns whether the object
 /// counts as modified, and fails if `If-Match` or `If-Unmodified-Since` does not hold.
 pub(crate) fn check_read_conditions(headers: &HeaderMap, prefix: &str, info: &ObjectInfo) -> S3Result<bool> {
     let get_condition = |name| get_header(headers, &format!("{prefix}{name}"));
-    // HTTP dates have whole seconds.
-    let modified =
-        SystemTime::UNIX_EPOCH + Duration::from_secs(Duration::from_micros(info.header.timestamp).as_secs());
-    let is_modified_since = |name| {
-        Some(
-            Timestamp::from(modified)
-                > Timestamp::parse(TimestampFormat::HttpDate, &get_condition(name)?).ok()?,
-        )
-    };
-    let differs_from = |name| get_condition(name).map(|condition| !matches_etag(&condition, info));
-    if differs_from("if-match").or(is_modified_since("if-unmodified-since")) == Some(true) {
+    let is_modified_since =
+        |name| Some(get_http_date(&info.header) > parse_http_date(&get_condition(name)?)?);
+    let differs_from = |name, compare: Comparison| Some(!matches_etag(&get_condition(name)?, info, compare));
+    if differs_from("if-match", ETag::strong_cmp).or(is_modified_since("if-unmodified-since")) == Some(true) {
         return Err(s3_error!(
             PreconditionFailed,
             "{prefix}if-match or {prefix}if-unmodified-since does not hold"
         ));
     }
-    Ok(differs_from("if-none-match").or(is_modified_since("if-modified-since")).unwrap_or(true))
+    Ok(differs_from("if-none-match", ETag::weak_cmp)
+        .or(is_modified_since("if-modified-since"))
+        .unwrap_or(true))
 }
 
 impl Gateway {
+    /// Returns whether `If-Range` is absent or identifies the version `info`. Otherwise `Range` must be ignored.
+    pub async fn check_range_condition(&self, headers: &HeaderMap, info: &ObjectInfo) -> S3Result<bool> {
+        let Some(condition) = get_header(headers, "if-range") else { return Ok(true) };
+        let Some(date) = parse_http_date(&condition) else {
+            return Ok(condition.parse().is_ok_and(|etag| get_etag(info).strong_cmp(&etag)));
+        };
+        let (is_equal, previous_version) =
+            (date == get_http_date(&info.header), info.header.version.saturating_sub(1));
+        if !is_equal || previous_version == 0 {
+            return Ok(is_equal);
+        }
+        // A date identifies a version only if no other was written in the same second.
+        let history =
+            self.client.records().get_history(info.owner, info.key(), previous_version, Consistency::Saved);
+        let history = Box::pin(history).await.map_s3_error()?;
+        Ok(history
+            .find_version(previous_version)
+            .is_some_and(|previous| get_http_date(&previous.header) < date))
+    }
+
     /// Checks `If-Match` and `If-None-Match` now, and returns the compare-and-set that keeps the result valid.
     pub async fn resolve_write_condition(&self, key: &Key, headers: &HeaderMap) -> S3Result<Condition> {
         match (get_header(headers, "if-match"), get_header(headers, "if-none-match").as_deref()) {
@@ -53,14 +70,28 @@ impl Gateway {
 
     pub async fn resolve_etag_condition(&self, key: &Key, etag: &str) -> S3Result<Condition> {
         let info = self.client.get_info(self.client.lab(), key).await.map_s3_error()?;
-        if !matches_etag(etag, &info) {
+        if !matches_etag(etag, &info, ETag::strong_cmp) {
             return Err(s3_error!(PreconditionFailed, "the object's ETag is not {etag:?}"));
         }
         Ok(if etag == "*" { Condition::Live } else { Condition::Version(info.header.version) })
     }
 }
 
-fn matches_etag(condition: &str, info: &ObjectInfo) -> bool {
-    let condition = condition.parse::<ETagCondition>();
-    condition.is_ok_and(|condition| condition.as_etag().is_none_or(|etag| etag.weak_cmp(&get_etag(info))))
+/// `condition` is `*` or a list of ETags. A comma between quotes belongs to its ETag.
+fn matches_etag(condition: &str, info: &ObjectInfo, compare: Comparison) -> bool {
+    let (actual, mut is_quoted) = (get_etag(info), false);
+    let mut members = condition.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    });
+    condition == "*" || members.any(|member| member.trim().parse().is_ok_and(|etag| compare(&etag, &actual)))
+}
+
+/// Returns `Last-Modified`, which has whole seconds.
+fn get_http_date(header: &RecordHeader) -> Timestamp {
+    (SystemTime::UNIX_EPOCH + Duration::from_secs(Duration::from_micros(header.modified_at).as_secs())).into()
+}
+
+fn parse_http_date(text: &str) -> Option<Timestamp> {
+    Timestamp::parse(TimestampFormat::HttpDate, text).ok()
 }

@@ -12,7 +12,8 @@ use s3s::route::S3Route;
 use s3s::service::S3Service;
 use s3s::{Body, HttpRequest, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use crate::access::{RequestHead, refuse_version_id};
+use crate::access::{RequestHead, refuse_version_id, require_signature};
+use crate::allowlist::SIGNATURE_PARAMETERS;
 use crate::attributes::get_header;
 
 /// Valid for Amazon but not for Jesper. The key of an escaped source is `BUCKET/KEY`.
@@ -39,7 +40,12 @@ impl S3Route for EscapingRoute {
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result<()> {
         let S3Request { credentials, uri, headers, .. } = request;
-        RequestHead { is_signed: credentials.is_some(), operation: "CopyObject", uri, headers }.check_access()
+        require_signature(&RequestHead {
+            is_signed: credentials.is_some(),
+            operation: "CopyObject",
+            uri,
+            headers,
+        })
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
@@ -48,8 +54,9 @@ impl S3Route for EscapingRoute {
         let escaped = HeaderValue::try_from(format!("{ESCAPE_BUCKET}/{}", source.trim_start_matches('/')));
         headers.insert(X_AMZ_COPY_SOURCE, escaped.map_err(S3Error::internal_error)?);
         headers.remove(AUTHORIZATION);
-        let parameters =
-            uri.query().unwrap_or_default().split('&').filter(|parameter| !parameter.starts_with("X-Amz-"));
+        let parameters = uri.query().unwrap_or_default().split('&').filter(|parameter| {
+            !parameter.split_once('=').is_some_and(|(name, _)| SIGNATURE_PARAMETERS.contains(&name))
+        });
         let uri = format!("{}?{}", uri.path(), parameters.collect::<Vec<_>>().join("&"));
         let (mut head, ()) = HttpRequest::new(()).into_parts();
         (head.method, head.uri, head.headers) =

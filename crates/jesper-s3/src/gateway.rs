@@ -1,4 +1,4 @@
-//! The supported S3 operations. s3s answers all others with 501.
+//! The supported S3 operations. `allowlist.rs` lists the parameters of each, and refuses all other requests.
 
 use std::collections::HashSet;
 
@@ -7,8 +7,11 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 use tokio::sync::RwLock;
 
+use crate::allowlist::{BUCKET_ELEMENTS, COMPLETION_ELEMENTS, DELETE_ELEMENTS};
 use crate::buckets::Bucket;
+use crate::checksums::{list_requested_algorithms, verify_checksums};
 use crate::error::IntoS3Result;
+use crate::xml_body::verify_xml_body;
 
 pub(crate) struct Gateway {
     pub client: Client,
@@ -27,7 +30,8 @@ impl Gateway {
 #[async_trait::async_trait]
 impl S3 for Gateway {
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Response<CreateBucketOutput> {
-        self.create_namespace(&request.input.bucket).await.map(build_empty_response)
+        verify_xml_body(&request, BUCKET_ELEMENTS, &[])?;
+        self.create_namespace(&request.input.bucket, &request.headers).await.map(build_empty_response)
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Response<HeadBucketOutput> {
@@ -58,11 +62,11 @@ impl S3 for Gateway {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Response<ListObjectsOutput> {
-        self.list_keys(request.input).await.map(S3Response::new)
+        self.list_keys(request.input, &request.headers).await.map(S3Response::new)
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Response<ListObjectsV2Output> {
-        self.list_keys_v2(request.input).await.map(S3Response::new)
+        self.list_keys_v2(request.input, &request.headers).await.map(S3Response::new)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Response<GetObjectOutput> {
@@ -98,6 +102,9 @@ impl S3 for Gateway {
     }
 
     async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Response<DeleteObjectsOutput> {
+        let digests =
+            verify_xml_body(&request, DELETE_ELEMENTS, &list_requested_algorithms(&request.headers)?)?;
+        verify_checksums(&request.headers, &digests)?;
         self.delete_keys(request.input).await.map(S3Response::new)
     }
 
@@ -123,6 +130,7 @@ impl S3 for Gateway {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Response<CompleteMultipartUploadOutput> {
+        verify_xml_body(&request, COMPLETION_ELEMENTS, &[])?;
         self.finish_upload(request).await.map(S3Response::new)
     }
 

@@ -4,6 +4,7 @@
 //! absence, and a refusal is 503.
 
 mod access;
+mod allowlist;
 mod attributes;
 mod body;
 mod buckets;
@@ -17,5 +18,6 @@ mod multipart;
 mod read;
 mod server;
 mod write;
+mod xml_body;
 
 pub use server::{Credentials, serve_requests};

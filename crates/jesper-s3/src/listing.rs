@@ -6,16 +6,18 @@
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
+use hyper::HeaderMap;
 use jesper_client::ObjectInfo;
 use jesper_types::{Key, KeyRange};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use s3s::dto::{
     CommonPrefix, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput, ListObjectsInput,
     ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, MultipartUpload, Object, ObjectStorageClass,
+    Owner,
 };
 use s3s::{S3Result, s3_error};
 
-use crate::attributes::get_etag;
+use crate::attributes::{get_etag, get_header};
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 
@@ -24,6 +26,9 @@ const MAX_PAGE_ENTRIES: usize = 1000;
 const MAX_PAGE_DURATION: Duration = Duration::from_secs(5);
 /// The smallest number of keys that one read of a listing with a delimiter asks for.
 const MIN_SCAN_KEYS: usize = 64;
+const INVALID_XML_TEXT: &str = "\u{1}";
+/// Starts with a Unicode noncharacter, and precedes the hexadecimal form of a name.
+const BINARY_MARKER_PREFIX: &str = "\u{fdd0}hex-";
 const URL_ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
 /// The parameters that all listings have.
@@ -32,6 +37,8 @@ struct Selection<'a> {
     delimiter: &'a str,
     limit: usize,
     is_url_encoded: bool,
+    /// Whether the client repeats a listing with URL encoding after an XML syntax error.
+    retries_invalid_xml: bool,
 }
 
 /// Names in order, each with its item, or with `None` for a common prefix.
@@ -49,36 +56,67 @@ pub(crate) fn parse_page_limit(limit: Option<i32>) -> S3Result<usize> {
     }
 }
 
+/// A request can carry only UTF-8, so the marker after any other name is opaque.
+fn encode_marker(name: Vec<u8>) -> String {
+    match std::str::from_utf8(&name) {
+        Ok(text) if !text.starts_with(BINARY_MARKER_PREFIX) => text.into(),
+        _ => format!("{BINARY_MARKER_PREFIX}{}", hex::encode(name)),
+    }
+}
+
+fn decode_marker(marker: &str) -> Vec<u8> {
+    let name = marker.strip_prefix(BINARY_MARKER_PREFIX).and_then(|digits| hex::decode(digits).ok());
+    name.unwrap_or_else(|| marker.into())
+}
+
 impl Gateway {
-    pub async fn list_keys(&self, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
+    pub async fn list_keys(
+        &self,
+        input: ListObjectsInput,
+        headers: &HeaderMap,
+    ) -> S3Result<ListObjectsOutput> {
         let selection =
-            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?;
+            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?
+                .with_user_agent(headers);
         let marker = input.marker.unwrap_or_default();
-        let page = self.scan_bucket(&input.bucket, &selection, marker.as_bytes()).await?;
+        let page = self.scan_bucket(&input.bucket, &selection, &decode_marker(&marker)).await?;
         Ok(ListObjectsOutput {
             name: Some(input.bucket),
             prefix: selection.encode_name(Some(selection.prefix))?,
             delimiter: selection.encode_name(input.delimiter.as_ref())?,
             marker: selection.encode_name(Some(marker))?,
             max_keys: Some(selection.limit as i32),
-            contents: Some(selection.describe_objects(&page)?),
+            contents: Some(selection.describe_objects(&page, None)?),
             common_prefixes: Some(selection.describe_prefixes(&page)?),
             is_truncated: Some(page.next_marker.is_some()),
-            next_marker: selection.encode_name(page.next_marker)?,
+            next_marker: selection.encode_name(page.next_marker.map(encode_marker))?,
             encoding_type: input.encoding_type,
             request_charged: None,
         })
     }
 
-    pub async fn list_keys_v2(&self, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
+    pub async fn list_keys_v2(
+        &self,
+        input: ListObjectsV2Input,
+        headers: &HeaderMap,
+    ) -> S3Result<ListObjectsV2Output> {
         let selection =
-            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?;
+            Selection::new(&input.prefix, &input.delimiter, input.max_keys, &input.encoding_type)?
+                .with_user_agent(headers);
         let marker = match input.continuation_token.as_deref() {
             None | Some("") => input.start_after.clone().unwrap_or_default().into_bytes(),
             Some(token) => hex::decode(token)
                 .map_err(|_| s3_error!(InvalidArgument, "invalid continuation-token {token:?}"))?,
         };
         let page = self.scan_bucket(&input.bucket, &selection, &marker).await?;
+        let owner = match input.fetch_owner {
+            Some(true) => {
+                let lab = self.open_bucket(&input.bucket).await?.owner;
+                let name = self.client.records().get_membership().get_lab_name(&lab);
+                Some(Owner { id: Some(name.clone()), display_name: Some(name) })
+            }
+            _ => None,
+        };
         Ok(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: selection.encode_name(Some(selection.prefix))?,
@@ -87,7 +125,7 @@ impl Gateway {
             continuation_token: input.continuation_token,
             max_keys: Some(selection.limit as i32),
             key_count: Some(page.entries.len() as i32),
-            contents: Some(selection.describe_objects(&page)?),
+            contents: Some(selection.describe_objects(&page, owner)?),
             common_prefixes: Some(selection.describe_prefixes(&page)?),
             is_truncated: Some(page.next_marker.is_some()),
             next_continuation_token: page.next_marker.map(hex::encode),
@@ -108,7 +146,7 @@ impl Gateway {
             !upload.is_aborted() && upload.key().name().starts_with(selection.prefix.as_bytes())
         });
         pending.sort_by_cached_key(|upload| (upload.key().clone(), upload.id().to_string()));
-        let marker = input.key_marker.as_deref().unwrap_or_default().as_bytes();
+        let marker = &*decode_marker(input.key_marker.as_deref().unwrap_or_default());
         let mut page = Page { entries: Vec::new(), next_marker: None };
         for upload in &pending {
             let (name, id) = (upload.key().name(), upload.id().to_string());
@@ -139,7 +177,7 @@ impl Gateway {
             max_uploads: Some(selection.limit as i32),
             common_prefixes: Some(selection.describe_prefixes(&page)?),
             is_truncated: Some(page.next_marker.is_some()),
-            next_key_marker: selection.encode_name(page.next_marker)?,
+            next_key_marker: selection.encode_name(page.next_marker.map(encode_marker))?,
             next_upload_id_marker: page
                 .entries
                 .last()
@@ -204,7 +242,15 @@ impl<'a> Selection<'a> {
             delimiter: delimiter.as_deref().unwrap_or_default(),
             limit: parse_page_limit(limit)?,
             is_url_encoded: encoding.is_some(),
+            retries_invalid_xml: false,
         })
+    }
+
+    /// Amazon sends a name that XML cannot carry as invalid XML. rclone depends on that, and gives up after an error.
+    fn with_user_agent(self, headers: &HeaderMap) -> Self {
+        let retries_invalid_xml =
+            get_header(headers, "user-agent").is_some_and(|agent| agent.starts_with("rclone/"));
+        Self { retries_invalid_xml, ..self }
     }
 
     /// Returns the selected keys that follow `marker` and its common prefix.
@@ -236,12 +282,13 @@ impl<'a> Selection<'a> {
         if page.entries.len() < self.limit { page.entries.push(entry) } else { page.mark_truncated() }
     }
 
-    fn describe_objects(&self, page: &Page<ObjectInfo>) -> S3Result<Vec<Object>> {
+    fn describe_objects(&self, page: &Page<ObjectInfo>, owner: Option<Owner>) -> S3Result<Vec<Object>> {
         let describe_object = |info: &ObjectInfo| {
             Ok(Object {
                 key: self.encode_name(Some(info.key().name()))?,
                 size: Some(info.size as i64),
                 e_tag: Some(get_etag(info)),
+                owner: owner.clone(),
                 last_modified: Some(info.get_modified_time().into()),
                 storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
                 ..Default::default()
@@ -265,6 +312,7 @@ impl<'a> Selection<'a> {
             |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
         match std::str::from_utf8(name) {
             Ok(text) if text.chars().all(is_xml_character) => Ok(Some(text.into())),
+            _ if self.retries_invalid_xml => Ok(Some(INVALID_XML_TEXT.into())),
             _ => Err(s3_error!(
                 InvalidArgument,
                 "key \"{}\" is not valid in XML; list with encoding-type=url",

@@ -15,7 +15,7 @@ use crate::attributes::{Attributes, build_checksum_headers, collect_metadata, ge
 use crate::body::HashedBody;
 use crate::checksums::{
     Algorithm, CHECKSUM_TYPE, build_with_checksums, collect_upload_settings, combine_part_digests,
-    get_upload_algorithm, list_checksums, list_requested_algorithms, verify_checksums,
+    get_upload_algorithm, list_checksums, list_requested_algorithms, verify_checksum_type, verify_checksums,
 };
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
@@ -32,7 +32,7 @@ impl Gateway {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
         let S3Request { input, headers, .. } = request;
-        let key = self.build_own_key(&input.bucket, &input.key).await?;
+        let key = self.build_destination_key(&input.bucket, &input.key, &headers).await?;
         let mut metadata = collect_metadata(&headers, input.metadata);
         metadata.system.extend(collect_upload_settings(&headers)?);
         let upload = self
@@ -165,6 +165,7 @@ impl Gateway {
         let Metadata { user, system } = upload.metadata().clone();
         let mut system = combine_part_digests(system, &parts)
             .ok_or_else(|| s3_error!(InvalidPart, "a part was not uploaded through a gateway"))?;
+        verify_checksum_type(headers, &system)?;
         verify_checksums(headers, &system)?;
         system.insert(UPLOAD_ID.into(), input.upload_id.clone());
         let condition = self.resolve_write_condition(upload.key(), headers).await?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use hyper::HeaderMap;
+use hyper::{HeaderMap, Uri};
 use jesper_client::{Object, ObjectInfo};
 use s3s::dto::{
     self, CopySource, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
@@ -13,11 +13,15 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
-use crate::attributes::{build_checksum_headers, build_content_headers, get_etag, get_user_metadata};
+use crate::attributes::{
+    build_checksum_headers, build_content_headers, get_etag, get_parameter, get_user_metadata,
+};
 use crate::conditions::check_read_conditions;
 use crate::copy_source::parse_copy_source;
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
+
+const CHECKSUM_MODE: &str = "x-amz-checksum-mode";
 
 impl Gateway {
     pub async fn read_object(
@@ -25,7 +29,9 @@ impl Gateway {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let object = self.open_object(&request.input.bucket, &request.input.key).await?;
-        let (response, bytes) = build_head_response(&request, request.input.range, &object.info)?;
+        let (response, bytes) = self
+            .build_head_response(&request.headers, &request.uri, request.input.range, &object.info)
+            .await?;
         let mut pieces = stream_bytes(&object, bytes);
         // A refusal of the first chunk can still become a 503. A later one aborts the connection.
         let first_piece = pieces.try_next().await?;
@@ -47,7 +53,7 @@ impl Gateway {
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let info = self.get_object_info(&request.input.bucket, &request.input.key).await?;
-        Ok(build_head_response(&request, request.input.range, &info)?.0)
+        Ok(self.build_head_response(&request.headers, &request.uri, request.input.range, &info).await?.0)
     }
 
     pub async fn open_copy_source(&self, source: &CopySource, headers: &HeaderMap) -> S3Result<Object> {
@@ -64,6 +70,42 @@ impl Gateway {
         self.client.get_info(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
     }
 
+    /// Checks the preconditions of a request. Returns its response headers and the selected bytes.
+    async fn build_head_response(
+        &self,
+        request_headers: &HeaderMap,
+        uri: &Uri,
+        range: Option<dto::Range>,
+        info: &ObjectInfo,
+    ) -> S3Result<(S3Response<HeadObjectOutput>, Range<u64>)> {
+        if !check_read_conditions(request_headers, "", info)? {
+            return Err(s3_error!(NotModified));
+        }
+        let range = match range {
+            Some(range) if self.check_range_condition(request_headers, info).await? => Some(range),
+            _ => None,
+        };
+        let bytes = range.map_or(Ok(0..info.size), |range| range.check(info.size))?;
+        let is_partial = range.is_some() && !bytes.is_empty();
+        let mut headers = build_content_headers(&info.metadata.system, uri)?;
+        if !is_partial
+            && (request_headers.contains_key(CHECKSUM_MODE) || get_parameter(uri, CHECKSUM_MODE).is_some())
+        {
+            headers.extend(build_checksum_headers(&info.metadata.system));
+        }
+        let output = HeadObjectOutput {
+            accept_ranges: Some("bytes".into()),
+            content_length: Some((bytes.end - bytes.start) as i64),
+            content_range: is_partial
+                .then(|| format!("bytes {}-{}/{}", bytes.start, bytes.end - 1, info.size)),
+            e_tag: Some(get_etag(info)),
+            last_modified: Some(info.get_modified_time().into()),
+            metadata: Some(get_user_metadata(info)),
+            ..Default::default()
+        };
+        Ok((S3Response::with_headers(output, headers), bytes))
+    }
+
     async fn open_object(&self, bucket_name: &str, name: &str) -> S3Result<Object> {
         let bucket = self.open_bucket(bucket_name).await?;
         self.client.get(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
@@ -72,31 +114,4 @@ impl Gateway {
 
 pub(crate) fn stream_bytes(object: &Object, bytes: Range<u64>) -> BoxStream<'static, S3Result<Bytes>> {
     object.stream_range(bytes).map(IntoS3Result::map_s3_error).boxed()
-}
-
-/// Checks the preconditions of `request`. Returns its response headers and the selected bytes.
-fn build_head_response<T>(
-    request: &S3Request<T>,
-    range: Option<dto::Range>,
-    info: &ObjectInfo,
-) -> S3Result<(S3Response<HeadObjectOutput>, Range<u64>)> {
-    if !check_read_conditions(&request.headers, "", info)? {
-        return Err(s3_error!(NotModified));
-    }
-    let bytes = range.map_or(Ok(0..info.size), |range| range.check(info.size))?;
-    let is_partial = range.is_some() && !bytes.is_empty();
-    let mut headers = build_content_headers(&info.metadata.system, request.uri.query());
-    if !is_partial && request.headers.contains_key("x-amz-checksum-mode") {
-        headers.extend(build_checksum_headers(&info.metadata.system));
-    }
-    let output = HeadObjectOutput {
-        accept_ranges: Some("bytes".into()),
-        content_length: Some((bytes.end - bytes.start) as i64),
-        content_range: is_partial.then(|| format!("bytes {}-{}/{}", bytes.start, bytes.end - 1, info.size)),
-        e_tag: Some(get_etag(info)),
-        last_modified: Some(info.get_modified_time().into()),
-        metadata: Some(get_user_metadata(info)),
-        ..Default::default()
-    };
-    Ok((S3Response::with_headers(output, headers), bytes))
 }

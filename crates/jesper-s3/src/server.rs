@@ -13,7 +13,7 @@ use jesper_client::Client;
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpError, HttpRequest, HttpResponse};
+use s3s::{HttpError, HttpRequest, HttpResponse};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -21,6 +21,7 @@ use crate::access::RequestFilter;
 use crate::buckets::BucketNames;
 use crate::copy_source::EscapingRoute;
 use crate::gateway::Gateway;
+use crate::xml_body::record_xml_body;
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 1024;
@@ -77,16 +78,21 @@ fn build_service(client: Client, credentials: Credentials) -> S3Service {
     let mut config = S3Config::default();
     // s3s would buffer a whole form upload in memory before the request filter refuses it.
     config.post_object_max_file_size = 0;
-    let create_builder = || {
+    let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+    // s3s runs the request filter only if it has an authenticator.
+    let create_builder = |auth, requires_signature| {
         let mut builder = S3ServiceBuilder::new(Gateway::new(client.clone()));
         builder.set_validation(BucketNames);
+        builder.set_config(config.clone());
+        builder.set_auth(auth);
+        builder.set_access(RequestFilter { requires_signature });
         builder
     };
-    let mut builder = create_builder();
-    builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    builder.set_auth(SimpleAuth::from_single(credentials.access_key, credentials.secret_key));
-    builder.set_access(RequestFilter);
-    builder.set_route(EscapingRoute { unauthenticated_service: create_builder().build() });
+    let mut builder =
+        create_builder(SimpleAuth::from_single(credentials.access_key, credentials.secret_key), true);
+    builder.set_route(EscapingRoute {
+        unauthenticated_service: create_builder(SimpleAuth::new(), false).build(),
+    });
     builder.build()
 }
 
@@ -111,7 +117,7 @@ async fn handle_request(
     let expects_continue = request.headers().contains_key(EXPECT);
     let is_empty = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length == "0");
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let mut response = service.call(request.map(Body::from)).await?;
+    let mut response = service.call(record_xml_body(request)).await?;
     tracing::debug!(%method, path = uri.path(), status = response.status().as_u16());
     // botocore misreads the next response on a connection that sent no `100 Continue`.
     if expects_continue && (is_empty || !response.status().is_success()) {

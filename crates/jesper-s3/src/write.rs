@@ -10,7 +10,7 @@ use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, MetadataDirective, ObjectIdentifier, PutObjectInput, PutObjectOutput,
 };
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use crate::access::refuse_version_id;
 use crate::attributes::{
@@ -32,7 +32,7 @@ impl Gateway {
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let S3Request { input, headers, trailing_headers, .. } = request;
-        let key = self.build_own_key(&input.bucket, &input.key).await?;
+        let key = self.build_destination_key(&input.bucket, &input.key, &headers).await?;
         let condition = self.resolve_write_condition(&key, &headers).await?;
         let (metadata, algorithms) =
             (collect_metadata(&headers, input.metadata), list_requested_algorithms(&headers)?);
@@ -46,7 +46,7 @@ impl Gateway {
     /// Records never share chunks, so a copy streams the value through the gateway.
     pub async fn write_copy(&self, request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
-        let key = self.build_own_key(&input.bucket, &input.key).await?;
+        let key = self.build_destination_key(&input.bucket, &input.key, &headers).await?;
         let condition = self.resolve_write_condition(&key, &headers).await?;
         let source = self.open_copy_source(&input.copy_source, &headers).await?;
         let mut metadata = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
@@ -65,10 +65,22 @@ impl Gateway {
             algorithms = list_requested_algorithms(&build_checksum_headers(&source.info.metadata.system))?;
         }
         let body = HashedBody::new(stream_bytes(&source, 0..source.info.size), &algorithms);
+        // A copy onto itself must not restore its source over a concurrent write.
+        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), &key)
+            && matches!(condition, Condition::Always | Condition::Live);
+        let condition = if is_in_place { Condition::Version(source.info.header.version) } else { condition };
         let (saved, digests) =
-            self.save_body(&key, body, PutOptions { condition, metadata, visibility: None }).await?;
+            match self.save_body(&key, body, PutOptions { condition, metadata, visibility: None }).await {
+                Err(error) if is_in_place && *error.code() == S3ErrorCode::PreconditionFailed => {
+                    return Err(s3_error!(
+                        OperationAborted,
+                        "the object changed while it was copied onto itself"
+                    ));
+                }
+                result => result?,
+            };
         let last_modified =
-            Some((SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.timestamp)).into());
+            Some((SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.modified_at)).into());
         let result = build_with_checksums!(
             &digests,
             CopyObjectResult { e_tag: get_stored_etag(&digests), last_modified, checksum_type: None }
@@ -103,7 +115,7 @@ impl Gateway {
                 Ok(()) if input.delete.quiet == Some(true) => {}
                 Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
                 // Clients retry a failed request, but many ignore the errors inside a successful one.
-                Err(error) if *error.code() == s3s::S3ErrorCode::ServiceUnavailable => return Err(error),
+                Err(error) if *error.code() == S3ErrorCode::ServiceUnavailable => return Err(error),
                 Err(error) => errors.push(dto::Error {
                     code: Some(error.code().as_str().into()),
                     message: error.message().map(String::from),

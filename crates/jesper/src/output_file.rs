@@ -84,10 +84,11 @@ pub fn inherit_permissions(
         // Another group gets only the permissions that every user had.
         mode &= 0o700 | ((mode & (mode >> 3) & 0o7) * 0o11);
     }
-    if file.metadata()?.mode() & 0o777 != mode {
-        file.set_permissions(Permissions::from_mode(mode))?;
+    match file.set_permissions(Permissions::from_mode(mode)) {
+        // A file system such as FAT gives every file the same mode.
+        Err(_) if file.metadata()?.mode() & 0o666 == mode & 0o666 => Ok(()),
+        result => result,
     }
-    Ok(())
 }
 
 /// Writes `contents` to the `path` that the user named.
