@@ -41,7 +41,7 @@ pub use upload::{PendingUpload, Upload};
 pub use value::Object;
 pub use write::{PutOptions, Saved, StagedValue};
 
-use crate::RecordClient;
+use crate::{Environment, RecordClient};
 
 /// The largest value that is stored in its own record instead of in chunks.
 pub const DEFAULT_INLINE_LIMIT: usize = CHUNK_BYTES - 1;
@@ -135,6 +135,10 @@ impl Client {
     /// Returns the lab that owns what this client writes.
     pub fn lab(&self) -> LabId {
         self.records.lab()
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.records.environment().generate_random()
     }
 }
 

@@ -5,12 +5,10 @@ use std::time::{Duration, SystemTime};
 use futures::TryStreamExt;
 pub use jesper_types::Visibility;
 use jesper_types::wire::{Condition, Record};
-use jesper_types::{
-    Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, encode, get_system_time,
-};
+use jesper_types::{Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, encode};
 
 use super::{Client, ObjectError, ObjectResult};
-use crate::{Consistency, Error, ReadOptions};
+use crate::{Consistency, Environment, Error, ReadOptions};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
@@ -33,7 +31,7 @@ impl Client {
                 Err(ObjectError::VisibilityConflict { name: name.into(), visibility: current.visibility })
             }
             Some(current) if !current.is_deleted => Ok(current),
-            _ => Ok(Settings::new(visibility, get_system_time())),
+            _ => Ok(Settings::new(visibility, self.records.environment().get_wall_time())),
         })
         .await
     }

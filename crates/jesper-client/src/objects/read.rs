@@ -9,7 +9,7 @@ use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
-use crate::{Consistency, ProvedPage, ReadOptions, Verified};
+use crate::{Consistency, Environment, ProvedPage, ReadOptions, Verified};
 
 /// How long the read of an old version waits for a quorum before one replica suffices.
 const VERSION_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -256,10 +256,13 @@ impl Client {
             )
         };
         let read_later = async {
-            tokio::time::sleep(VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2)).await;
+            let (environment, delay) =
+                (self.records.environment(), VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2));
+            environment.sleep_until(environment.get_time() + delay.as_micros() as u64).await;
             Box::pin(read(Consistency::Immutable)).await
         };
         tokio::select! {
+            biased;
             result = read(Consistency::Fresh) => result,
             Ok(page) = read_later => Ok(page),
         }

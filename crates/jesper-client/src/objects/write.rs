@@ -87,7 +87,8 @@ impl Client {
             }));
         }
         let upload = self.open_upload(key, visibility, options.metadata.clone(), false).await?;
-        let result = upload.stage_chunks(rand::random(), value, reader).and_then(StagedPart::into_part).await;
+        let result =
+            upload.stage_chunks(self.generate_random(), value, reader).and_then(StagedPart::into_part).await;
         let part = upload.abort_on_error(result).await?;
         Ok(StagedValue(Staged::Chunked { upload: Box::new(upload), part }))
     }

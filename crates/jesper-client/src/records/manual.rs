@@ -4,10 +4,10 @@
 //! [`ManualEnvironment::poll_request`]. Equal seeds and inputs give equal outputs.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -41,23 +41,45 @@ pub struct ManualTimer {
 
 struct State {
     now: Timestamp,
+    clock_offset: i64,
     rng: ChaCha8Rng,
     last_token: u64,
     requests: VecDeque<(u64, NodeId, Request)>,
     /// Has an entry for each request that an operation still awaits.
     responses: BTreeMap<u64, Option<Result<Response, LinkError>>>,
-    timers: BTreeSet<(Timestamp, u64)>,
+    reply_wakers: BTreeMap<u64, Waker>,
+    timers: BTreeMap<(Timestamp, u64), Option<Waker>>,
 }
 
 impl ManualEnvironment {
     pub fn new(seed: u64, now: Timestamp) -> Self {
-        let (requests, responses, timers) = Default::default();
+        let (requests, responses, reply_wakers, timers) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self(Arc::new(Mutex::new(State { now, rng, last_token: 0, requests, responses, timers })))
+        Self(Arc::new(Mutex::new(State {
+            now,
+            clock_offset: 0,
+            rng,
+            last_token: 0,
+            requests,
+            responses,
+            reply_wakers,
+            timers,
+        })))
     }
 
     pub fn set_time(&self, now: Timestamp) {
-        self.0.lock().now = now;
+        let mut state = self.0.lock();
+        state.now = now;
+        state
+            .timers
+            .range_mut(..=(now, u64::MAX))
+            .filter_map(|(_, waker)| waker.take())
+            .for_each(Waker::wake);
+    }
+
+    /// Sets the microseconds by which the wall clock is ahead of the time.
+    pub fn set_clock_offset(&self, offset: i64) {
+        self.0.lock().clock_offset = offset;
     }
 
     /// Returns the next request to deliver, with its token and destination.
@@ -67,8 +89,12 @@ impl ManualEnvironment {
 
     /// Supplies the result of request `token`. The result of an abandoned request is discarded.
     pub fn handle_response(&self, token: u64, result: Result<Response, LinkError>) {
-        if let Some(slot) = self.0.lock().responses.get_mut(&token) {
+        let mut state = self.0.lock();
+        if let Some(slot) = state.responses.get_mut(&token) {
             slot.get_or_insert(result);
+        }
+        if let Some(waker) = state.reply_wakers.remove(&token) {
+            waker.wake();
         }
     }
 
@@ -76,7 +102,7 @@ impl ManualEnvironment {
     pub fn next_timeout(&self) -> Option<Timestamp> {
         // An expired timer stays registered while its operation awaits something else.
         let state = self.0.lock();
-        state.timers.iter().map(|&(time, _)| time).find(|&time| time > state.now)
+        state.timers.keys().map(|&(time, _)| time).find(|&time| time > state.now)
     }
 }
 
@@ -107,7 +133,8 @@ impl Environment for ManualEnvironment {
     }
 
     fn get_wall_time(&self) -> Timestamp {
-        self.get_time()
+        let state = self.0.lock();
+        state.now.saturating_add_signed(state.clock_offset)
     }
 
     fn generate_random(&self) -> u64 {
@@ -125,7 +152,7 @@ impl Environment for ManualEnvironment {
     fn sleep_until(&self, time: Timestamp) -> ManualTimer {
         let mut state = self.0.lock();
         let key = (time, state.allocate_token());
-        state.timers.insert(key);
+        state.timers.insert(key, None);
         ManualTimer { environment: self.clone(), key }
     }
 
@@ -135,23 +162,32 @@ impl Environment for ManualEnvironment {
 impl Future for ManualReply {
     type Output = Result<Response, LinkError>;
 
-    fn poll(self: Pin<&mut Self>, _context: &mut Context) -> Poll<Self::Output> {
-        let result = self.environment.0.lock().responses.get_mut(&self.token).and_then(Option::take);
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        let mut state = self.environment.0.lock();
+        state.reply_wakers.insert(self.token, context.waker().clone());
+        let result = state.responses.get_mut(&self.token).and_then(Option::take);
         result.map_or(Poll::Pending, Poll::Ready)
     }
 }
 
 impl Drop for ManualReply {
     fn drop(&mut self) {
-        self.environment.0.lock().responses.remove(&self.token);
+        let mut state = self.environment.0.lock();
+        state.responses.remove(&self.token);
+        state.reply_wakers.remove(&self.token);
     }
 }
 
 impl Future for ManualTimer {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, _context: &mut Context) -> Poll<()> {
-        if self.environment.get_time() >= self.key.0 { Poll::Ready(()) } else { Poll::Pending }
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let mut state = self.environment.0.lock();
+        if state.now >= self.key.0 {
+            return Poll::Ready(());
+        }
+        state.timers.insert(self.key, Some(context.waker().clone()));
+        Poll::Pending
     }
 }
 

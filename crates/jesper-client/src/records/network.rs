@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::Either};
 use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, PendingResponse, Rejection, Target};
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, PublicKey, SecretKey, Timestamp,
@@ -16,7 +16,10 @@ use jesper_types::{
 };
 use tokio::time::{Instant, Sleep};
 
-use super::{Environment, LinkError, RecordClient};
+use super::{
+    Environment, LinkError, ManualEnvironment, RecordClient,
+    manual::{ManualReply, ManualTimer},
+};
 use crate::Result;
 
 /// Larger requests use the bulk connection, so that they do not delay votes and small writes.
@@ -30,8 +33,13 @@ static CLOCK_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// One identity's connections to the pool. Its methods need a tokio runtime.
 pub struct NetEnvironment {
-    endpoint: Endpoint,
+    backend: Backend,
     public_key: PublicKey,
+}
+
+enum Backend {
+    Network(Endpoint),
+    Manual(ManualEnvironment),
 }
 
 /// Holds `None` if the membership has no address for the node.
@@ -60,46 +68,71 @@ impl RecordClient {
 impl NetEnvironment {
     pub fn new(membership: &Membership, lab: LabId, key: &SecretKey) -> Self {
         let identity = Identity::new(key.seed(), membership.pool_id().0, lab.0);
-        Self { endpoint: Endpoint::new_client(identity), public_key: key.public_key() }
+        Self { backend: Backend::Network(Endpoint::new_client(identity)), public_key: key.public_key() }
     }
 
     pub fn public_key(&self) -> PublicKey {
         self.public_key
     }
 
+    /// Delegates everything to `environment`, so that a simulator can run a [`crate::Client`].
+    pub fn from_manual(environment: ManualEnvironment, public_key: PublicKey) -> Self {
+        Self { backend: Backend::Manual(environment), public_key }
+    }
+
+    /// Panics for an environment from [`Self::from_manual`].
     pub fn endpoint(&self) -> &Endpoint {
-        &self.endpoint
+        let Backend::Network(endpoint) = &self.backend else {
+            panic!("a manual environment has no endpoint")
+        };
+        endpoint
+    }
+
+    fn as_manual(&self) -> Option<&ManualEnvironment> {
+        if let Backend::Manual(environment) = &self.backend { Some(environment) } else { None }
     }
 }
 
 impl Environment for NetEnvironment {
-    type Reply = NetReply;
-    type Timer = Pin<Box<Sleep>>;
+    type Reply = Either<NetReply, ManualReply>;
+    type Timer = Either<Pin<Box<Sleep>>, ManualTimer>;
 
     fn get_time(&self) -> Timestamp {
-        CLOCK_ORIGIN.elapsed().as_micros() as u64
+        self.as_manual().map_or_else(|| CLOCK_ORIGIN.elapsed().as_micros() as u64, Environment::get_time)
     }
 
     fn get_wall_time(&self) -> Timestamp {
-        get_system_time()
+        self.as_manual().map_or_else(get_system_time, Environment::get_wall_time)
     }
 
     fn generate_random(&self) -> u64 {
-        rand::random()
+        self.as_manual().map_or_else(rand::random, Environment::generate_random)
     }
 
-    fn send_request(&self, membership: &Membership, node: NodeId, request: Request) -> NetReply {
+    fn send_request(&self, membership: &Membership, node: NodeId, request: Request) -> Self::Reply {
+        if let Some(environment) = self.as_manual() {
+            return Either::Right(environment.send_request(membership, node, request));
+        }
         let peer = PeerId { lab: node.lab.0, key: node.key.0 };
         let target = membership.get_node_address(&node).map(|address| Target { peer, address });
-        NetReply(target.map(|target| self.endpoint.send_request(target, select_lane(&request), &request)))
+        let response =
+            target.map(|target| self.endpoint().send_request(target, select_lane(&request), &request));
+        Either::Left(NetReply(response))
     }
 
     fn sleep_until(&self, time: Timestamp) -> Self::Timer {
-        Box::pin(tokio::time::sleep_until(*CLOCK_ORIGIN + Duration::from_micros(time)))
+        match self.as_manual() {
+            Some(environment) => Either::Right(environment.sleep_until(time)),
+            None => {
+                Either::Left(Box::pin(tokio::time::sleep_until(*CLOCK_ORIGIN + Duration::from_micros(time))))
+            }
+        }
     }
 
     async fn yield_now(&self) {
-        tokio::task::yield_now().await;
+        if self.as_manual().is_none() {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
