@@ -48,3 +48,19 @@ run is probably two concurrent scans that took each other's cursors, so an exact
 
 A wrong guess: an upload of 4,313 small files and one of 2 GiB peaked at 327 MB, against 57 MB for the large file alone.
 Releasing each small file's 1 MiB read buffer only brought that to 293 MB. The rest is not explained.
+
+## Which chunks are garbage
+
+The collector read only a manifest's top level. Above 16,384 references that level names only index chunks with a `part_id` of
+their own, so every data part was purged. The existing test completed as an admin, whose own clean-up knew the parts; only an
+uploader without the purge permission leaves the work to the collector.
+
+Adding the parts to the marker would have fixed that case alone. A marker can be overwritten or rolled back, and two versions can
+name one upload, so completion, abort, collection, expiry and purge all start from the key's retained versions instead. That costs
+one history read per removal and per multipart completion, and none for other puts.
+
+## Snapshots for scoped users
+
+A replica of a snapshot's chunk may hold no other record of it, so it cannot look up the snapshot's namespace. Refusing all
+snapshots would take their own namespace from scoped users, and moving the chunks would change a stored format. The `part_id` in a
+chunk key was random, and is now a hash of the namespace. Snapshots of all namespaces stay refused, because their index names keys.
