@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeId, NodeProof, RecordHeader,
-    Signable, Signed, Term, Verifier, VerifyError, hash_object,
+    BatchedRecord, Descriptor, Hash, Head, KeyRange, LabId, Membership, NodeEntry, NodeId, NodeProof,
+    RecordHeader, RootConflict, Signable, Signed, Term, Verifier, VerifyError, hash_object,
 };
 
 /// One side of a fork. The descriptor needs no lineage, because the signed head names its hash.
@@ -52,6 +52,7 @@ pub struct FalseAudit {
 pub enum Evidence {
     Fork(Box<Fork>),
     FalseAudit(Box<FalseAudit>),
+    RootConflict(Box<RootConflict>),
 }
 
 impl Signable for AuditStatement {
@@ -83,6 +84,8 @@ impl Evidence {
                 hash_object("jesper.fork", &(hashes, fork.compute_stopped_range()))
             }
             Self::FalseAudit(audit) => hash_object("jesper.false-audit", &audit.statement.payload),
+            // One item per lab suffices, and a root key can sign any number of them.
+            Self::RootConflict(_) => hash_object("jesper.root-conflict", &self.offender()),
         }
     }
 
@@ -90,13 +93,14 @@ impl Evidence {
         match self {
             Self::Fork(fork) => fork.branches[0].descriptor.owner,
             Self::FalseAudit(audit) => audit.statement.node.lab,
+            Self::RootConflict(conflict) => LabId::from_root_key(&conflict.first_root_key),
         }
     }
 
     pub fn as_fork(&self) -> Option<&Fork> {
         match self {
             Self::Fork(fork) => Some(fork),
-            Self::FalseAudit(_) => None,
+            Self::FalseAudit(_) | Self::RootConflict(_) => None,
         }
     }
 
@@ -104,6 +108,7 @@ impl Evidence {
         match self {
             Self::Fork(fork) => fork.verify(membership, verifier),
             Self::FalseAudit(audit) => audit.verify(membership, verifier),
+            Self::RootConflict(conflict) => conflict.verify(membership, verifier),
         }
     }
 }
@@ -117,6 +122,12 @@ impl Fork {
     pub fn stops_shard(&self, descriptor: &Descriptor, term: Term) -> bool {
         (term, descriptor.owner) == (self.term(), self.branches[0].descriptor.owner)
             && self.compute_stopped_range().overlaps(&descriptor.range)
+    }
+
+    /// Lists the signers whose keys may be stolen. One that only the evidence makes known counts as retired.
+    pub fn list_retired_signers(&self, membership: &Membership) -> impl Iterator<Item = NodeId> {
+        let signers = self.branches.iter().map(|branch| branch.head.signer.node);
+        signers.filter(|node| membership.get_node(node).is_none_or(NodeEntry::is_retired))
     }
 
     /// Returns the union of the branches' overlapping ranges. One branch can be in an ancestor of the other's shard.

@@ -115,6 +115,18 @@ impl Mutation {
         }
     }
 
+    /// Returns the time of this mutation in a commit with `head_timestamp`. Head timestamps never decrease, so a
+    /// `previous_head_timestamp` far past the request's own time stems from an earlier wrong clock.
+    pub fn select_timestamp(
+        &self,
+        previous_head_timestamp: Timestamp,
+        head_timestamp: Timestamp,
+    ) -> Timestamp {
+        let created_at = self.request_id.created_at;
+        let is_head_ahead = previous_head_timestamp.saturating_sub(created_at) > REQUEST_ID_RETENTION_US;
+        if is_head_ahead { created_at } else { head_timestamp }
+    }
+
     /// Returns the header that results from applying this mutation to `current`, the key's latest
     /// header with its hash.
     pub fn derive_header(
@@ -146,10 +158,7 @@ impl Mutation {
         if value.len() > MAX_VALUE_BYTES {
             return Err(MutationError::ValueTooLarge(value.len()));
         }
-        // Head timestamps never decrease, so one that is this far ahead stems from an earlier wrong clock.
-        let created_at = self.request_id.created_at;
-        let is_head_ahead = timestamp.saturating_sub(created_at) > REQUEST_ID_RETENTION_US;
-        let modified_at = if is_head_ahead { created_at } else { timestamp };
+        let modified_at = timestamp;
         let timestamp = current.map_or(0, |header| header.timestamp).max(modified_at);
         let mut header = RecordHeader {
             key: self.key.clone(),

@@ -7,6 +7,7 @@ use crate::{Counter, Hash, KeyRange, LabId, Member, NodeId, ShardId, Timestamp};
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct NodeStatus {
     pub member: Member,
+    pub wall_time: Timestamp,
     pub disk_bytes: u64,
     pub is_disk_full: bool,
     pub quarantine: Vec<QuarantinedData>,

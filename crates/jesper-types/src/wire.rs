@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use crate::{
     CertifiedHead, Commit, Counter, Evidence, Hash, Head, Key, KeyRange, MembershipDigest, MembershipUpdate,
-    NodeId, Operation, Proof, Query, RecordHeader, RequestId, SavedRecord, ShardId, Signed, Succession, Term,
+    NodeId, Operation, Proof, Query, RecordCounter, RecordHeader, RequestId, SavedRecord, ShardId, Signed,
+    Succession, Term,
     saved_encoding::{deserialize_saved, serialize_saved},
     status::NodeStatus,
 };
@@ -100,6 +101,8 @@ pub struct WriteRequest {
     pub operation: Operation,
     pub request_id: RequestId,
     pub condition: Condition,
+    /// A proved history showed the client that no link of the key up to this counter has `request_id`.
+    pub searched_counter: Option<RecordCounter>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

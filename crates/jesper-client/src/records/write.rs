@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use jesper_types::{
     CertifiedHead, Key, MAX_METADATA_BYTES, MAX_VALUE_BYTES, Member, MutationError, Operation,
-    RECEIPTS_NAMESPACE, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Timestamp,
+    RECEIPTS_NAMESPACE, RecordCounter, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard,
+    Timestamp,
     wire::{Condition, WriteRequest},
 };
 
@@ -97,6 +98,7 @@ impl<E: Environment> RecordClient<E> {
             operation,
             request_id,
             condition: options.condition,
+            searched_counter: None,
         };
         let mut attempts = Attempts::new(options.is_retry);
         loop {
@@ -136,10 +138,12 @@ impl<E: Environment> RecordClient<E> {
 
     /// Determines the outcome of `request` from a fresh proved history. The inner error means that it
     /// is still open. `has_open_attempt` states that an earlier attempt may yet reach a writer.
+    /// `searched_counter` receives the counter up to which the history lacks the request.
     pub(super) async fn confirm_outcome(
         &self,
         request: &WriteRequest,
         has_open_attempt: bool,
+        searched_counter: &mut Option<RecordCounter>,
         deadline: Timestamp,
     ) -> Result<Result<SavedWrite, Answer>> {
         // A commit's timestamp is at least that of its request ids, so older links cannot be this write.
@@ -161,6 +165,7 @@ impl<E: Environment> RecordClient<E> {
             return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
         }
         let current = page.get_latest().map(|latest| &latest.header);
+        *searched_counter = current.map(|header| header.counter);
         let version = current.map_or(0, |header| header.version);
         let is_write_once = match request.key.namespace() {
             RECEIPTS_NAMESPACE => current.is_some() || !matches!(request.operation, Operation::Put { .. }),

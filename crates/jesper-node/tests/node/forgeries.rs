@@ -112,6 +112,7 @@ async fn a_client_rejects_a_certificate_with_a_missing_or_forged_receipt() {
         assert!(matches!(saved.proof, SaveProof::History(_)), "only a proved read may confirm this write");
         let (shard, request_id) = (saved.shard.id, client.create_request_id());
         let write = WriteRequest {
+            searched_counter: None,
             shard,
             key: create_key("b"),
             operation: Operation::Delete,

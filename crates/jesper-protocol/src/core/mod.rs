@@ -270,6 +270,7 @@ impl Core {
         let statistics = context.ledger.get_statistics();
         NodeStatus {
             member: context.me,
+            wall_time: context.now,
             disk_bytes: context.ledger.disk_bytes(),
             is_disk_full: !context.ledger.has_space(1),
             quarantine: context.ledger.list_quarantined_data(),

@@ -7,7 +7,7 @@ use jesper_types::*;
 use rand::seq::IteratorRandom;
 
 use super::{Gossip, GossipMessage, message::send_message, overlay::Group};
-use crate::{MILLISECOND, context::Context};
+use crate::context::Context;
 
 impl Gossip {
     /// Verifies, stores and spreads `evidence`.
@@ -35,13 +35,9 @@ impl Gossip {
         std::mem::take(&mut self.new_evidence)
     }
 
-    /// Returns the labs with a fork that became known within `fork_penalty_ms`.
+    /// Returns the labs whose latest fork penalty began within `fork_penalty_ms`.
     pub(crate) fn list_penalized_labs(&self, context: &Context) -> BTreeSet<LabId> {
-        let penalty = context.membership.limits().fork_penalty_ms * MILLISECOND;
-        let forks = self.list_evidence().filter(|(evidence, _)| evidence.as_fork().is_some());
-        let reported = self.reported_fork_times.iter().map(|(lab, time)| (*lab, *time));
-        let times = forks.map(|(evidence, time)| (evidence.offender(), time)).chain(reported);
-        times.filter(|(_, time)| !context.has_elapsed(*time, penalty)).map(|(lab, _)| lab).collect()
+        self.penalties.list_penalized_labs(context)
     }
 
     pub(super) fn add_evidence(
@@ -54,6 +50,7 @@ impl Gossip {
         if !self.evidence.insert(context, &self.sizes, &evidence)? {
             return Ok(());
         }
+        self.penalties.record_fork(context, &evidence, context.now);
         let is_excess = self.evidence.is_excess(&evidence);
         let group = if is_excess { Group::Directory } else { Group::Pool };
         self.forward_items(context, group, from, std::slice::from_ref(&evidence), GossipMessage::Evidence);
@@ -73,10 +70,8 @@ impl Gossip {
         evidence: Evidence,
         first_held_at: Timestamp,
     ) {
-        let offender = evidence.offender();
-        if self.add_evidence(context, from, evidence).is_ok() && from.lab == context.me.node.lab {
-            let time = self.reported_fork_times.entry(offender).or_default();
-            *time = first_held_at.max(*time);
+        if self.add_evidence(context, from, evidence.clone()).is_ok() && from.lab == context.me.node.lab {
+            self.penalties.record_fork(context, &evidence, first_held_at);
         }
     }
 

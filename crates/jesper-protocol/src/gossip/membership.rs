@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Incarnation, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError, MembershipUpdate, NodeId,
-    decode, encode,
+    Evidence, Incarnation, MAX_MEMBERSHIP_RESPONSE_BYTES, MembershipDigest, MembershipError,
+    MembershipUpdate, NodeId, decode, encode,
 };
 
 use super::message::{compute_checksum, count_fitting_items, send_batches, send_message};
@@ -33,7 +33,15 @@ impl Gossip {
                     context.ledger.put_metadata(&key, encode(std::slice::from_ref(&update)));
                 }
                 (Ok(true), _) => has_changed_nodes = true,
-                (Err(error), _) => result = result.and(Err(error)),
+                (Err(error), _) => {
+                    if let MembershipUpdate::NodeList(list) = &update
+                        && let Some(conflict) = membership.prove_root_conflict(list)
+                    {
+                        // This fails if `list` is forged.
+                        let _ = self.publish_evidence(context, Evidence::RootConflict(conflict.into()));
+                    }
+                    result = result.and(Err(error));
+                }
             }
         }
         if has_changed_nodes {

@@ -10,6 +10,7 @@ mod evidence_set;
 mod membership;
 mod message;
 mod overlay;
+mod penalties;
 mod routes;
 mod sizes;
 #[cfg(test)]
@@ -51,8 +52,7 @@ pub(crate) struct Gossip {
     forwarded: ForwardedMembership,
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
-    /// Per offender, the latest time at which another node of this lab first held an excess item.
-    reported_fork_times: BTreeMap<LabId, Timestamp>,
+    penalties: penalties::Penalties,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
     /// The successions for the next tick's message to each directory neighbour, with their sources.
@@ -76,6 +76,7 @@ impl Gossip {
             ..Self::default()
         };
         gossip.restore_membership(context);
+        gossip.penalties = penalties::Penalties::load(context, gossip.evidence.iter());
         gossip.restore_usage(context);
         gossip
     }

@@ -140,7 +140,8 @@ impl LocalShard {
     }
 
     /// Returns the evidence of a fork in a selected term up to the promised one. No resumption may ever pass a later
-    /// term. The key of a retired node may be stolen, so it counts only in the terms that this node wrote.
+    /// term. The key of a retired node may be stolen, so it counts only in a term that this node wrote, and only until a
+    /// later term is certified.
     pub(super) fn find_reached_fork(
         &self,
         context: &Context,
@@ -149,8 +150,16 @@ impl LocalShard {
         let is_reached = |fork: &Fork| {
             is_selected(fork.term())
                 && fork.term() <= self.vote.term()
-                && list_retired_signers(context, fork)
-                    .all(|node| self.find_term_writer(context, fork.term()) == Some(node))
+                && fork.list_retired_signers(&context.membership).all(|node| {
+                    let certified = self
+                        .get_state(context)
+                        .settled()
+                        .map(|settled| &settled.head)
+                        .into_iter()
+                        .chain(self.shard.base());
+                    certified.map(|head| head.counter.term).max() <= Some(fork.term())
+                        && self.find_term_writer(context, fork.term()) == Some(node)
+                })
         };
         self.forks.iter().find(|evidence| evidence.as_fork().is_some_and(is_reached))
     }
@@ -180,7 +189,7 @@ impl LocalShard {
     /// Returns whether a retired node signed a head of `fork` in another writer's term. No log accepts such a head.
     fn is_from_retired_outsider(&self, context: &Context, fork: &Fork) -> bool {
         self.find_term_writer(context, fork.term())
-            .is_some_and(|writer| list_retired_signers(context, fork).any(|node| node != writer))
+            .is_some_and(|writer| fork.list_retired_signers(&context.membership).any(|node| node != writer))
     }
 
     fn find_term_writer(&self, context: &Context, term: Term) -> Option<NodeId> {
@@ -214,14 +223,6 @@ pub(crate) fn compare_with_unlogged_heads(
         return Some(known.clone());
     }
     publish_fork(context, gossip, [other.clone(), head.clone()], Conflict::SameCounter)
-}
-
-/// A signer that this node knows only from the evidence counts as retired.
-fn list_retired_signers(context: &Context, fork: &Fork) -> impl Iterator<Item = NodeId> {
-    fork.branches
-        .iter()
-        .map(|branch| branch.head.signer.node)
-        .filter(|node| context.membership.get_node(node).is_none_or(NodeEntry::is_retired))
 }
 
 fn publish_fork(

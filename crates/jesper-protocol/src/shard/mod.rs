@@ -12,6 +12,7 @@ mod forks;
 mod full_disk;
 mod handover;
 mod leadership;
+mod minimal_repair;
 mod move_backoff;
 mod pacing;
 mod page_records;

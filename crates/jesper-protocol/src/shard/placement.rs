@@ -27,8 +27,9 @@ impl LocalShard {
     pub(super) fn handle_proposal(&mut self, context: &mut Context, from: NodeId, plan: &SealPlan) {
         let Some(member_index) = self.get_replica_index(context) else { return };
         // The probe of a node that does not exist would never end.
-        let names_unknown_node =
-            plan.excluded.iter().any(|(node, _)| !context.membership.is_known_node(node));
+        let names_unknown_node = plan.excluded.iter().any(|entry| {
+            !context.membership.is_known_node(&entry.0) && !self.list_exclusions().contains(entry)
+        });
         if plan.shard != self.shard.id || plan.excluded.len() > MAX_EXCLUDED_NODES || names_unknown_node {
             return;
         }
@@ -45,11 +46,16 @@ impl LocalShard {
         } else {
             let placed =
                 self.place_members(context, &plan.excluded, &plan.replicas.map(|member| member.node));
-            is_supported &= plan
+            let is_placed = plan
                 .replicas
                 .iter()
                 .all(|member| current.contains(member) || placed.contains(member))
                 && current.iter().all(|member| plan.replicas.contains(member) || !placed.contains(member));
+            is_supported &= is_placed
+                || self
+                    .list_minimal_repairs(context, &plan.excluded)
+                    .iter()
+                    .any(|(_, replicas)| *replicas == plan.replicas);
             let mut additions = plan.replicas.iter().filter(|member| !current.contains(member));
             is_supported &= additions.any(|member| self.is_move_due(context, &member.node.lab));
         }

@@ -19,6 +19,8 @@ const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
 const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
 /// After this long, learners that are ready join without waiting for the others.
 const LEARNER_TIMEOUT: u64 = 5 * SECOND;
+/// A move that is proposed in this many reviews without being approved gives way to splits and minimal repairs.
+const REVIEWS_PER_MOVE_PROPOSAL: usize = 32;
 /// The standby refreshes its index after this many updates, which bounds what a failover must copy.
 const STANDBY_UPDATE_COUNT: u64 = 20_000;
 
@@ -34,6 +36,8 @@ pub(super) struct Reconfiguration {
     split_key: Option<Vec<u8>>,
     is_acceptance_requested: bool,
     proposal: Option<(SealPlan, Vec<Receipt>)>,
+    /// The number of reviews that have proposed a move. An approved one ends the shard.
+    move_proposal_count: usize,
     /// The node that a replica of the same lab has asked to be replaced by.
     requested_node: Option<NodeId>,
     /// The standby and the update count at which it was last asked to refresh.
@@ -192,10 +196,13 @@ impl LocalShard {
 
     fn select_plan(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let move_plan = self.plan_move(context, state);
+        state.move_proposal_count += usize::from(move_plan.is_some());
         let is_undelayed = |member: &Member| {
             state.learners.contains(member) && self.compute_move_delay(context, &member.node.lab) == 0
         };
-        if move_plan.as_ref().is_some_and(|plan| plan.replicas.iter().any(is_undelayed)) {
+        if state.move_proposal_count < REVIEWS_PER_MOVE_PROPOSAL
+            && move_plan.as_ref().is_some_and(|plan| plan.replicas.iter().any(is_undelayed))
+        {
             return move_plan;
         }
         if state.is_acceptance_requested {
@@ -209,6 +216,8 @@ impl LocalShard {
         let excluded = self.collect_exclusions(context, state);
         state.requested_node.take_if(|node| context.is_down(node));
         let placed = self.place_members(context, &excluded, state.requested_node.as_slice());
+        let repair = self.select_minimal_repair(context, state, &excluded);
+        let placed = repair.map_or(placed, |(addition, _)| vec![addition]);
         let learners: Vec<_> = placed
             .iter()
             .copied()
@@ -237,13 +246,27 @@ impl LocalShard {
         }
         let is_complete = ready.len() == state.learners.len()
             || context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
-        let replicas = self.substitute_replicas(context, &placed, &ready);
+        let replicas = repair
+            .map_or_else(|| self.substitute_replicas(context, &placed, &ready), |(_, replicas)| replicas);
         (is_complete && !ready.is_empty()).then_some(SealPlan {
             shard: self.shard.id,
             is_split: false,
             replicas,
             excluded,
         })
+    }
+
+    /// Cycles through the ordinary plan, for which it returns `None`, and the minimal repairs.
+    fn select_minimal_repair(
+        &self,
+        context: &Context,
+        state: &Reconfiguration,
+        excluded: &[(NodeId, SuspicionReason)],
+    ) -> Option<(Member, [Member; REPLICA_COUNT])> {
+        let attempt_index = (state.move_proposal_count / REVIEWS_PER_MOVE_PROPOSAL).checked_sub(1)?;
+        let mut repairs = self.list_minimal_repairs(context, excluded);
+        repairs.retain(|(addition, _)| !context.is_down(&addition.node));
+        repairs.get(attempt_index % (repairs.len() + 1)).copied()
     }
 
     fn plan_split(&self, context: &Context, state: &mut Reconfiguration) -> Option<SealPlan> {

@@ -3,10 +3,7 @@
 
 use foldhash::{HashMap, HashSet};
 use jesper_store::{ReadError, StoredRecord};
-use jesper_types::{
-    Key, RecordCounter, RequestId, Timestamp,
-    wire::{Refusal, Response},
-};
+use jesper_types::{Key, RecordCounter, RequestId, Timestamp, wire::Response};
 
 use crate::{SECOND, context::Context};
 
@@ -32,8 +29,8 @@ struct ChainCursor {
     versions: HashMap<RequestId, u64>,
     latest_counter: RecordCounter,
     next: Option<StoredRecord>,
-    /// The timestamp of the oldest link that was read, if this index omits its predecessors.
-    truncated_at: Option<Timestamp>,
+    /// The timestamp and counter of the oldest link that was read, if this index omits its predecessors.
+    truncated_at: Option<(Timestamp, RecordCounter)>,
     is_used: bool,
 }
 
@@ -70,11 +67,12 @@ impl ChainSearch {
         context: &Context,
         latest: Option<StoredRecord>,
         id: RequestId,
+        searched_counter: Option<RecordCounter>,
     ) -> Result<Option<Response>, ReadError> {
         let Some(latest) = latest.filter(|latest| latest.header.timestamp >= id.created_at) else {
             return Ok(None);
         };
-        let latest_counter = latest.header.counter;
+        let (latest_counter, version) = (latest.header.counter, latest.header.version);
         let cursor = self.0.entry(latest.header.key.clone()).or_insert_with(|| ChainCursor {
             versions: HashMap::default(),
             latest_counter,
@@ -96,18 +94,17 @@ impl ChainSearch {
         {
             cursor.versions.entry(stored.header.request_id).or_insert(stored.header.version);
             if stored.previous.is_none() && stored.header.previous.is_some() {
-                cursor.truncated_at = Some(stored.header.timestamp);
+                cursor.truncated_at = Some((stored.header.timestamp, stored.header.counter));
             }
             cursor.next = read_previous(stored)?;
         }
         if let Some(&version) = cursor.versions.get(&id) {
             return Ok(Some(Response::AlreadyApplied { version }));
         }
-        let refusal = || {
-            Refusal::OutcomeUnknown(
-                "the request id is older than the ids that the writer has for this key".into(),
-            )
-        };
-        Ok((cursor.truncated_at >= Some(id.created_at)).then(|| Response::Refused(refusal())))
+        // The client checks a conflict against the replicas' complete chains, and then repeats the request.
+        let may_be_omitted = cursor.truncated_at.is_some_and(|(timestamp, counter)| {
+            timestamp >= id.created_at && Some(counter) > searched_counter
+        });
+        Ok(may_be_omitted.then_some(Response::Conflict { version }))
     }
 }

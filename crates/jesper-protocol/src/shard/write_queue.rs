@@ -31,6 +31,7 @@ struct QueuedWrite {
     token: u64,
     mutation: Mutation,
     condition: Condition,
+    searched_counter: Option<RecordCounter>,
     /// The answer if the write turns out to raise its key's charge.
     growth_refusal: Option<Box<Refusal>>,
     received_at: Timestamp,
@@ -78,7 +79,7 @@ impl LocalShard {
         author: PublicKey,
         request: WriteRequest,
     ) -> Result<(), Refusal> {
-        let WriteRequest { key, operation, request_id, condition, .. } = request;
+        let WriteRequest { key, operation, request_id, condition, searched_counter, .. } = request;
         let mutation = Mutation { key, operation, author, request_id };
         let byte_count = mutation.count_bytes();
         if !self.descriptor().range.contains(mutation.key.as_bytes()) {
@@ -102,6 +103,7 @@ impl LocalShard {
             token,
             mutation,
             condition,
+            searched_counter,
             growth_refusal,
             received_at: context.now,
         });
@@ -228,7 +230,8 @@ impl LocalShard {
             .then(|| header.map_or(0, |header| header.version));
         if let Some(search) = retry_search
             && is_enforced(Rule::DeduplicateRequests)
-            && let Some(response) = search.answer_retry(context, current, mutation.request_id)?
+            && let Some(response) =
+                search.answer_retry(context, current, mutation.request_id, write.searched_counter)?
         {
             return Ok(Some(response));
         }

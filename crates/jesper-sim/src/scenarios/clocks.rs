@@ -58,6 +58,11 @@ pub fn resume_after_future_timestamp(
     set_all_clocks(simulation, YEAR)?;
     let future_write = create_future_put(simulation, keys[0].clone());
     save_write(simulation, &future_write)?;
+    // A new writer's index then has only the latest link of each key.
+    set_all_clocks(simulation, 2 * YEAR)?;
+    let mut later_write = create_future_put(simulation, create_key(2));
+    later_write.request_id.created_at += YEAR;
+    save_write(simulation, &later_write)?;
     set_all_clocks(simulation, 0)?;
     for key in keys.iter().cycle().take(6) {
         writes.push(simulation.create_put(key.clone()));

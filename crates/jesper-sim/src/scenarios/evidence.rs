@@ -82,6 +82,43 @@ pub fn fork_with_retired_key(simulation: &mut Simulation, Roles { writers, repli
     simulation.finish_run()
 }
 
+/// The stolen key of a retired writer forks its own old term after each penalty has ended.
+pub fn fork_old_term_with_retired_key(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let last_head = select_target(simulation, replicas[0]).last_head;
+    let descriptor =
+        simulation.merge_directories()?.get_shard(&last_head.shard).expect("it is known").descriptor.clone();
+    simulation.retire_nodes(&writers[..1])?;
+    simulation.require_put()?;
+    simulation.run_for(10 * SECOND)?;
+    let penalty = (simulation.config.limits.fork_penalty_ms * MILLISECOND) as i64;
+    for fork_index in 0..3 {
+        let descriptor = Descriptor { slot: Slot { id: fork_index, depth: 0 }, ..descriptor.clone() };
+        let evidence = create_fork(simulation, writers[0], descriptor, last_head.counter.term);
+        simulation.submit_request(replicas[0], Request::ReportEvidence(evidence));
+        simulation.run_for(2 * SECOND)?;
+        simulation.restart_immediately(replicas[0])?;
+        simulation.run_for(2 * SECOND)?;
+        ensure!(
+            simulation.try_put()?.get_error().is_none(),
+            Convergence,
+            "a retired key stopped a later term"
+        );
+        for (index, core) in simulation.list_cores().filter(|(index, _)| *index != writers[0]) {
+            let is_penalized = !core.get_status().penalized_labs.is_empty();
+            ensure!(
+                is_penalized == (fork_index == 0),
+                NoFalseConviction,
+                "is_penalized is {is_penalized} on Node({index}) after fork {fork_index}"
+            );
+        }
+        simulation.nodes.iter_mut().for_each(|node| node.clock_offset += penalty);
+    }
+    simulation.finish_run()
+}
+
 /// No resumption could pass the forked term, so its evidence must not stop the shard.
 pub fn fork_unreachable_term(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
     let shard = select_target(simulation, replicas[0]).last_head.shard;

@@ -192,6 +192,8 @@ fn write_long_chain(simulation: &mut Simulation, roles: Roles) -> CheckResult<Sh
 
 fn submit_write(simulation: &mut Simulation, node: usize, shard: ShardId, write: Write) {
     let Write { key, operation, condition, request_id, .. } = write;
-    simulation
-        .submit_request(node, Request::Write(WriteRequest { shard, key, operation, request_id, condition }));
+    simulation.submit_request(
+        node,
+        Request::Write(WriteRequest { shard, key, operation, request_id, condition, searched_counter: None }),
+    );
 }

@@ -141,6 +141,7 @@ impl Ledger {
         let keys: PerMutation<_> = mutations.iter().map(|mutation| mutation.key.as_bytes()).collect();
         let leaves = self.forest.get_many(shard.get_last_root(), &keys);
         let value_hashes = hash_values(&mutations.iter().map(Mutation::value).collect::<PerMutation<_>>());
+        let previous_timestamp = shard.last_head().map_or(0, |head| head.timestamp);
         let mut latest_indexes = (mutations.len() > 1).then(|| HashMap::with_capacity(mutations.len()));
         for (index, mutation) in mutations.iter().enumerate() {
             let key = keys[index];
@@ -159,6 +160,7 @@ impl Ledger {
                 (Predecessor::Stored(None), None)
             };
             let counter = RecordCounter { commit, index: index as u32 };
+            let timestamp = mutation.select_timestamp(previous_timestamp, timestamp);
             let header = mutation
                 .derive_header_with_hash(value_hashes[index], current, counter, timestamp)
                 .map_err(|error| reject_mutation(index, error))?;

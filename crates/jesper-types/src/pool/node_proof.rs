@@ -1,12 +1,12 @@
-//! A short proof that a lab has listed a node. Evidence carries it, because a lab can show the pool's members
-//! node lists that they cannot merge, and so keep some of them from ever knowing a signer.
+//! Short proofs of what a lab's node lists say. A lab can show the pool's members lists that they cannot merge, so
+//! whatever all of them must judge alike carries such a proof: the signers of a fork, and the worker of a receipt.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::log::{MerkleLog, compute_root};
 
 use super::{MAX_ROOT_ROTATIONS, Membership, NodeList, RootRotation, node_list::verify_rotations};
 use crate::{
-    Hash, LabId, NodeId, PoolId, PublicKey, Signable, Signature, Verifier, VerifyError, hash_object,
+    Hash, LabId, NodeId, PoolId, PublicKey, Signable, Signature, Signed, Verifier, VerifyError, hash_object,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,22 @@ pub struct NodeProof {
     pub node_count: u32,
     pub path: Vec<Hash>,
     /// The node list's signature.
+    pub signature: Signature,
+}
+
+/// Two node lists of one lab whose root key chains diverge. No node can merge both.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootConflict {
+    pub first_root_key: PublicKey,
+    pub lists: [ListSummary; 2],
+}
+
+/// A node list's signature, with only the fields that verify it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListSummary {
+    pub rotations: Vec<RootRotation>,
+    pub list_hash: Hash,
+    pub node_root: Hash,
     pub signature: Signature,
 }
 
@@ -61,7 +77,52 @@ impl NodeProof {
     }
 }
 
+impl RootConflict {
+    /// Returns the index of the root key that signed two successors; 0 is the first root key.
+    pub fn find_divergence(&self) -> Option<usize> {
+        let [first, second] = &self.lists;
+        first
+            .rotations
+            .iter()
+            .zip(&second.rotations)
+            .position(|(left, right)| left.root_key != right.root_key)
+    }
+
+    pub(crate) fn verify(&self, membership: &Membership, verifier: &Verifier) -> Result<(), VerifyError> {
+        let first_root_key = self.first_root_key;
+        membership
+            .get_lab(&LabId::from_root_key(&first_root_key))
+            .ok_or(VerifyError::InvalidEvidence("the lab is not a member of the pool"))?;
+        self.find_divergence().ok_or(VerifyError::InvalidEvidence("the root key chains agree"))?;
+        self.lists.iter().try_for_each(|list| {
+            if list.rotations.len() > MAX_ROOT_ROTATIONS {
+                return Err(VerifyError::InvalidEvidence("a list has more than 64 root key rotations"));
+            }
+            let commitment =
+                ListCommitment { first_root_key, list_hash: list.list_hash, node_root: list.node_root };
+            verifier.verify_detached(
+                &verify_rotations(first_root_key, &list.rotations)?,
+                &commitment,
+                &list.signature,
+            )
+        })
+    }
+}
+
 impl Membership {
+    /// Returns the conflict between `list` and its lab's current list, if their root key chains diverge.
+    pub fn prove_root_conflict(&self, list: &Signed<NodeList>) -> Option<RootConflict> {
+        let current = self.get_lab(&list.compute_lab_id())?.lists.first()?;
+        let lists = [current, list].map(|list| ListSummary {
+            rotations: list.rotations.clone(),
+            list_hash: hash_object(NodeList::DOMAIN, &list.payload),
+            node_root: build_node_log(list).get_root(),
+            signature: list.signature.clone(),
+        });
+        Some(RootConflict { first_root_key: list.first_root_key, lists })
+            .filter(|conflict| conflict.find_divergence().is_some())
+    }
+
     /// Returns whether `node` entered the pool with its lab, so that every membership with that lab knows it.
     pub fn is_first_node(&self, node: &NodeId) -> bool {
         self.get_lab(&node.lab)

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use jesper_client::{Error, ProofClaim, ReadOptions, RecordClient, Verified};
-use jesper_types::{Conflict, Evidence, Membership, Timestamp};
+use jesper_types::{Conflict, Evidence, Fork, Membership, Timestamp};
 use serde::Serialize;
 use serde_json::json;
 
@@ -93,6 +93,13 @@ pub fn format_timestamp(timestamp: Timestamp) -> String {
     crate::rows::format_time(UNIX_EPOCH + Duration::from_micros(timestamp))
 }
 
+pub fn name_fork_signers<'a>(forks: impl IntoIterator<Item = &'a Fork>, membership: &Membership) -> String {
+    let branches = forks.into_iter().flat_map(|fork| &fork.branches);
+    let names =
+        BTreeSet::from_iter(branches.map(|branch| membership.get_node_name(&branch.head.signer.node)));
+    Vec::from_iter(names).join(" and ")
+}
+
 impl EvidenceSummary {
     pub fn new(evidence: &Verified<Evidence>, membership: &Membership) -> Self {
         let (kind, description) = match &**evidence {
@@ -106,7 +113,20 @@ impl EvidenceSummary {
                 };
                 let (sequence, date) =
                     (branch.head.counter.sequence, format_timestamp(branch.head.timestamp));
-                ("fork", format!("signed two {subject} for commit {sequence}, dated {date}"))
+                let signers = name_fork_signers([&**fork], membership);
+                (
+                    "fork",
+                    format!("signed two {subject} for commit {sequence}, dated {date}, on node {signers}"),
+                )
+            }
+            Evidence::RootConflict(conflict) => {
+                let key_number = conflict.find_divergence().unwrap_or_default() + 1;
+                (
+                    "root_conflict",
+                    format!(
+                        "signed conflicting node lists: its root key number {key_number} has two successors"
+                    ),
+                )
             }
             Evidence::FalseAudit(audit) => {
                 let (node, key) = (

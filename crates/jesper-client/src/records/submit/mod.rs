@@ -7,7 +7,7 @@ mod admission;
 use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
-    KeyRange, NodeId, Operation, Timestamp, get_required_receipt_count,
+    KeyRange, NodeId, Operation, RecordCounter, Timestamp, get_required_receipt_count,
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
@@ -44,6 +44,7 @@ pub(super) struct Attempts {
     /// An attempt whose result will never be known may have reached a writer, or may still reach one.
     has_lost_attempt: bool,
     failures: Vec<Failure>,
+    searched_counter: Option<RecordCounter>,
 }
 
 struct Failure {
@@ -76,7 +77,7 @@ enum Purpose {
 
 impl Attempts {
     pub fn new(is_retry: bool) -> Self {
-        Self { has_lost_attempt: is_retry, failures: Vec::new() }
+        Self { has_lost_attempt: is_retry, failures: Vec::new(), searched_counter: None }
     }
 
     /// Returns `error`, or an unknown outcome if an earlier attempt may have taken effect.
@@ -187,7 +188,14 @@ impl<'a, E: Environment> Submission<'a, E> {
         if retry_at > now {
             return retry_at;
         }
-        self.exchange.send_request(node, Request::Write(self.request.clone()), Purpose::Attempt);
+        self.exchange.send_request(
+            node,
+            Request::Write(WriteRequest {
+                searched_counter: self.attempts.searched_counter,
+                ..self.request.clone()
+            }),
+            Purpose::Attempt,
+        );
         now + SILENCE_TIMEOUT_US
     }
 
@@ -252,8 +260,13 @@ impl<'a, E: Environment> Submission<'a, E> {
             Response::Saved(saved) => saved,
             Response::AlreadyApplied { .. } | Response::Conflict { .. } => {
                 self.attempts.has_lost_attempt |= matches!(response, Response::AlreadyApplied { .. });
-                let result =
-                    Box::pin(client.confirm_outcome(self.request, self.has_open_attempt(), deadline)).await;
+                let result = Box::pin(client.confirm_outcome(
+                    self.request,
+                    self.has_open_attempt(),
+                    &mut self.attempts.searched_counter,
+                    deadline,
+                ))
+                .await;
                 self.exchange.now = client.environment().get_time();
                 return if self.has_open_attempt() { result.map_err(mark_outcome_unknown) } else { result };
             }

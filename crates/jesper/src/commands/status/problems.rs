@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::status::{ShardStatus, SuspicionReason};
-use jesper_types::{Descriptor, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
+use jesper_types::{Descriptor, Evidence, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
 use serde::Serialize;
 
 use super::survey::Survey;
-use crate::commands::evidence::format_timestamp;
+use crate::commands::evidence::{EvidenceSummary, format_timestamp, name_fork_signers};
 use crate::output::format_bytes;
+
+/// Well above the time that a survey takes, and well below the skew at which writes are refused.
+const MAX_CLOCK_OFFSET_US: u64 = 60_000_000;
 
 #[derive(Serialize)]
 pub struct Problem {
@@ -41,6 +44,8 @@ pub enum ProblemKind {
     DiskFull,
     FailedAudit,
     OverQuota,
+    WrongClock,
+    ConflictingNodeLists,
     #[serde(rename = "possible_loss")]
     AcceptedLoss,
     Evidence,
@@ -54,6 +59,7 @@ pub fn list_problems(survey: &Survey) -> Vec<Problem> {
     survey.shards.iter().for_each(|shard| finder.check_shard(shard));
     finder.check_losses();
     finder.check_nodes();
+    finder.check_clocks();
     finder.check_audits();
     finder.check_labs();
     finder.problems.sort_by_key(|problem| (Reverse(problem.severity), problem.kind));
@@ -119,6 +125,12 @@ impl ProblemKind {
             Self::FailedAudit => {
                 "The replica is replaced once three members agree. The node's lab checks its disk."
             }
+            Self::WrongClock => {
+                "The node's lab corrects that machine's clock, for example with NTP. Clients on it may be unable to write."
+            }
+            Self::ConflictingNodeLists => {
+                "The lab lies, or one of its root keys is stolen, so nodes disagree about its members. Sponsors remove it with `jesper pool remove`."
+            }
             Self::OverQuota => {
                 "Free space with `jesper rm --purge` or a retention period, or earn the next tier (`jesper tier`)."
             }
@@ -178,10 +190,13 @@ impl ProblemFinder<'_> {
             survey.list_member_reports(shard).filter(|(_, report)| is_reported(report)).count() > 1
         };
         if is_confirmed(|report| report.is_forked) {
+            let forks = survey.evidence.iter().filter_map(|item| item.as_fork());
+            let forks = forks.filter(|fork| fork.stops_shard(descriptor, fork.term()));
+            let signers = name_fork_signers(forks, &survey.membership);
             self.add_range_problem(
                 ProblemKind::ForkedShard,
                 descriptor,
-                "is stopped because its owner forked it".into(),
+                format!("is stopped because its owner forked it on node {signers}"),
             );
         }
         let witnesses = survey
@@ -266,6 +281,23 @@ impl ProblemFinder<'_> {
         }
     }
 
+    fn check_clocks(&mut self) {
+        let nodes = self.survey.nodes.iter();
+        let mut clocks =
+            Vec::from_iter(nodes.filter_map(|(node, result)| Some((result.as_ref().ok()?.wall_time, node))));
+        clocks.sort_unstable();
+        let Some(&(median, _)) = clocks.get(clocks.len() / 2) else { return };
+        for (time, node) in clocks.into_iter().filter(|(time, _)| time.abs_diff(median) > MAX_CLOCK_OFFSET_US)
+        {
+            let direction = if time > median { "ahead of" } else { "behind" };
+            let description = format!(
+                "has a clock that is {} s {direction} the pool's median",
+                time.abs_diff(median) / 1_000_000
+            );
+            self.add_node_problem(ProblemKind::WrongClock, node, description);
+        }
+    }
+
     fn check_audits(&mut self) {
         let mut auditors = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         for (auditor, result) in &self.survey.nodes {
@@ -291,9 +323,18 @@ impl ProblemFinder<'_> {
                 format!("lab {} has reached its quota of {}", quota.lab, format_bytes(limit_bytes));
             self.add_problem(ProblemKind::OverQuota, Subject::Lab { lab: quota.lab.clone() }, description);
         }
+        let (conflicts, evidence): (Vec<_>, Vec<_>) =
+            evidence.iter().partition(|item| matches!(***item, Evidence::RootConflict(_)));
+        for conflict in conflicts {
+            let EvidenceSummary { offender: lab, description, .. } =
+                EvidenceSummary::new(conflict, membership);
+            let description = format!("lab {lab} {description}");
+            self.add_problem(ProblemKind::ConflictingNodeLists, Subject::Lab { lab }, description);
+        }
         for offender in evidence.iter().map(|item| item.offender()).collect::<BTreeSet<_>>() {
             let (forks, false_audits): (Vec<_>, Vec<_>) = evidence
                 .iter()
+                .copied()
                 .filter(|item| item.offender() == offender)
                 .partition(|item| item.as_fork().is_some());
             let lab = membership.get_lab_name(&offender);

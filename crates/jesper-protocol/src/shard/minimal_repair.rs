@@ -1,0 +1,48 @@
+//! Replaces one failed replica when the members disagree about the placement, as they do if a lab has shown them
+//! conflicting node lists.
+//!
+//! Views that differ in one lab rank all other labs alike, so five of a view's first six labs are among the first six
+//! of every view. Replicas approve any of those six in place of a failed replica, and the writer tries each in turn.
+
+use jesper_types::{status::SuspicionReason, *};
+
+use super::{LocalShard, placement::is_gone};
+use crate::context::Context;
+
+impl LocalShard {
+    /// Lists each member that may replace a gone, draining or `excluded` replica, with the resulting replicas.
+    pub(super) fn list_minimal_repairs(
+        &self,
+        context: &Context,
+        excluded: &[(NodeId, SuspicionReason)],
+    ) -> Vec<(Member, [Member; REPLICA_COUNT])> {
+        let current = self.descriptor().replicas;
+        let is_usable = |member: &Member| {
+            !is_gone(context, member)
+                && context.membership.is_active(&member.node)
+                && excluded.iter().all(|(node, _)| *node != member.node)
+        };
+        let mut additions = self.place_members(context, excluded, &[]);
+        let is_skipped = |node: &NodeId| {
+            additions.iter().any(|member| member.node.lab == node.lab)
+                || excluded.iter().any(|(other, _)| other == node)
+        };
+        let Descriptor { owner, slot, .. } = self.descriptor();
+        let spare_nodes = context.membership.place_replicas(owner, *slot, &is_skipped);
+        additions.extend(spare_nodes.first().map(|node| context.membership.get_member(node)));
+        additions.retain(|member| {
+            is_usable(member) && !current.contains(member) && self.is_move_due(context, &member.node.lab)
+        });
+        let mut repairs = Vec::new();
+        for index in (0..REPLICA_COUNT).filter(|&index| !is_usable(&current[index])) {
+            for &addition in &additions {
+                let mut replicas = current;
+                replicas[index] = addition;
+                if replicas.iter().filter(|member| member.node.lab == addition.node.lab).count() == 1 {
+                    repairs.push((addition, replicas));
+                }
+            }
+        }
+        repairs
+    }
+}
