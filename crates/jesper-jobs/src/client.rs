@@ -1,7 +1,10 @@
 //! The user's side of jobs: submit, inspect, cancel and fetch results. It keeps no state, so a job
 //! does not depend on the process that submitted it.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -59,7 +62,7 @@ pub struct JobStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExcludedLab {
     pub lab: LabId,
-    /// The number of its results that were accepted without a rerun before it was caught.
+    /// The number of its accepted results that no validator and no remaining lab has confirmed.
     pub unconfirmed_count: u64,
 }
 
@@ -184,18 +187,32 @@ impl JobClient {
     }
 
     pub async fn list_excluded_labs(&self, id: JobId) -> Result<Vec<ExcludedLab>> {
-        let labs = self.store.list_excluded_labs(id).await?;
-        let mut excluded: Vec<_> =
-            labs.into_iter().map(|lab| ExcludedLab { lab, unconfirmed_count: 0 }).collect();
+        let suspect_tasks = self.list_suspect_tasks(id).await?.into_iter();
+        Ok(suspect_tasks
+            .map(|(lab, indexes)| ExcludedLab { lab, unconfirmed_count: indexes.len() as u64 })
+            .collect())
+    }
+
+    /// Returns each excluded lab with the indexes of its accepted results that were not confirmed, or only by
+    /// another excluded lab.
+    pub async fn list_suspect_tasks(&self, id: JobId) -> Result<BTreeMap<LabId, Vec<u32>>> {
+        let (mut suspect_tasks, mut void_confirmations) = (BTreeMap::new(), HashSet::new());
+        for lab in self.store.list_excluded_labs(id).await? {
+            suspect_tasks.insert(lab, Vec::new());
+            void_confirmations.extend(self.store.list_indexes(JobRecord::Confirmation(id, lab, 0)).await?);
+        }
         let mut receipts = self.list_receipts(id);
-        while !excluded.is_empty()
+        while !suspect_tasks.is_empty()
             && let Some(receipt) = receipts.try_next().await?
         {
-            if let Some(entry) = excluded.iter_mut().find(|entry| entry.lab == receipt.result().worker.lab) {
-                entry.unconfirmed_count += u64::from(!receipt.acceptance.is_confirmed);
+            let index = receipt.result().task.index;
+            if let Some(indexes) = suspect_tasks.get_mut(&receipt.result().worker.lab)
+                && (!receipt.acceptance.is_confirmed || void_confirmations.contains(&index))
+            {
+                indexes.push(index);
             }
         }
-        Ok(excluded)
+        Ok(suspect_tasks)
     }
 
     /// Returns the receipts of the accepted tasks by ascending index.

@@ -85,6 +85,8 @@ pub(crate) enum JobRecord {
     },
     /// A lab that returned a wrong output for the job.
     Exclusion(JobId, LabId),
+    /// The lab whose rerun confirmed the output of a task.
+    Confirmation(JobId, LabId, u32),
 }
 
 #[derive(Clone)]
@@ -111,6 +113,7 @@ impl JobRecord {
             }
             Self::Log(job, index) => format!("log/{job}/{index:010}"),
             Self::Failure { job, submitted_at, index } => format!("failure/{job}/{submitted_at}/{index:010}"),
+            Self::Confirmation(job, lab, index) => format!("confirmation/{job}/{lab}/{index:010}"),
             Self::Exclusion(job, lab) => format!("exclusion/{job}/{lab}"),
         })
     }
@@ -123,8 +126,8 @@ impl JobRecord {
 }
 
 /// Returns the ranges of all records that the tasks of `job` produce.
-pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 4] {
-    ["output", "failure", "log", "exclusion"]
+pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 5] {
+    ["output", "failure", "log", "exclusion", "confirmation"]
         .map(|kind| KeyRange::prefix(build_key(format!("{kind}/{job}/")).as_bytes()))
 }
 

@@ -69,9 +69,10 @@ pub(crate) fn check_linked_programs(host_path: &Path, variables: &[(String, Stri
     let host_path = host_path.canonicalize()?;
     let search_path =
         variables.iter().rfind(|(name, _)| name == "PATH").map_or("/env/bin", |(_, value)| value);
+    // A link or `..` could lead out of the environment, and would reveal which paths the host has.
     let directories = std::env::split_paths(search_path)
-        .filter_map(|directory| host_path.join(directory.strip_prefix(MOUNT_PATH).ok()?).canonicalize().ok())
-        .filter(|directory| directory.starts_with(&host_path) && directory.is_dir());
+        .filter_map(|directory| Some(host_path.join(directory.strip_prefix(MOUNT_PATH).ok()?)))
+        .filter(|directory| directory.canonicalize().is_ok_and(|path| path == *directory && path.is_dir()));
     for directory in BTreeSet::from_iter(directories) {
         for entry in fs::read_dir(directory)? {
             let entry = entry?;

@@ -230,12 +230,18 @@ impl JobRun {
         };
         let first = candidates.remove(position);
         self.workers.confirm_nodes([first.result.worker, worker]);
+        let store = &self.scheduler.store;
+        // If both labs are excluded later, this record identifies the results that only they agreed on.
+        retry_until_success(&self.progress, || {
+            let record = JobRecord::Confirmation(self.id, worker.lab, run.result.task.index);
+            store.write_record(record, &(), Condition::Always)
+        })
+        .await;
         if let Some(outvoted) = candidates.pop() {
             let lab = outvoted.result.worker.lab;
             if !self.workers.exclude_lab(lab) {
                 return Err(JobAbort(NONDETERMINISM_ADVICE.into()));
             }
-            let store = &self.scheduler.store;
             retry_until_success(&self.progress, || {
                 store.write_record(JobRecord::Exclusion(self.id, lab), &outvoted.result, Condition::Always)
             })

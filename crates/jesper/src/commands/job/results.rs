@@ -1,6 +1,7 @@
 //! `job results` and `job logs`.
 
 use std::{
+    collections::HashSet,
     future::ready,
     io::{self, Write},
     path::PathBuf,
@@ -8,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_jobs::{ExcludedLab, JobClient, JobState, JobStatus, TaskArray};
+use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
 use jesper_types::WorkReceipt;
 use serde_json::json;
 
@@ -52,12 +53,13 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
     }
-    let excluded_labs = jobs.list_excluded_labs(id).await?;
+    let suspect_indexes = HashSet::from_iter(jobs.list_suspect_tasks(id).await?.into_values().flatten());
     if !partial {
-        require_all_results(jobs, &status, &selection, &excluded_labs).await?;
+        require_all_results(jobs, &status, &selection, &suspect_indexes).await?;
     }
     let is_selected = |receipt: &WorkReceipt| {
-        selection.contains(receipt.result().task.index) && !is_suspect(receipt, &excluded_labs)
+        selection.contains(receipt.result().task.index)
+            && !suspect_indexes.contains(&receipt.result().task.index)
     };
     let directory = match output_directory {
         Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected).await?),
@@ -120,17 +122,12 @@ impl TaskSelection {
     }
 }
 
-fn is_suspect(receipt: &WorkReceipt, excluded_labs: &[ExcludedLab]) -> bool {
-    !receipt.acceptance.is_confirmed
-        && excluded_labs.iter().any(|excluded| excluded.lab == receipt.result().worker.lab)
-}
-
 /// Fails before any output is written, so that a pipeline never takes a part for the whole.
 async fn require_all_results(
     jobs: &JobClient,
     status: &JobStatus,
     selection: &TaskSelection,
-    excluded_labs: &[ExcludedLab],
+    suspect_indexes: &HashSet<u32>,
 ) -> Result<()> {
     let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
     let mut receipts = jobs
@@ -138,7 +135,7 @@ async fn require_all_results(
         .try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
     let mut accepted_count = 0;
     while let Some(receipt) = receipts.try_next().await? {
-        if is_suspect(&receipt, excluded_labs) {
+        if suspect_indexes.contains(&receipt.result().task.index) {
             return Err(ExitCode::VerificationFailed.with_message(format!(
                 "task {} has an unconfirmed result from an excluded lab; pass --partial to skip all such results",
                 receipt.result().task.index

@@ -195,7 +195,7 @@ impl fmt::Display for ExclusionReport {
         if self.unconfirmed_count > 0 {
             write!(
                 formatter,
-                "; {} of its results had been accepted without a rerun, so submit again with --verify all",
+                "; {} of its results had been accepted without a rerun in a remaining lab, so submit again with another --name and --verify all",
                 self.unconfirmed_count
             )?;
         }

@@ -70,6 +70,20 @@ fn three_broken_workers_of_fourteen_fail_no_task() {
     }
 }
 
+/// Task 0 runs only on the two broken workers, which agree. Later tasks expose both.
+#[test]
+fn result_that_only_excluded_labs_agreed_on_is_not_served() {
+    let pool = JobPool::start(|_| {});
+    break_workers(&pool, &[4, 5]);
+    pool.write_file(
+        "vote.sh",
+        "case $JESPER_TASK_INDEX-$IS_BROKEN in 0-) false;; 0-1) printf wrong;; *-1) od -N16 /dev/urandom;; *) printf x;; esac",
+    );
+    pool.run_line("job submit vote.sh -a 0-40%1 --verify all --attempts 20 --wait").assert_success();
+    pool.run_line("job results vote.sh").assert_failure(6, "task 0 has an unconfirmed result");
+    assert_eq!(pool.run_line("job results vote.sh --partial").into_text(), "x".repeat(40));
+}
+
 #[test]
 fn task_that_succeeds_after_resubmission_has_no_log_of_its_failure() {
     let pool = JobPool::start(|_| {});
