@@ -78,7 +78,7 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    /// Reads the fresh history of `key` back to a link that is older than `timestamp`.
+    /// Reads the fresh history of `key` back to a link that is older than `timestamp`. It may lack lost writes.
     pub(super) async fn read_history_since(
         &self,
         owner: LabId,
@@ -88,7 +88,10 @@ impl<E: Environment> RecordClient<E> {
     ) -> Result<ProvedPage> {
         let mut chain = Chain { owner, key, min_version: u64::MAX, with_value: false };
         let mut page = self
-            .read_page(&chain.create_read(None, Consistency::Fresh, Counter::default()), deadline)
+            .read_page_despite_loss(
+                &chain.create_read(None, Consistency::Fresh, Counter::default()),
+                deadline,
+            )
             .await?;
         while let Some(oldest) = page.records.last().map(|link| &link.header)
             && oldest.timestamp >= timestamp

@@ -49,9 +49,9 @@ impl<E: Environment> RecordClient<E> {
         page.unaccepted_loss.as_ref().map_or(Ok(()), |loss| Err(self.create_loss_error(loss)))
     }
 
-    /// Fails if a lost write can make `page` a wrong answer to a fresh read of `content`.
+    /// Fails if a lost write can make `page` a wrong answer to a read of `content`, unless it is labelled stale.
     pub(super) fn check_read_after_loss(&self, page: &ProvedPage, content: Content) -> Result<()> {
-        let Some(loss) = &page.unaccepted_loss else { return Ok(()) };
+        let Some(loss) = page.unaccepted_loss.as_ref().filter(|_| !page.is_stale) else { return Ok(()) };
         // Even a key whose first version follows the seal may have had versions before it.
         let is_whole_history =
             matches!(content, Content::History { min_version: ..=1, with_value: false, .. });

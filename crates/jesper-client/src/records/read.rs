@@ -182,6 +182,15 @@ impl<E: Environment> RecordClient<E> {
     }
 
     pub(super) async fn read_page(&self, read: &Read, deadline: Timestamp) -> Result<ProvedPage> {
+        let page = self.read_page_despite_loss(read, deadline).await?;
+        self.check_read_after_loss(&page, read.content).map(|()| page)
+    }
+
+    pub(super) async fn read_page_despite_loss(
+        &self,
+        read: &Read,
+        deadline: Timestamp,
+    ) -> Result<ProvedPage> {
         let Read { owner, query: Query { ref range, limit, .. }, content, consistency, min_counter } = *read;
         if limit == 0 || range.is_empty() {
             return Err(Error::InvalidArgument(
@@ -213,9 +222,6 @@ impl<E: Environment> RecordClient<E> {
                 continue;
             }
             page.unaccepted_loss.clone_from(&route.unaccepted_loss);
-            if needs_quorum {
-                self.check_read_after_loss(&page, content)?;
-            }
             self.advance_watermark(&route, &range.start, &page.head, watermark, deadline).await?;
             self.fetch_missing_key_ring(&page).await?;
             route.set_live_count(page.shard_live_count);

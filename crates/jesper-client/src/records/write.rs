@@ -7,7 +7,7 @@ use jesper_types::{
     CertifiedHead, Key, MAX_METADATA_BYTES, MAX_VALUE_BYTES, Member, MutationError, Operation,
     RECEIPTS_NAMESPACE, RecordCounter, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard,
     Timestamp,
-    wire::{Condition, WriteRequest},
+    wire::{Condition, Content, WriteRequest},
 };
 
 use super::{
@@ -164,6 +164,10 @@ impl<E: Environment> RecordClient<E> {
             }
             return Ok(Ok(SavedWrite { header, shard, proof: SaveProof::History(Box::new(page)) }));
         }
+        // A loss cannot disprove a write that remains, but it can cause a false conflict with the latest version.
+        page.records.truncate(1);
+        page.min_version = None;
+        self.check_read_after_loss(&page, Content::Headers)?;
         let current = page.get_latest().map(|latest| &latest.header);
         *searched_counter = current.map(|header| header.counter);
         let version = current.map_or(0, |header| header.version);
