@@ -120,8 +120,12 @@ impl Client {
     }
 
     /// Reads exactly the version that `info`, from a listing, history or snapshot, describes.
-    pub async fn open_object(&self, info: ObjectInfo) -> ObjectResult<Object> {
+    pub async fn open_object(&self, mut info: ObjectInfo) -> ObjectResult<Object> {
         let stored = self.read_stored(&info).await?;
+        if info.cipher.is_none() {
+            // That read has fetched the key ring, if `info` is from a file and needs a newer one.
+            info = self.describe_header(info.owner, info.header);
+        }
         self.create_object(info, stored)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{Either, select, select_all};
 use jesper_types::{
     LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NodeId, PublicKey, QUORUM_SIZE,
-    RecordSalt, get_salt_generation, hash_object,
+    RecordHeader, RecordSalt, get_salt_generation, hash_object,
     wire::{Request, Response},
 };
 
@@ -120,20 +120,25 @@ impl<E: Environment> RecordClient<E> {
         Ok(membership)
     }
 
-    /// Fetches this lab's key ring if a record of `page` names a generation of data keys that the client lacks.
     pub(super) async fn fetch_missing_key_ring(&self, page: &ProvedPage) -> Result<()> {
-        let salts = page
-            .records
-            .iter()
-            .filter_map(|record| RecordSalt::find(&record.header.key, &record.header.metadata));
+        if self.lacks_key_ring(page.owner(), page.records.iter().map(|record| &record.header)) {
+            Box::pin(self.refresh_membership()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `owner` is this client's lab, and one of its `headers` names an unknown key generation.
+    pub(crate) fn lacks_key_ring<'a>(
+        &self,
+        owner: LabId,
+        headers: impl IntoIterator<Item = &'a RecordHeader>,
+    ) -> bool {
+        let salts = headers.into_iter().filter_map(|header| RecordSalt::find(&header.key, &header.metadata));
         let mut generations = salts.filter_map(|record_salt| get_salt_generation(&record_salt.salt));
         let is_known = |id| {
             self.get_membership().get_lab(&self.lab()).is_some_and(|lab| lab.key_rings.has_generation(id))
         };
-        if page.owner() != self.lab() || generations.all(is_known) {
-            return Ok(());
-        }
-        Box::pin(self.refresh_membership()).await
+        owner == self.lab() && !generations.all(is_known)
     }
 
     /// Asks a sample of labs for the updates to `known`, and another lab for each one that fails. Also returns each

@@ -133,7 +133,7 @@ impl Snapshot {
     }
 
     async fn load_block(&self, block_index: usize) -> ObjectResult<Arc<[RecordHeader]>> {
-        let OpenSnapshot { object, index, last_block, .. } = &*self.0;
+        let OpenSnapshot { client, info, object, index, last_block } = &*self.0;
         if let Some((_, headers)) =
             last_block.lock().clone().filter(|(cached_index, _)| *cached_index == block_index)
         {
@@ -141,6 +141,9 @@ impl Snapshot {
         }
         let encoded = object.read_range(index.get_block_bytes(block_index)).await?;
         let headers: Arc<[_]> = index.verify_block(block_index, &encoded)?.into();
+        if client.records().lacks_key_ring(info.owner, &*headers) {
+            client.records().refresh_membership().await?;
+        }
         *last_block.lock() = Some((block_index, headers.clone()));
         Ok(headers)
     }

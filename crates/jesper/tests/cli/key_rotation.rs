@@ -95,6 +95,40 @@ async fn a_node_that_is_retired_offline_decrypts_no_value_written_after_the_publ
     assert!(can_decrypt(&pool, &(remaining.secret_key, remaining.data_keys), "after").await);
 }
 
+#[tokio::test]
+async fn a_client_without_the_key_ring_uses_snapshots_uploads_and_jobs() {
+    let mut layout = DevLayout::new(6, 1);
+    layout.node_options.jobs.allow_native = true;
+    let pool = TestPool::start_with(&layout);
+    pool.run_line(0, "namespace create notes").assert_success();
+    pool.add_user("eve", "");
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    // Every process with this config starts from the founding membership.
+    let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
+    let config = ClientConfig { pool: pool.get_pool_path(), state_directory: None, ..config };
+    config.save(&pool.get_client_config_path(0)).unwrap();
+
+    let (key, metadata) = (Key::new("notes", "a").unwrap(), Metadata::default());
+    let upload = connect_admin(&pool).await.create_upload(&key, PutOptions::default()).await.unwrap();
+    let resumed = connect_admin(&pool).await.resume_upload(&key, upload.id()).await.unwrap();
+    resumed.stage_part(&b"value"[..]).await.unwrap().save(1, &metadata).await.unwrap();
+    let parts = Vec::from_iter(upload.list_parts().await.unwrap().into_values());
+    upload.complete(&parts, PutOptions::default()).await.unwrap();
+
+    pool.run_line(0, "snapshot create paper").assert_success();
+    let client = connect_admin(&pool).await;
+    let snapshot = client.open_snapshot(client.lab(), "paper").await.unwrap();
+    let info = snapshot.list(Key::get_namespace_range("notes")).try_next().await.unwrap().unwrap();
+    assert!(info.get_record_key().is_some());
+    pool.run_line(0, "snapshot export paper -o export --include-keys").assert_success();
+    pool.run_line(1, "snapshot verify export --pool pool/pool.toml --extract copy").assert_success();
+    assert_eq!(fs::read(pool.get_path("copy/notes/a")).unwrap(), b"value");
+
+    let submit = "job submit -J copy --each lab-00:notes --reveal-private-inputs --wait --wrap";
+    pool.run(0, &Vec::from_iter(submit.split(' ').chain(["cat $JESPER_TASK_INPUT"]))).assert_success();
+    assert_eq!(pool.run_line(0, "job results copy").into_text(), "value");
+}
+
 #[test]
 fn offline_changes_from_an_old_lab_directory_undo_no_published_change() {
     let pool = TestPool::start_with_namespaces();
