@@ -274,6 +274,7 @@ mod tests {
     fn flags_override_a_job_file_and_unknown_keys_are_errors() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("job.toml");
+        std::fs::write(directory.path().join("a.py"), "#SBATCH --time=9 --mem=9").unwrap();
         let load_request = |contents: &str| {
             std::fs::write(&path, contents).unwrap();
             JobDefinition::parse_from([path.to_str().unwrap(), "--mem", "1G"]).into_request()
