@@ -47,6 +47,7 @@ pub struct Driver<I> {
     /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
+    started_at: Instant,
     stopping_since: Option<Instant>,
 }
 
@@ -77,6 +78,7 @@ impl<I: Interceptor> Driver<I> {
             responders: foldhash::HashMap::default(),
             next_token: 0,
             failed_sends: Vec::new(),
+            started_at: Instant::now(),
             stopping_since: None,
         })
     }
@@ -144,6 +146,7 @@ impl<I: Interceptor> Driver<I> {
             self.clone_detector.record_event(&event);
             self.handle_event(now, event)?;
         }
+        self.core.set_monotonic_time(self.started_at.elapsed());
         self.core.flush(now);
         if self.clone_detector.record_incarnation(self.core.member().incarnation) {
             self.endpoint.close_links();

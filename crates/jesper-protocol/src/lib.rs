@@ -1,6 +1,7 @@
 //! A node's state machines. Time, randomness, messages and finished fsyncs are inputs, so the
 //! node process and the simulator drive the same [`Core`].
 
+mod ages;
 mod audit;
 mod balancer;
 mod clocks;
@@ -19,6 +20,7 @@ mod unlogged_heads;
 mod work_shares;
 
 pub use self::core::Core;
+pub use ages::{AgeMessage, AgeSample};
 pub use context::Output;
 pub use message::{PeerMessage, ShardMessage};
 

@@ -32,6 +32,7 @@ pub enum PeerMessage {
         remembered: Option<Arc<Signed<LogPosition>>>,
     },
     Audit(ShardId, AuditMessage),
+    Age(ShardId, crate::AgeMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

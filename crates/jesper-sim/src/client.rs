@@ -26,6 +26,8 @@ pub struct Client {
     pub session: usize,
     /// Unfinished calls, by their index in the history.
     pub pending_calls: Vec<(usize, PendingOperation<Outcome>)>,
+    /// Runs the tasks of an object client.
+    pub tasks: Option<crate::objects::TaskRuntime>,
     pub wake_at: Option<Timestamp>,
 }
 
@@ -104,8 +106,16 @@ impl Simulation {
     pub fn add_client(&mut self, lab_index: usize) -> usize {
         let principal = self.pool.labs[lab_index].get_user();
         let environment = ManualEnvironment::new(self.rng.random(), self.scheduler.now);
+        environment.set_clock_offset(self.client_clock_offset);
         let (handle, session) = self.create_session(environment, principal.lab());
-        self.clients.push(Client { principal, handle, session, pending_calls: Vec::new(), wake_at: None });
+        self.clients.push(Client {
+            principal,
+            handle,
+            session,
+            pending_calls: Vec::new(),
+            tasks: None,
+            wake_at: None,
+        });
         self.clients.len() - 1
     }
 
@@ -157,6 +167,9 @@ impl Simulation {
                 Some(outcome) => self.finish_call(index, outcome)?,
                 None => self.clients[client_index].pending_calls.push((index, operation)),
             }
+        }
+        if let Some(tasks) = &self.clients[client_index].tasks {
+            tasks.run_until_idle();
         }
         while let Some((token, node, request)) = environment.poll_request() {
             // A false redirect can name a node that does not exist.

@@ -12,6 +12,7 @@ mod liar;
 mod mutation;
 mod network;
 mod node;
+mod objects;
 mod replayed_statements;
 mod scale;
 mod scenarios;

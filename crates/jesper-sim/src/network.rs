@@ -46,6 +46,7 @@ pub struct Packet {
 
 /// Selects packets to drop.
 pub type PacketFilter = Box<dyn Fn(&Packet) -> bool>;
+pub type PacketRewrite = Box<dyn Fn(&mut Packet)>;
 
 #[derive(Default)]
 pub struct Network {
@@ -56,6 +57,8 @@ pub struct Network {
     pub filter: Option<PacketFilter>,
     /// Selects packets that a script handles. Unlike a dropped packet, one of these causes no link failure.
     pub diversion: Option<PacketFilter>,
+    /// Changes packets as they are sent.
+    pub rewrite: Option<PacketRewrite>,
     /// The probability of each of: losing a packet, reordering it, and duplicating a peer message.
     pub fault_probability: f64,
     /// The probability of replacing an integer in a packet by an extreme value.
@@ -74,6 +77,9 @@ impl Simulation {
     pub fn send_packet(&mut self, mut packet: Packet) {
         if self.network.diversion.as_ref().is_some_and(|is_diverted| is_diverted(&packet)) {
             return;
+        }
+        if let Some(rewrite_packet) = &self.network.rewrite {
+            rewrite_packet(&mut packet);
         }
         if self.network.mutation_probability > 0.0
             && self.rng.random_bool(self.network.mutation_probability)

@@ -243,6 +243,7 @@ impl Simulation {
         if let Err(error) = result {
             return self.handle_store_error(index, &error);
         }
+        process.core.set_monotonic_time(std::time::Duration::from_micros(now));
         process.core.flush(node_time);
         node.max_step_work_us = node.max_step_work_us.max(process.core.get_total_work_us() - start_work_us);
         // A liar receipts commits that its disk lacks, which its own core takes for a rollback.

@@ -42,6 +42,8 @@ pub struct Simulation {
     pub nodes: Vec<Node>,
     pub node_indexes: BTreeMap<NodeId, usize>,
     pub clients: Vec<Client>,
+    /// The wall clock offset of each new client.
+    pub client_clock_offset: i64,
     pub session_count: usize,
     pub history: Vec<Call>,
     /// The counter of each `(owner, key, version)` that a call has returned.
@@ -70,6 +72,7 @@ impl Simulation {
             nodes: Vec::new(),
             node_indexes: BTreeMap::new(),
             clients: Vec::new(),
+            client_clock_offset: 0,
             session_count: 0,
             history: Vec::new(),
             version_counters: BTreeMap::new(),

@@ -84,6 +84,14 @@ impl Term {
     }
 }
 
+impl Counter {
+    /// Returns the highest counter that `member_count` of `counters` reach.
+    pub fn select_attested(counters: &[Option<Self>], member_count: usize) -> Option<Self> {
+        let count_members = |counter| counters.iter().filter(|other| **other >= counter).count();
+        counters.iter().copied().filter(|&counter| count_members(counter) >= member_count).max()?
+    }
+}
+
 impl Signable for Head {
     const DOMAIN: &'static str = "jesper.head";
 }

@@ -82,6 +82,11 @@ pub enum Request {
     AcceptLoss {
         shard: ShardId,
     },
+    /// To any member: asks for the highest counter that has been certified for at least `min_age` microseconds.
+    Age {
+        shard: ShardId,
+        min_age: u64,
+    },
 }
 
 /// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.
@@ -168,6 +173,7 @@ pub enum Response {
     Service(Bytes),
     Refused(Refusal),
     LogPath(Vec<Hash>),
+    Age(Option<Counter>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -237,6 +243,14 @@ pub enum Refusal {
 impl Condition {
     /// No key reaches this version.
     pub const NEVER: Self = Self::Version(u64::MAX);
+
+    /// Returns whether `operation` under this condition only uses up its request id, and changes no value.
+    pub fn is_cancellation(&self, operation: &Operation) -> bool {
+        match operation {
+            Operation::Expire { versions, .. } => versions.is_empty(),
+            operation => matches!((operation, self), (Operation::Delete, Self::Version(0))),
+        }
+    }
 
     /// Returns whether the condition holds for a key whose latest header is `current`.
     pub fn is_met(&self, current: Option<&RecordHeader>) -> bool {

@@ -7,10 +7,10 @@ use std::collections::{HashMap, hash_map};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
-use jesper_types::{Key, KeyRange, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, Timestamp, VersionRange};
+use jesper_types::{Key, KeyRange, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, VersionRange};
 
-use super::{RetentionReport, compute_cutoff};
-use crate::{Client, Consistency, Error, Namespace, ObjectResult, Snapshot};
+use super::RetentionReport;
+use crate::{AgeVerifier, Client, Consistency, Error, Namespace, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
@@ -19,14 +19,15 @@ impl Client {
     /// Removes the versions in one of this lab's namespaces that are past its retention period.
     pub async fn apply_retention(&self, namespace: &Namespace) -> ObjectResult<RetentionReport> {
         let mut report = RetentionReport::default();
-        let Some(cutoff) = namespace.retention.map(compute_cutoff) else { return Ok(report) };
+        let Some(retention) = namespace.retention else { return Ok(report) };
+        let ages = AgeVerifier::new(self.records(), retention);
         let mut batches = self
             .list_headers(self.lab(), Key::get_namespace_range(&namespace.name), u64::MAX, true)
             .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
             .try_chunks(BATCH_KEY_COUNT);
         let mut snapshots = HashMap::new();
         while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
-            let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, cutoff));
+            let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
             let mut candidates: Vec<Vec<RecordHeader>> =
                 reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
             candidates.retain(|versions| !versions.is_empty());
@@ -39,6 +40,11 @@ impl Client {
             for snapshot in snapshots.values() {
                 remove_pinned_versions(snapshot, &mut candidates).await?;
             }
+            // A pass can take hours, and the owner can extend the period meanwhile.
+            let current = self.get_namespace(self.lab(), &namespace.name).await?;
+            if current.retention.is_none_or(|period| period > retention) {
+                break;
+            }
             let mut writes = stream::iter(candidates)
                 .map(|versions| self.expire_versions(versions))
                 .buffer_unordered(BATCH_KEY_COUNT);
@@ -50,11 +56,11 @@ impl Client {
         Ok(report)
     }
 
-    /// Returns the retained values of the key of `latest` that were replaced before `cutoff`, oldest first.
+    /// Returns the retained values of the key of `latest` whose successors have the minimum age, oldest first.
     async fn list_expired_versions(
         &self,
         latest: RecordHeader,
-        cutoff: Timestamp,
+        ages: &AgeVerifier<'_>,
     ) -> ObjectResult<Vec<RecordHeader>> {
         let min_version =
             latest.removed.first().filter(|range| range.first <= 1).map_or(1, |range| range.last + 1);
@@ -69,10 +75,13 @@ impl Client {
             .filter(|header| !header.is_amendment)
             .collect();
         // Tombstones are included so that the removed ranges stay contiguous.
-        let expired = versions
-            .windows(2)
-            .filter(|pair| pair[1].timestamp <= cutoff && !latest.header.is_removed(pair[0].version));
-        Ok(expired.map(|pair| pair[0].clone()).collect())
+        let mut expired = Vec::new();
+        for pair in versions.windows(2) {
+            if !latest.header.is_removed(pair[0].version) && ages.has_min_age(pair[1]).await? {
+                expired.push(pair[0].clone());
+            }
+        }
+        Ok(expired)
     }
 
     /// Adds every snapshot that covers `namespace`. Returns false if a snapshot is being created.

@@ -4,6 +4,8 @@
 //! the uploader, before the manifest is written, or to `Aborted`, before any chunk is removed. A manifest
 //! therefore never refers to collected chunks, however long the uploader pauses.
 
+mod collector;
+
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +13,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_types::wire::Condition;
 use jesper_types::{
-    Key, KeyRange, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Salt, Timestamp,
-    UPLOADS_NAMESPACE, decode, encode,
+    Key, KeyRange, Operation, RecordHeader, RequestId, Salt, UPLOADS_NAMESPACE, decode, encode,
 };
 
 use super::cipher::RecordCipher;
@@ -38,7 +39,7 @@ pub struct Upload {
 #[derive(Clone, Debug)]
 pub struct PendingUpload {
     marker: Marker,
-    updated_at: Timestamp,
+    header: RecordHeader,
 }
 
 /// Stored as the header metadata of the marker record. While `Open`, the value holds the object's metadata.
@@ -92,10 +93,8 @@ impl Client {
             None => Key::get_namespace_range(UPLOADS_NAMESPACE),
         };
         let headers: Vec<_> = self.list_headers(self.lab(), range, u64::MAX, false).try_collect().await?;
-        let parse = |header| {
-            Some(PendingUpload { marker: Marker::from_header(header)?, updated_at: header.timestamp })
-        };
-        Ok(headers.iter().filter_map(parse).collect())
+        let parse = |header| Some(PendingUpload { marker: Marker::from_header(&header)?, header });
+        Ok(headers.into_iter().filter_map(parse).collect())
     }
 
     pub(crate) async fn open_upload(
@@ -116,45 +115,6 @@ impl Client {
             Ok(Upload { metadata: metadata.clone(), ..upload })
         };
         self.write_with_salt(visibility, write_marker).await
-    }
-
-    /// Advances the clean-up of an upload that has been idle since `idle_since`. Returns the bytes removed.
-    pub(crate) async fn collect_upload(
-        &self,
-        upload: &PendingUpload,
-        idle_since: Timestamp,
-    ) -> ObjectResult<u64> {
-        let marker = &upload.marker;
-        let chunk_keys = ChunkKeys::new(&marker.key, marker.id);
-        let is_idle = upload.updated_at <= idle_since;
-        if !is_idle && marker.state != State::Aborted {
-            return Ok(0);
-        }
-        if marker.state == State::Open {
-            let is_active = self
-                .list_chunks(&chunk_keys)
-                .try_any(|chunk| std::future::ready(chunk.timestamp > idle_since));
-            if is_active.await? || !self.leave_open_state(marker, State::Aborted).await? {
-                return Ok(0);
-            }
-        }
-        let history = self.read_saved_history(&marker.key).await?;
-        let has_committed = history.records.iter().any(|link| {
-            Envelope::from_header(&link.header).upload_id == Some(marker.id)
-                && marker.state == State::Closed(link.header.request_id)
-        });
-        // Head timestamps never decrease, so after such a head no writer accepts the request id.
-        let can_still_commit = matches!(marker.state, State::Closed(request_id)
-            if history.head.head.timestamp <= request_id.created_at.saturating_add(2 * REQUEST_ID_RETENTION_US));
-        if !has_committed && can_still_commit {
-            return Ok(0);
-        }
-        let byte_count = self.purge_unreferenced_chunks(&marker.key, marker.id, &history).await?;
-        // A newly aborted marker stays for another period, which covers chunks that were still in flight.
-        if is_idle && marker.state != State::Open {
-            self.write_record(&marker.build_key(), Operation::Purge, Condition::Always).await?;
-        }
-        Ok(byte_count)
     }
 
     fn attach_upload(&self, marker: Marker) -> ObjectResult<Upload> {
@@ -225,6 +185,12 @@ impl Upload {
     /// Ends the upload and removes its chunks. Without the purge permission, that is left to the collector.
     pub async fn abort(&self) -> ObjectResult<()> {
         if !self.client.leave_open_state(&self.marker, State::Aborted).await? {
+            // After a long pause, this process can have saved chunks that no marker leads the collector to.
+            let history = self.client.read_saved_history(&self.marker.build_key()).await?;
+            let mut markers = history.records.iter().filter_map(|link| Marker::from_header(&link.header));
+            if markers.any(|marker| marker.state == State::Aborted) {
+                let _ = self.purge_unreferenced_chunks().await;
+            }
             return Err(ObjectError::UploadNotOpen(self.id()));
         }
         match self.purge_unreferenced_chunks().await {
@@ -290,7 +256,7 @@ impl PendingUpload {
 
     /// Returns when the upload was created, or when it was closed or aborted.
     pub fn get_update_time(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_micros(self.updated_at)
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.header.timestamp)
     }
 }
 

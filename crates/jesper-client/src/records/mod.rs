@@ -4,6 +4,7 @@
 //! [`Environment`]. The same code runs on tokio with [`NetEnvironment`], and as a deterministic state
 //! machine without I/O with [`ManualEnvironment`].
 
+mod ages;
 mod base_latency;
 mod changes;
 mod circuit_breaker;
@@ -43,6 +44,7 @@ use jesper_types::{
     ClientConfig, Directory, Key, LabId, Membership, Shard, ShardId, Succession, Timestamp, Verifier,
 };
 
+pub(crate) use ages::AgeVerifier;
 pub use changes::ChangeCursor;
 pub use control::Location;
 pub use environment::{Environment, LinkError};

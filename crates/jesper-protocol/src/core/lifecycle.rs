@@ -64,9 +64,10 @@ impl Core {
 
     pub(super) fn open_shard(&mut self, shard: &Arc<Shard>) -> &mut LocalShard {
         self.dirty.insert(shard.id);
-        self.shards
-            .entry(shard.id)
-            .or_insert_with(|| LocalShard::open(&mut self.context, &self.gossip, shard.clone()))
+        self.shards.entry(shard.id).or_insert_with(|| {
+            self.ages.open_shard(&mut self.context, shard);
+            LocalShard::open(&mut self.context, &self.gossip, shard.clone())
+        })
     }
 
     pub(super) fn request_lineage(&mut self, from: NodeId, id: ShardId) {
@@ -110,6 +111,7 @@ impl Core {
         {
             local.close(context, &Refusal::UnknownShard);
             context.ledger.drop_shard(&id);
+            self.ages.replace_shard(&mut context.ledger, &id, &[]);
             LocalShard::delete_metadata(context, &id);
         }
         let previous =
@@ -186,6 +188,7 @@ impl Core {
         let moved = Refusal::Moved(vec![succession.clone()]);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
         parent.close(context, &moved);
+        self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
         LocalShard::delete_metadata(context, &id);
         for request in self.lifecycle.seal_requests.extract_if(.., |request| request.shard == id) {

@@ -66,6 +66,11 @@ impl Core {
                     self.take_new_incarnation(incarnation);
                 }
             }
+            PeerMessage::Age(id, message) => {
+                if let Some(local) = self.shards.get(&id) {
+                    self.ages.handle_message(context, &local.shard, from, message);
+                }
+            }
             PeerMessage::Audit(id, message) => {
                 if let Some(local) = self.shards.get(&id).filter(|local| {
                     local.descriptor().has_replica_node(&from)

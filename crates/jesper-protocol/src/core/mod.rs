@@ -23,6 +23,7 @@ use jesper_types::{
 use self::lifecycle::Lifecycle;
 use crate::{
     MILLISECOND, SECOND,
+    ages::AgeTracker,
     audit::Auditor,
     balancer::Balancer,
     context::{Context, Output, Statement},
@@ -48,6 +49,7 @@ const SETTLE_ROUND_INTERVAL: u64 = SECOND;
 pub struct Core {
     context: Context,
     gossip: Gossip,
+    ages: AgeTracker,
     auditor: Auditor,
     balancer: Balancer,
     rollback: RollbackDetector,
@@ -89,6 +91,7 @@ impl Core {
         let gossip = Gossip::new(&mut context);
         context.load_successions();
         let mut core = Self {
+            ages: AgeTracker::load(&context.ledger),
             rollback: RollbackDetector::new(&mut context),
             context,
             gossip,
@@ -219,6 +222,11 @@ impl Core {
         self.context.set_tiers(tiers);
     }
 
+    /// Sets the reading of the process's monotonic clock, by which commits age. Call it before each flush.
+    pub fn set_monotonic_time(&mut self, time: std::time::Duration) {
+        self.ages.set_monotonic_time(time.as_micros() as u64);
+    }
+
     /// Sets the machine's CPU utilization. A busy node makes fewer, larger commits and delegates writers.
     pub fn set_cpu_percent(&mut self, cpu_percent: u8) {
         self.context.cpu_percent = cpu_percent;
@@ -242,6 +250,7 @@ impl Core {
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
     pub fn begin_shutdown(&mut self, now: Timestamp) {
         (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);
+        self.ages.store_state(&mut self.context.ledger);
         self.list_lab_nodes().into_iter().for_each(|node| self.context.send(node, PeerMessage::Leaving));
     }
 
@@ -306,6 +315,7 @@ impl Core {
         self.gossip.handle_tick(context);
         context.receipt_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
+        self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
         self.balancer.handle_tick(context, &self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {

@@ -89,6 +89,10 @@ impl Core {
                 self.shards.get(&shard).ok_or(Refusal::UnknownShard)?;
                 Some(Response::LogPath(self.context.ledger.prove_head(&shard, sequence, later_sequence)))
             }
+            Request::Age { shard, min_age } => {
+                self.find_shard(&shard, &KeyRange::full())?;
+                Some(Response::Age(self.ages.find_counter(&shard, min_age)))
+            }
             Request::Routes { shard, range } => Some(Response::Routes(
                 self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),
             )),

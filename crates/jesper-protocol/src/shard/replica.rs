@@ -358,7 +358,7 @@ impl LocalShard {
         self.tail.certified.as_ref().or(self.get_state(context).settled()).filter(|_| self.has_base(context))
     }
 
-    pub(super) fn get_certified_counter(&self, context: &Context) -> Option<Counter> {
+    pub fn get_certified_counter(&self, context: &Context) -> Option<Counter> {
         self.get_certified(context).map(|certified| certified.head.counter)
     }
 

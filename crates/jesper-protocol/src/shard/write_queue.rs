@@ -37,6 +37,14 @@ struct QueuedWrite {
     received_at: Timestamp,
 }
 
+impl QueuedWrite {
+    /// A cancellation needs an old request id, and is harmless even if that id has already been applied.
+    fn is_exempt_from(&self, refusal: &Refusal) -> bool {
+        matches!(refusal, Refusal::OutcomeUnknown(_))
+            && self.condition.is_cancellation(&self.mutation.operation)
+    }
+}
+
 impl WriteQueue {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -139,6 +147,7 @@ impl LocalShard {
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
             let response = if let Err(refusal) =
                 context.peer_clocks.check_request_id(mutation.request_id, context.now, last_timestamp)
+                && !write.is_exempt_from(&refusal)
             {
                 Some(Response::Refused(refusal))
             } else if !may_be_retry && !is_conditional {

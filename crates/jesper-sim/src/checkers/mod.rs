@@ -7,9 +7,11 @@ mod evidence;
 mod history;
 mod isolation;
 mod loss;
+mod retention;
 mod silent_loss;
 mod statements;
 
+pub use retention::RetentionModel;
 pub use silent_loss::AcceptanceRequest;
 pub use statements::Statements;
 
@@ -39,6 +41,8 @@ pub enum Property {
     PromiseKeeping,
     /// An honest lab never signs two heads with one counter, and no node holds evidence against it.
     NoFalseConviction,
+    /// No collector removes a value that is current, pinned or within its retention period, or an active upload.
+    Retention,
     /// After healing, calls succeed and every shard has five complete copies.
     Convergence,
     /// Production code neither panics, nor spins, nor fails on an undamaged disk.

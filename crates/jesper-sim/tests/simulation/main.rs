@@ -40,6 +40,19 @@ fn scenarios_violate_no_property() {
 }
 
 #[test]
+fn collectors_keep_every_retained_value_under_random_faults() {
+    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == "collect_under_random_faults").unwrap();
+    let run_scenario = |seed| {
+        scenario.run(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    };
+    let runs: Vec<_> = (1..=SEED_COUNT / 6).into_par_iter().map(run_scenario).collect();
+    for name in ["saved objects", "expired objects", "snapshots", "aborted uploads"] {
+        assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "the runs had no {name}");
+    }
+    assert_eq!(run_scenario(1), runs[0], "the seed does not determine the run");
+}
+
+#[test]
 fn seed_determines_the_run() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed, Options::default()), run_seed(seed, Options::default()), "seed {seed}");
@@ -96,6 +109,10 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::VerifyInvitation => (Some("send_arbitrary_messages"), Property::Isolation),
         Rule::WorkShares => (Some("flood_with_expensive_reads"), Property::Isolation),
         Rule::ReserveGossipRequests => (Some("exhaust_gossip_requests"), Property::Isolation),
+        Rule::AttestAge => (Some("collect_under_random_faults"), Property::Retention),
+        Rule::AgeQuorum => (Some("report_false_ages"), Property::Retention),
+        Rule::AdoptAges => (Some("replace_all_nodes_within_retention_period"), Property::Convergence),
+        Rule::CancelManifest => (Some("deliver_manifest_after_collection"), Property::Retention),
         Rule::ValidateBranch => (None, Property::Durability),
         Rule::ApproveSeal => (None, Property::Authenticity),
         Rule::PlaceForcedSeal => (Some("force_seal_with_three_own_keys"), Property::Authenticity),

@@ -34,6 +34,13 @@ impl TestPool {
     }
 
     pub fn start_with(layout: &DevLayout) -> Self {
+        let test_pool = Self::create_with(layout);
+        test_pool.start_all().unwrap_or_else(|error| panic!("{error}"));
+        test_pool
+    }
+
+    /// Creates the pool without starting its nodes.
+    pub fn create_with(layout: &DevLayout) -> Self {
         let directory = TempDir::new().unwrap();
         layout.create_pool(&directory.path().join("pool")).unwrap();
         Self::start_existing(directory)
@@ -42,7 +49,6 @@ impl TestPool {
     /// Starts the stopped pool in the subdirectory `pool` of `directory`.
     pub fn start_existing(directory: TempDir) -> Self {
         let pool = DevPool::open(&directory.path().join("pool"), Path::new(EXECUTABLE)).unwrap();
-        pool.start_all().unwrap_or_else(|error| panic!("{error}"));
         Self { pool, directory }
     }
 

@@ -1,0 +1,97 @@
+//! Asks a shard's members which of its commits have reached an age. No wall clock or timestamp takes part.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::lock::Mutex;
+use jesper_types::{
+    Counter, KeyRange, QUORUM_SIZE, RecordHeader,
+    sabotage::{Rule, is_enforced},
+    wire::{Request, Response},
+};
+
+use super::{
+    Environment, RecordClient,
+    exchange::{Event, Exchange},
+};
+use crate::{Answer, Result, Violation};
+
+/// After four answers, the other members get this much time, because they can attest a higher counter.
+const STRAGGLER_TIMEOUT_US: u64 = 500_000;
+
+/// Determines which records of the client's lab were saved at least `min_age` ago. It asks each shard once.
+pub(crate) struct AgeVerifier<'a, E: Environment = super::NetEnvironment> {
+    client: &'a RecordClient<E>,
+    min_age: u64,
+    /// By the start of their ranges.
+    attestations: Mutex<BTreeMap<Vec<u8>, Attestation>>,
+}
+
+/// A quorum's statement that the commits to `range` up to `counter` have reached an age.
+struct Attestation {
+    range: KeyRange,
+    counter: Option<Counter>,
+}
+
+impl<'a, E: Environment> AgeVerifier<'a, E> {
+    pub fn new(client: &'a RecordClient<E>, min_age: Duration) -> Self {
+        let min_age = min_age.as_micros().try_into().unwrap_or(u64::MAX);
+        Self { client, min_age, attestations: Mutex::default() }
+    }
+
+    /// Returns whether four members attest that the commit of `header` has been certified for `min_age`.
+    pub async fn has_min_age(&self, header: &RecordHeader) -> Result<bool> {
+        if self.min_age == 0 {
+            return Ok(true);
+        }
+        if !is_enforced(Rule::AttestAge) {
+            return Ok(
+                header.timestamp.saturating_add(self.min_age) <= self.client.environment().get_wall_time()
+            );
+        }
+        let key = header.key.as_bytes();
+        let mut attestations = self.attestations.lock().await;
+        loop {
+            if let Some((_, attestation)) = attestations.range(..=key.to_vec()).next_back()
+                && attestation.range.contains(key)
+            {
+                return Ok(Some(header.counter.commit) <= attestation.counter);
+            }
+            if let Some(attestation) = Box::pin(self.request_attestation(key)).await? {
+                attestations.insert(attestation.range.start.clone(), attestation);
+            }
+        }
+    }
+
+    /// Returns `None` if the shard of `key` turns out to be sealed.
+    async fn request_attestation(&self, key: &[u8]) -> Result<Option<Attestation>> {
+        let client = self.client;
+        let writer = client.locate(client.lab(), key).await?.writer;
+        let route = client.find_route(client.lab(), key).await?;
+        let descriptor = &route.shard.descriptor;
+        let mut exchange = Exchange::new(client, &route, key, client.compute_deadline());
+        for node in descriptor.replicas.iter().map(|replica| replica.node).chain([writer]) {
+            exchange.send_request(node, Request::Age { shard: route.shard.id, min_age: self.min_age }, ());
+        }
+        let (mut counters, mut failures) = (Vec::new(), Vec::new());
+        while !exchange.calls.is_empty() {
+            match exchange.wait_for_event(exchange.deadline).await {
+                Event::Reply(_, Ok(Response::Age(counter))) => counters.push(counter),
+                Event::Reply(call, Ok(_)) => failures.push((call.node, Violation::UnexpectedResponse.into())),
+                Event::Reply(call, Err(answer)) => failures.push((call.node, answer)),
+                Event::Wake => {}
+                Event::Sealed => return Ok(None),
+                Event::Deadline => break,
+            }
+            if counters.len() >= QUORUM_SIZE {
+                exchange.deadline = exchange.deadline.min(exchange.now + STRAGGLER_TIMEOUT_US);
+            }
+        }
+        if counters.len() < QUORUM_SIZE {
+            failures.extend(exchange.calls.iter().map(|call| (call.node, Answer::NoReply)));
+            return Err(exchange.name_answers(failures).into_error());
+        }
+        let member_count = if is_enforced(Rule::AgeQuorum) { QUORUM_SIZE } else { 1 };
+        let counter = Counter::select_attested(&counters, member_count);
+        Ok(Some(Attestation { range: descriptor.range.clone(), counter }))
+    }
+}

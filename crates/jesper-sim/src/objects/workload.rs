@@ -1,0 +1,167 @@
+//! The operations of object clients. Each one records in the [`RetentionModel`] what must stay readable.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, TryStreamExt, future::select};
+use jesper_client::{
+    Client, Environment, GetOptions, ObjectError, ObjectResult, PutOptions, Saved, Visibility,
+};
+use jesper_types::Key;
+use parking_lot::Mutex;
+
+use super::{INLINE_LIMIT, NAMESPACE, create_object_key, get_time};
+use crate::{
+    checkers::RetentionModel,
+    scheduler::{MILLISECOND, SECOND},
+};
+
+const KEY_COUNT: u64 = 4;
+
+/// One client's handle to the workload.
+#[derive(Clone)]
+pub struct Workload {
+    pub client: Client,
+    pub model: Arc<Mutex<RetentionModel>>,
+}
+
+impl Workload {
+    pub async fn create_namespace(self) -> ObjectResult<()> {
+        let retention = Duration::from_micros(self.model.lock().retention);
+        self.client.create_namespace(NAMESPACE, Visibility::Shared).await?;
+        self.client.set_retention(NAMESPACE, Some(retention)).await.map(drop)
+    }
+
+    /// Repeats `operation` until the model is stopped. It cancels some calls, as a crash of the client does.
+    pub async fn repeat_operation<F>(self, operation: fn(Self) -> F)
+    where
+        F: Future<Output = ObjectResult<()>> + Send,
+    {
+        while !self.model.lock().is_stopped {
+            let call = operation(self.clone()).boxed();
+            // Faults make calls fail. The model already has what a failed call may have changed.
+            if self.generate_below(5) == 0 {
+                let max_delay = MILLISECOND << self.generate_below(11);
+                select(call, self.sleep_for(self.generate_below(max_delay)).boxed()).await;
+            } else {
+                let _ = call.await;
+            }
+            self.sleep_for(self.generate_below(SECOND)).await;
+        }
+    }
+
+    pub async fn run_random_operation(self) -> ObjectResult<()> {
+        let key = create_object_key(self.generate_below(KEY_COUNT));
+        match self.generate_below(12) {
+            0..=2 => self.put_value(key, false).await,
+            3..=5 => self.put_value(key, true).await,
+            6 | 7 => self.delete_value(key).await,
+            8 | 9 => self.upload_parts(key).await,
+            10 => self.create_snapshot().await,
+            _ => self.delete_snapshot().await,
+        }
+    }
+
+    pub async fn put_value(self, key: Key, is_chunked: bool) -> ObjectResult<()> {
+        let value = self.generate_value().repeat(1 + usize::from(is_chunked));
+        self.record_write(&key, Some(value.clone()), self.client.put(&key, value)).await
+    }
+
+    pub async fn delete_value(self, key: Key) -> ObjectResult<()> {
+        self.record_write(&key, None, self.client.delete(&key)).await
+    }
+
+    /// Runs one pass of each collector.
+    pub async fn collect_garbage(self) -> ObjectResult<()> {
+        let idle_timeout = Duration::from_micros(self.model.lock().upload_idle_timeout);
+        let result = self.client.collect_uploads(idle_timeout).await;
+        for namespace in self.client.list_namespaces(self.client.lab()).await? {
+            self.client.apply_retention(&namespace).await?;
+        }
+        result.map(drop)
+    }
+
+    /// Reads every saved value that is not yet known to be removed.
+    pub async fn read_values(self) -> ObjectResult<()> {
+        let versions = self.model.lock().list_remaining_versions();
+        let reads = versions.into_iter().map(|(key, version)| self.read_value(key, version));
+        futures::future::join_all(reads).await.into_iter().collect()
+    }
+
+    async fn read_value(&self, key: Key, version: u64) -> ObjectResult<()> {
+        let options = GetOptions { version: Some(version), ..GetOptions::default() };
+        let read = async { self.client.get_with(self.client.lab(), &key, options).await?.read_all().await };
+        let value = match read.await {
+            Ok(value) => Some(value),
+            Err(ObjectError::Missing { .. } | ObjectError::Malformed { .. }) => None,
+            Err(error) => return Err(error),
+        };
+        self.model.lock().record_read((key, version), value.as_deref(), get_time(&self.client));
+        Ok(())
+    }
+
+    /// Uploads three parts with pauses that can each exceed the idle timeout, and saves the last two.
+    async fn upload_parts(self, key: Key) -> ObjectResult<()> {
+        let idle_timeout = self.model.lock().upload_idle_timeout;
+        let mut step_times = vec![get_time(&self.client)];
+        let upload = self.client.create_upload(&key, PutOptions::default()).await?;
+        let values = [(); 3].map(|()| self.generate_value());
+        let mut parts = Vec::new();
+        let mut max_idle_time = 0;
+        for value in &values {
+            self.sleep_for(self.generate_below(idle_timeout * 5 / 4)).await;
+            step_times.push(get_time(&self.client));
+            parts.push(upload.write_part(value.as_slice()).await?);
+            max_idle_time = max_idle_time.max(get_time(&self.client) - step_times[parts.len() - 1]);
+        }
+        let write = upload.complete(&parts[1..], PutOptions::default());
+        let result = self.record_write(&key, Some(values[1..].concat()), write).await;
+        if matches!(result, Err(ObjectError::UploadNotOpen(_))) {
+            let idle_time = max_idle_time.max(get_time(&self.client) - step_times[parts.len()]);
+            self.model.lock().aborted_idle_times.push(idle_time);
+        }
+        result
+    }
+
+    async fn create_snapshot(self) -> ObjectResult<()> {
+        let name = format!("s{}", self.generate_below(u64::MAX));
+        self.client.create_snapshot(&name, Some(NAMESPACE)).await?;
+        let versions = self.list_snapshot_versions(&name).await?;
+        self.model.lock().record_snapshot(name, versions);
+        Ok(())
+    }
+
+    pub async fn list_snapshot_versions(&self, name: &str) -> ObjectResult<Vec<(Key, u64)>> {
+        let snapshot = self.client.open_snapshot(self.client.lab(), name).await?;
+        let objects = snapshot.list(Key::get_namespace_range(NAMESPACE));
+        objects.map_ok(|info| (info.header.key, info.header.version)).try_collect().await
+    }
+
+    async fn delete_snapshot(self) -> ObjectResult<()> {
+        let Some(name) = self.model.lock().release_snapshot(get_time(&self.client)) else { return Ok(()) };
+        self.client.delete_snapshot(&name).await
+    }
+
+    async fn record_write(
+        &self,
+        key: &Key,
+        value: Option<Vec<u8>>,
+        write: impl Future<Output = ObjectResult<Saved>>,
+    ) -> ObjectResult<()> {
+        let index = self.model.lock().start_write(key.clone(), get_time(&self.client));
+        let version = write.await?.header.version;
+        self.model.lock().finish_write(index, version, value);
+        Ok(())
+    }
+
+    async fn sleep_for(&self, duration: u64) {
+        self.client.records().environment().sleep_until(get_time(&self.client) + duration).await;
+    }
+
+    fn generate_value(&self) -> Vec<u8> {
+        format!("{:0INLINE_LIMIT$x}", self.generate_below(u64::MAX)).into()
+    }
+
+    fn generate_below(&self, limit: u64) -> u64 {
+        self.client.records().environment().generate_random() % limit
+    }
+}

@@ -1,0 +1,255 @@
+//! The object layer and its collectors under wrong clocks. The checker uses the simulation's true time.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use jesper_client::ObjectResult;
+use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
+use jesper_types::{
+    Counter, KeyRange, NodeState, Operation, Term,
+    wire::{Request, Response},
+};
+use parking_lot::Mutex;
+use rand::Rng;
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, RetentionModel, ensure},
+    config::{Config, Threat, choose_value},
+    network::{Packet, Payload},
+    objects::{Workload, create_object_key},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+/// Longer than the time for which the marker of a closed or aborted upload stays.
+const MARKER_EXPIRY_DELAY: u64 = 660 * SECOND;
+const FAULT_PHASE_COUNT: usize = 8;
+const FAULTS_PER_PHASE: usize = 4;
+
+type Model = Arc<Mutex<RetentionModel>>;
+
+/// Selects the pool and faults of the seed, except for threats under which the owner's data has no guarantee.
+pub fn select_random_faults(config: &mut Config) {
+    *config = Config::from_seed(config.seed);
+    config.node_counts[0] = 3;
+    if matches!(config.threat, Threat::LyingOwner | Threat::AllReplicasLie) {
+        config.threat = Threat::None;
+    }
+}
+
+/// Three writers, two collectors and a reader run while the wall clocks of all machines jump.
+pub fn collect_under_random_faults(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let retention = choose_value(&mut simulation.rng, [0, 3, 3, 8]) * SECOND;
+    let model = simulation.start_retention(retention)?;
+    let mut tasks = Vec::new();
+    for index in 0..6 {
+        let model = model.clone();
+        tasks.push(simulation.spawn_task(async move |client| {
+            let workload = Workload { client, model };
+            match index {
+                0..3 => workload.repeat_operation(Workload::run_random_operation).await,
+                3..5 => workload.repeat_operation(Workload::collect_garbage).await,
+                _ => workload.repeat_operation(Workload::read_values).await,
+            }
+        })?);
+    }
+    for _ in 0..FAULT_PHASE_COUNT {
+        for _ in 0..FAULTS_PER_PHASE {
+            simulation.inject_random_fault()?;
+            let duration = simulation.rng.random_range(0..2 * SECOND);
+            simulation.run_for(duration)?;
+        }
+        model.lock().check_removals()?;
+        if simulation.rng.random() {
+            simulation.heal_faults()?;
+        }
+        let magnitude = choose_value(&mut simulation.rng, [20 * SECOND as i64, 100 * SECOND as i64, YEAR]);
+        simulation.set_clock_offsets(|simulation| magnitude * simulation.rng.random_range(-1..=1));
+    }
+    model.lock().is_stopped = true;
+    simulation.set_clock_offsets(|_| 0);
+    simulation.finish_run()?;
+    tasks.into_iter().try_for_each(|task| simulation.join_task(task))?;
+    simulation.run_operation(&model, Workload::read_values)?;
+    // An upload that was closed with a request id from the future is collected only after that time.
+    simulation.set_clock_offsets(|_| YEAR);
+    simulation.run_for(40 * SECOND)?;
+    simulation.check_retained_values(&model)?;
+    simulation.run_for(MARKER_EXPIRY_DELAY)?;
+    simulation.require_collection(&model, 60 * SECOND)
+}
+
+/// Every clock jumps ahead by a year, seconds after a version was replaced.
+pub fn advance_all_clocks_by_a_year(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let model = simulation.start_retention(30 * 86_400 * SECOND)?;
+    simulation.replace_object(&model)?;
+    simulation.set_clock_offsets(|_| YEAR);
+    simulation.run_for(40 * SECOND)?;
+    simulation.check_retained_values(&model)
+}
+
+/// A delete gets a timestamp that lies a whole retention period in the past.
+pub fn backdate_delete(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let model = simulation.start_retention(60 * SECOND)?;
+    simulation.run_operation(&model, |workload| workload.put_value(create_object_key(0), true))?;
+    simulation.run_for(100 * SECOND)?;
+    simulation.set_clock_offsets(|_| -100 * SECOND as i64);
+    simulation.run_operation(&model, |workload| workload.delete_value(create_object_key(0)))?;
+    simulation.set_clock_offsets(|_| 0);
+    simulation.run_for(55 * SECOND)?;
+    simulation.check_retained_values(&model)?;
+    simulation.require_collection(&model, 12 * SECOND)
+}
+
+/// Within one retention period the pool loses power, the shard splits, and every node is replaced.
+pub fn replace_all_nodes_within_retention_period(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let retention = 400 * SECOND;
+    let model = simulation.start_retention(retention)?;
+    simulation.replace_object(&model)?;
+    let (replaced_at, node_count) = (simulation.scheduler.now, simulation.nodes.len());
+    simulation.run_for(100 * SECOND)?;
+    (0..node_count).for_each(|index| simulation.crash_node(index, true));
+    simulation.heal_faults()?;
+    simulation.separate_objects_from_chunks()?;
+    for index in 0..node_count {
+        simulation.replace_node(index, NodeState::Draining)?;
+    }
+    simulation.run_for(100 * SECOND)?;
+    simulation.finish_run()?;
+    (0..node_count).for_each(|index| simulation.crash_node(index, false));
+    simulation.run_for(replaced_at + retention - 10 * SECOND - simulation.scheduler.now)?;
+    simulation.check_retained_values(&model)?;
+    // The power loss costs up to a quarter of the uptime before it, and downsampling 1/32 of the period.
+    simulation.require_collection(&model, 55 * SECOND)
+}
+
+/// Two replicas tell collectors and restarted members that every commit is a year old.
+pub fn report_false_ages(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let model = simulation.start_retention(60 * SECOND)?;
+    simulation.replace_object(&model)?;
+    let counter = Counter { term: Term { number: u64::MAX, nonce: 0 }, sequence: 0 };
+    let liars = Vec::from_iter(roles.replicas[..2].iter().copied().map(crate::network::Endpoint::Node));
+    simulation.network.rewrite = Some(Box::new(move |packet| match &mut packet.payload {
+        _ if !liars.contains(&packet.source) => {}
+        Payload::Response(_, Ok(Response::Age(attested))) => *attested = Some(counter),
+        Payload::Peer(PeerMessage::Age(_, AgeMessage::Report(samples))) => {
+            *samples = vec![AgeSample { age: YEAR as u64, counter }];
+        }
+        _ => {}
+    }));
+    for index in roles.replicas.into_iter().chain(roles.writers) {
+        simulation.restart_immediately(index)?;
+        simulation.run_for(3 * SECOND)?;
+    }
+    simulation.check_retained_values(&model)?;
+    simulation.require_collection(&model, 60 * SECOND)
+}
+
+/// The write of a manifest arrives after its upload was collected, and all clocks have gone back to its start.
+pub fn deliver_manifest_after_collection(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    let model = simulation.start_retention(3600 * SECOND)?;
+    simulation.run_operation(&model, |workload| workload.put_value(create_object_key(0), true))?;
+    simulation.separate_objects_from_chunks()?;
+    let delayed = Rc::new(RefCell::new(Vec::<Packet>::new()));
+    let captured = delayed.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let is_manifest = matches!(&packet.payload, Payload::Request(_, Request::Write(write))
+            if write.key.namespace() == crate::objects::NAMESPACE && matches!(write.operation, Operation::Put { .. }));
+        captured.borrow_mut().extend(is_manifest.then(|| packet.clone()));
+        is_manifest
+    }));
+    // The second key has never been written.
+    let keys = [0, 1].map(create_object_key);
+    for key in keys.clone() {
+        let model = model.clone();
+        let task = simulation.spawn_task(|client| Workload { client, model }.put_value(key, true))?;
+        ensure!(simulation.join_task(task)?.is_err(), Robustness, "a put succeeded without its manifest");
+    }
+    simulation.heal_network();
+    simulation.run_for(MARKER_EXPIRY_DELAY)?;
+    simulation.run_operation(&model, |workload| workload.put_value(create_object_key(2), false))?;
+    simulation.require_collection(&model, 10 * SECOND)?;
+    simulation.set_clock_offsets(|_| -(MARKER_EXPIRY_DELAY as i64));
+    simulation.run_for(40 * SECOND)?;
+    delayed.take().into_iter().for_each(|packet| simulation.send_packet(packet));
+    simulation.run_for(2 * SECOND)?;
+    for key in keys {
+        let has_value = simulation.retry_task(|client| {
+            let key = key.clone();
+            async move {
+                match client.get(client.lab(), &key).await {
+                    Ok(object) => Ok(Some(object.read_all().await.is_ok())),
+                    Err(jesper_client::ObjectError::Missing { .. }) => Ok(None),
+                    Err(error) => Err(error),
+                }
+            }
+        })?;
+        ensure!(has_value != Some(false), Retention, "the current version of {key:?} lacks its chunks");
+    }
+    simulation.check_retained_values(&model)
+}
+
+impl Simulation {
+    fn start_retention(&mut self, retention: u64) -> CheckResult<Model> {
+        let model = Arc::new(Mutex::new(RetentionModel::new(retention, 4000 * MILLISECOND)));
+        self.run_operation(&model, Workload::create_namespace).map(|()| model)
+    }
+
+    fn run_operation<T: Send + 'static, F>(
+        &mut self,
+        model: &Model,
+        operation: fn(Workload) -> F,
+    ) -> CheckResult<T>
+    where
+        F: Future<Output = ObjectResult<T>> + Send + 'static,
+    {
+        self.retry_task(|client| operation(Workload { client, model: model.clone() }))
+    }
+
+    /// Saves two chunked versions of one key.
+    fn replace_object(&mut self, model: &Model) -> CheckResult {
+        (0..2).try_for_each(|_| {
+            self.run_operation(model, |workload| workload.put_value(create_object_key(0), true))
+        })
+    }
+
+    /// Splits lab 0's shard between the reserved namespaces and the others.
+    fn separate_objects_from_chunks(&mut self) -> CheckResult {
+        self.retry_task(async |client| {
+            let shards = client.records().list_shards(client.lab(), &KeyRange::full()).await?;
+            let [shard] = &shards[..] else { return Ok(()) };
+            Ok(client.records().split_shard(shard, Some(b"a")).await?)
+        })
+    }
+
+    /// Sets the wall clock offset of every node and client, and of the clients that are added later.
+    fn set_clock_offsets(&mut self, select_offset: impl Fn(&mut Self) -> i64) {
+        for index in 0..self.nodes.len() {
+            self.nodes[index].clock_offset = select_offset(self);
+            self.wake_node(index, self.scheduler.now);
+        }
+        for index in 0..self.clients.len() {
+            let offset = select_offset(self);
+            self.clients[index].handle.environment().set_clock_offset(offset);
+        }
+        self.client_clock_offset = select_offset(self);
+    }
+
+    /// Runs the collectors once, and checks that every retained value is readable.
+    fn check_retained_values(&mut self, model: &Model) -> CheckResult {
+        self.run_operation(model, Workload::collect_garbage)?;
+        self.run_operation(model, Workload::read_values)?;
+        model.lock().check_removals()
+    }
+
+    /// Runs the collectors until no garbage remains, for at most `timeout`.
+    fn require_collection(&mut self, model: &Model, timeout: u64) -> CheckResult {
+        self.wait_until(2 * SECOND, timeout, |simulation| {
+            simulation.check_retained_values(model)?;
+            simulation.run_operation(model, Workload::find_garbage)
+        })?;
+        model.lock().add_statistics(&mut self.statistics);
+        Ok(())
+    }
+}
