@@ -158,7 +158,7 @@ def measure_retention(runner: Runner, arguments: argparse.Namespace) -> None:
     write_small_files(runner.directory / "old", arguments.files, 16)
     runner.pool.run_command("sync", runner.directory / "old", "lab-00:data/old")
     runner.pool.run_command("rm", "-r", "lab-00:data/old")
-    time.sleep(1)
+    time.sleep(4)
     runner.measure_command("namespace retention data 1s")
     runner.measure_command("gc", f"({arguments.files} expired values)")
 
