@@ -65,12 +65,7 @@ impl TestNode {
         self.ledger = Self::open(self.disk.clone()).unwrap().ledger;
     }
 
-    pub fn append(
-        &mut self,
-        shard_id: &ShardId,
-        mut mutations: Vec<Mutation>,
-    ) -> Result<Commit, CommitError> {
-        mutations.iter_mut().for_each(|mutation| mutation.request_id.created_at = self.now);
+    pub fn append(&mut self, shard_id: &ShardId, mutations: Vec<Mutation>) -> Result<Commit, CommitError> {
         write_commit(&mut self.ledger, shard_id, self.term, self.now, CommitBody::Write(mutations))
     }
 

@@ -20,10 +20,9 @@ fn create_source() -> (TestNode, ShardId) {
         source.term.number = index / 20;
         source.now = index * REQUEST_ID_RETENTION_US / 10;
         let hot = create_put("hot", generate_value(index, 500));
-        source.commit(
-            &shard_id,
-            vec![hot, create_put(&format!("key-{index}"), generate_value(100 + index, 50))],
-        );
+        let mut mutations = vec![hot, create_put(&format!("key-{index}"), generate_value(100 + index, 50))];
+        mutations.iter_mut().for_each(|mutation| mutation.request_id.created_at = source.now);
+        source.commit(&shard_id, mutations);
     }
     (source, shard_id)
 }
