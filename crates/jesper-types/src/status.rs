@@ -50,6 +50,8 @@ pub struct ShardStatus {
     pub is_divergent: bool,
     /// On the writer: the nodes that are copying the shard.
     pub learners: Vec<NodeId>,
+    /// Those of `learners` that report no space for it.
+    pub full_learners: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

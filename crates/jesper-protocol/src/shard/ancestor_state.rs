@@ -15,6 +15,7 @@ impl LocalShard {
         self.cancel_fetch(context);
         if !self.has_head(context, head) {
             self.settle_tail(context);
+            self.quarantine_abandoned_records(context, &succession.seal);
             self.keep_tail_heads(context, 0);
             if (self.get_settled_length(context)..=self.get_state(context).next_sequence())
                 .contains(&head.counter.sequence)

@@ -144,7 +144,7 @@ impl LocalShard {
     pub(super) fn start_fetch(&mut self, context: &mut Context) {
         let Some((counter, noticed_at)) = self.catch_up.gap else { return };
         let last_counter = self.get_last_counter(context);
-        if Some(counter) <= last_counter || self.writer.is_some() {
+        if Some(counter) <= last_counter || self.writer.is_some() || self.lacks_import_space(context) {
             self.catch_up.gap = None;
             return;
         }
@@ -271,8 +271,10 @@ impl LocalShard {
                     || self.descriptor().has_replica_node(&from)
                         && anchor.as_ref().is_some_and(|anchor| anchor.head.counter.term >= self.vote.term());
                 if can_switch
-                    && commits.iter().any(|(commit, _)| self.is_abandoned_by(context, gossip, commit))
+                    && let Some((seal, _)) =
+                        commits.iter().find(|(commit, _)| self.is_abandoned_by(context, gossip, commit))
                 {
+                    self.quarantine_replaced_records(context, [&**seal]);
                     self.discard_copy(context);
                     return self.send_fetch(context, from);
                 }
@@ -338,7 +340,7 @@ impl LocalShard {
         target: TransferTarget,
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
-        if !self.disk_space.has_space(context, page.byte_count() as u64) {
+        if !self.admit_page(context, index, page.byte_count() as u64) {
             return Err(Rejection::DiskFull.to_string());
         }
         // Each page restarts the timeout, so empty ones would keep the fetch, and with it a failover, open forever.
@@ -378,6 +380,7 @@ impl LocalShard {
             self.base_position = context.ledger.appended_position();
         }
         if is_complete {
+            self.disk_space.failed_import = None;
             self.tail = Default::default();
             self.receipt_last_head(context);
         }

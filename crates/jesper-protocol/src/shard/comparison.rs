@@ -332,7 +332,7 @@ impl LocalShard {
             incarnation: context.me.incarnation,
             promised_term: self.vote.term(),
             is_forked: self.find_stopping_fork(context).is_some(),
-            is_disk_full: self.disk_space.is_full(context),
+            is_disk_full: self.disk_space.is_full(context) || self.lacks_import_space(context),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
             certified: self.get_certified(context).filter(|_| is_durable).cloned(),

@@ -3,7 +3,7 @@
 
 use jesper_types::*;
 
-use super::{LocalShard, validation::REPLICA_MAJORITY};
+use super::{LocalShard, full_learner::FailedImport, validation::REPLICA_MAJORITY};
 use crate::{MILLISECOND, context::Context};
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
@@ -14,12 +14,22 @@ pub(super) struct DiskSpace {
     needed_bytes: u64,
     /// True while this replica replays commits that the shard cannot certify without it.
     pub may_use_reserve: bool,
+    /// The size of the pages of the current state transfer.
+    pub imported_bytes: u64,
+    pub failed_import: Option<FailedImport>,
     probed_at: Timestamp,
 }
 
 impl DiskSpace {
     pub fn new(owner: LabId) -> Self {
-        Self { owner, needed_bytes: 0, may_use_reserve: false, probed_at: 0 }
+        Self {
+            owner,
+            needed_bytes: 0,
+            may_use_reserve: false,
+            imported_bytes: 0,
+            failed_import: None,
+            probed_at: 0,
+        }
     }
 
     /// Returns whether a commit of `byte_count` bytes may be replayed.

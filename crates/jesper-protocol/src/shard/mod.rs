@@ -1,6 +1,7 @@
 //! One node's part in one shard. The ledger owns the log and the trees; a [`LocalShard`] owns the
 //! rest, of which only its [`Vote`] is durable. Each submodule adds one protocol.
 
+mod abandoned;
 mod ancestor_state;
 mod catch_up;
 mod comparison;
@@ -10,6 +11,7 @@ mod failover;
 mod forced_seal;
 mod forks;
 mod full_disk;
+mod full_learner;
 mod handover;
 mod leadership;
 mod minimal_repair;
@@ -242,6 +244,7 @@ impl LocalShard {
             is_forked: self.find_stopping_fork(context).is_some(),
             is_divergent: self.is_divergent,
             learners: self.list_learners(),
+            full_learners: self.list_full_learners(),
         }
     }
 

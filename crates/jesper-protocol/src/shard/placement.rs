@@ -11,11 +11,15 @@ pub(super) const MAX_EXCLUDED_NODES: usize = 32;
 impl LocalShard {
     /// Returns the other node of this replica's lab that placement allows to hold the shard.
     pub fn find_move_target(&self, context: &Context) -> Option<NodeId> {
+        self.find_other_candidate(context, context.me.node)
+    }
+
+    pub(super) fn find_other_candidate(&self, context: &Context, candidate: NodeId) -> Option<NodeId> {
         let Descriptor { owner, slot, .. } = self.descriptor();
         let is_excluded = |node: &NodeId| self.list_exclusions().iter().any(|(other, _)| other == node);
         let labs = context.membership.list_replica_candidates(owner, *slot, &is_excluded);
-        let nodes = labs.into_iter().find(|nodes| nodes.contains(&context.me.node))?;
-        nodes.into_iter().find(|node| *node != context.me.node)
+        let nodes = labs.into_iter().find(|nodes| nodes.contains(&candidate))?;
+        nodes.into_iter().find(|node| *node != candidate)
     }
 
     pub fn request_move(&self, context: &mut Context, target: NodeId) {

@@ -38,8 +38,9 @@ pub(super) struct Reconfiguration {
     proposal: Option<(SealPlan, Vec<Receipt>)>,
     /// The number of reviews that have proposed a move. An approved one ends the shard.
     move_proposal_count: usize,
-    /// The node that a replica of the same lab has asked to be replaced by.
+    /// The node that a replica of the same lab has asked to be replaced by, or the substitute for a full learner.
     requested_node: Option<NodeId>,
+    substituted_at: Timestamp,
     /// The standby and the update count at which it was last asked to refresh.
     standby: Option<(NodeId, u64)>,
 }
@@ -78,6 +79,11 @@ impl LocalShard {
             .flat_map(|writer| &writer.reconfiguration.learners)
             .map(|member| member.node)
             .collect()
+    }
+
+    pub(super) fn list_full_learners(&self) -> Vec<NodeId> {
+        let learners = self.writer.iter().flat_map(|writer| &writer.reconfiguration.learners);
+        learners.filter(|learner| self.has_full_disk(learner)).map(|learner| learner.node).collect()
     }
 
     pub(super) fn handle_complaint(
@@ -214,6 +220,11 @@ impl LocalShard {
 
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let excluded = self.collect_exclusions(context, state);
+        if let Some(node) = self.find_substitute_learner(context, &state.learners)
+            && context.poll_interval(&mut state.substituted_at, LEARNER_TIMEOUT)
+        {
+            state.requested_node = Some(node);
+        }
         state.requested_node.take_if(|node| context.is_down(node));
         let placed = self.place_members(context, &excluded, state.requested_node.as_slice());
         let repair = self.select_minimal_repair(context, state, &excluded);

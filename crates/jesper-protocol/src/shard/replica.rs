@@ -163,6 +163,10 @@ impl LocalShard {
             let opening = self.validate_branch(context, &[&[&**commit], successors].concat())?;
             // Otherwise this replica could receipt a second branch of the old term.
             self.raise_promise(context, opening.signer, opening.counter.term);
+            self.quarantine_replaced_records(
+                context,
+                std::iter::once(&**commit).chain(successors.iter().copied()),
+            );
             self.truncate_tail(context, counter.sequence);
         }
         self.validate_commit(context, commit)?;

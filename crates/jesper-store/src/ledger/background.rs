@@ -69,8 +69,7 @@ pub(super) struct Background {
     busy_until: Duration,
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
-    /// The cause that the operation in flight writes to the damage marker.
-    marked_damage: Option<String>,
+    is_reporting_damage: bool,
 }
 
 enum Task {
@@ -104,7 +103,7 @@ impl Ledger {
     /// Returns the next step of a checkpoint or a compaction, unless the previous one is still in flight.
     /// It may run concurrently with a batch from `take_write_batch`.
     pub fn take_background_batch(&mut self) -> Option<WriteBatch> {
-        if self.log.operation_status() != OperationStatus::Pending {
+        if self.log.operation_status() != OperationStatus::Pending && !self.background.is_reporting_damage {
             self.advance_task();
         }
         self.log.take_operation_batch()
@@ -116,12 +115,9 @@ impl Ledger {
             Err(error @ StoreError::Damaged(_)) => self.note_damage(&error),
             result => result?,
         }
-        match &self.background.marked_damage {
-            Some(cause) if self.log.operation_status() != OperationStatus::Pending => {
-                Err(StoreError::Damaged(cause.clone()))
-            }
-            _ => Ok(()),
-        }
+        let is_due =
+            self.background.is_reporting_damage && self.log.operation_status() != OperationStatus::Pending;
+        if is_due { self.damage.take().map_or(Ok(()), Err) } else { Ok(()) }
     }
 
     /// Runs timers, the release queue and the scrubber. Returns whether more work is ready now.
@@ -172,15 +168,12 @@ impl Ledger {
     }
 
     fn advance_task(&mut self) {
-        match self.damage.get() {
-            Some(StoreError::Undecodable(entry)) => {
-                return self.log.submit_operation(FileOperation::ReportUndecodable(entry.clone()));
-            }
-            Some(StoreError::Damaged(cause)) => {
-                self.background.marked_damage = Some(cause.clone());
-                return self.log.submit_operation(FileOperation::MarkDamaged(cause.clone()));
-            }
-            _ => {}
+        if let Some(error) = self.damage.get() {
+            self.background.is_reporting_damage = true;
+            return self.log.submit_operation(match error {
+                StoreError::Damaged(cause) => FileOperation::MarkDamaged(cause.clone()),
+                _ => FileOperation::NotifyDriver,
+            });
         }
         self.background.task = self.background.task.take().and_then(|task| self.continue_task(task));
         let is_idle =

@@ -6,6 +6,7 @@
 //!
 //! A `ShardId` argument must name a held shard, unless the method returns an `Option`.
 
+mod abandoned;
 mod archive;
 mod background;
 mod chain_walk;
@@ -61,7 +62,7 @@ pub struct Ledger {
     background: background::Background,
     scrubber: scrub::Scrubber,
     work_meter: work_meter::WorkMeter,
-    /// The first damaged or undecodable entry that a read found. It ends the ledger's use.
+    /// The first error that no retry can remove. It ends the ledger's use.
     damage: OnceCell<StoreError>,
 }
 

@@ -55,7 +55,7 @@ impl WriteBatch {
 impl SegmentLog {
     /// Returns everything appended since the last such batch, unless that one is still in flight.
     pub fn take_write_batch(&mut self) -> Option<WriteBatch> {
-        if self.is_append_in_flight || self.is_waiting_for_space {
+        if self.is_append_in_flight || self.is_waiting_for_space || self.is_stopped {
             return None;
         }
         // Otherwise this is the retry of a write that found the disk full, and it goes to the same file.
@@ -94,14 +94,17 @@ impl SegmentLog {
             }
             Outcome::Operation(Err(error)) => {
                 self.operation_status = OperationStatus::Failed;
-                if let OperationError::Read(error @ (StoreError::Damaged(_) | StoreError::Undecodable(_))) =
-                    error
-                {
+                if let OperationError::Read(error @ StoreError::Damaged(_)) = error {
                     return Err(error);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Keeps all entries that are not yet in a batch from reaching the disk.
+    pub(crate) fn stop_writes(&mut self) {
+        self.is_stopped = true;
     }
 
     pub fn shrink_write_buffers(&mut self) {

@@ -67,6 +67,7 @@ pub struct SegmentLog {
     mean_batch_bytes: usize,
     is_append_in_flight: bool,
     is_waiting_for_space: bool,
+    is_stopped: bool,
     available_bytes: u64,
     has_reserve_file: bool,
     queued_operation: Option<FileOperation>,

@@ -33,8 +33,8 @@ pub(crate) enum FileOperation {
     },
     /// Makes every later `open` fail with `Damaged` and this cause.
     MarkDamaged(String),
-    /// Changes nothing. Its result reports an undecodable entry to the driver.
-    ReportUndecodable(String),
+    /// Changes nothing. Its result makes the driver ask for the ledger's error.
+    NotifyDriver,
 }
 
 pub(super) enum OperationError {
@@ -89,9 +89,7 @@ impl FileOperation {
                 disk.rename_file(TEMPORARY_FILE, &name)?;
             }
             Self::MarkDamaged(cause) => write_cause(disk, DAMAGE_FILE, &cause)?,
-            Self::ReportUndecodable(entry) => {
-                return Err(OperationError::Read(StoreError::Undecodable(entry)));
-            }
+            Self::NotifyDriver => return Ok(()),
             Self::Remove(names) => names.iter().try_for_each(|name| disk.remove_file(name))?,
         }
         Ok(disk.sync_directory().map_err(make_fatal)?)

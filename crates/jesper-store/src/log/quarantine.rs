@@ -4,10 +4,11 @@ use std::io::{self, ErrorKind};
 
 use jesper_types::status::QuarantinedData;
 
+use super::SegmentLog;
 use super::identity::{CHECKPOINT_FILE, DAMAGE_FILE, IDENTITY_FILE, ROLLBACK_FILE};
 use super::segment::SegmentName;
 use super::space::RESERVE_FILE;
-use crate::{Disk, FileInfo};
+use crate::{Disk, DiskFile, FileInfo, StoreError};
 
 pub(crate) const QUARANTINE_DIRECTORY: &str = "quarantine";
 const CAUSE_FILE: &str = "cause";
@@ -44,6 +45,31 @@ impl Quarantine {
     }
 }
 
+impl SegmentLog {
+    /// Creates a subdirectory with the file `name`, which `write_contents` fills, and makes it durable.
+    pub(crate) fn write_quarantine_file(
+        &self,
+        name: &str,
+        cause: &str,
+        write_contents: impl FnOnce(&dyn DiskFile) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let directory = create_entry(&*self.disk, cause)?;
+        let file = self.disk.create_file(&format!("{directory}/{name}"))?;
+        if let Err(error) = write_contents(&*file) {
+            // The source still exists, and the next start needs the space for another attempt.
+            [name, CAUSE_FILE]
+                .iter()
+                .try_for_each(|name| self.disk.remove_file(&format!("{directory}/{name}")))?;
+            return Err(error);
+        }
+        Ok(file.sync().and_then(|()| self.disk.sync_subdirectory(&directory))?)
+    }
+
+    pub(crate) fn load_quarantine(&mut self) -> io::Result<()> {
+        Quarantine::load(&*self.disk).map(|quarantine| self.quarantine = quarantine)
+    }
+}
+
 /// Moves the log and the checkpoint, if there are any, to the quarantine. The damage marker stays until
 /// `format_disk` has written a new identity, so an interruption never leaves a partial store that opens.
 pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
@@ -64,7 +90,8 @@ pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
     }
     let directory = create_entry(disk, cause)?;
     if let Some(bytes) = find_file(IDENTITY_FILE).and_then(|file| read_small_file(disk, file)) {
-        write_durable_file(disk, &directory, IDENTITY_FILE, &bytes)?;
+        let copy = disk.create_file(&format!("{directory}/{IDENTITY_FILE}"))?;
+        copy.write_at(&bytes, 0).and_then(|()| copy.sync())?;
     }
     disk.sync_subdirectory(&directory)?;
     names.iter().try_for_each(|name| disk.rename_file(name, &format!("{directory}/{name}")))?;
@@ -72,13 +99,13 @@ pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
 }
 
 /// Keeps the `bytes` from log position `start` on, which recovery is about to cut off.
-pub(super) fn quarantine_tail(disk: &dyn Disk, start: u64, bytes: &[u8]) -> io::Result<()> {
-    let directory = create_entry(disk, &format!("the last batch is corrupt at log position {start}"))?;
-    write_durable_file(disk, &directory, &format!("{start:016x}.tail"), bytes)
+pub(super) fn quarantine_tail(log: &SegmentLog, start: u64, bytes: &[u8]) -> Result<(), StoreError> {
+    let cause = format!("the last batch is corrupt at log position {start}");
+    log.write_quarantine_file(&format!("{start:016x}.tail"), &cause, |file| Ok(file.write_at(bytes, 0)?))
 }
 
 /// Creates the next subdirectory, and returns its path.
-pub(super) fn create_entry(disk: &dyn Disk, cause: &str) -> io::Result<String> {
+fn create_entry(disk: &dyn Disk, cause: &str) -> io::Result<String> {
     let names = disk.list_subdirectories(QUARANTINE_DIRECTORY)?;
     let number = names.iter().filter_map(|name| name.parse::<u32>().ok()).max().map_or(0, u64::from) + 1;
     let directory = format!("{QUARANTINE_DIRECTORY}/{number}");
@@ -100,11 +127,4 @@ pub(super) fn read_cause(disk: &dyn Disk, file: Option<&FileInfo>) -> String {
 fn read_small_file(disk: &dyn Disk, file: &FileInfo) -> Option<Vec<u8>> {
     let mut bytes = vec![0; file.length.min(MAX_SMALL_FILE_BYTES) as usize];
     disk.open_file(&file.name).and_then(|file| file.read_at(&mut bytes, 0)).ok().map(|()| bytes)
-}
-
-fn write_durable_file(disk: &dyn Disk, directory: &str, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let file = disk.create_file(&format!("{directory}/{name}"))?;
-    file.write_at(bytes, 0)?;
-    file.sync()?;
-    disk.sync_subdirectory(directory)
 }

@@ -9,7 +9,7 @@ use super::append::{ActiveFile, write_sync_marker};
 use super::frame::has_unknown_kind;
 use super::identity::{DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, read_identity, write_identity};
 use super::operation::TEMPORARY_FILE;
-use super::quarantine::{Quarantine, quarantine_tail, read_cause};
+use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
 use super::segment::{Extent, Segment, SegmentName};
 use super::space::{RESERVE_FILE, write_with_reserve};
@@ -60,6 +60,7 @@ impl SegmentLog {
             mean_batch_bytes: 0,
             is_append_in_flight: false,
             is_waiting_for_space: false,
+            is_stopped: false,
             available_bytes: 0,
             has_reserve_file: false,
             queued_operation: None,
@@ -91,15 +92,14 @@ impl SegmentLog {
         if let Some(bytes) = recovery.damaged_tail {
             disk.create_file(ROLLBACK_FILE)?;
             let end = self.durable_position + self.writing.len() as u64;
-            write_with_reserve(disk, || Ok(quarantine_tail(disk, end, &bytes)?))?;
+            write_with_reserve(disk, || quarantine_tail(self, end, &bytes))?;
         }
         self.rewrite_tail()?;
         self.segment_file_bytes = self.segments.iter().map(|segment| segment.file_length).sum();
         self.available_bytes = disk.get_available_bytes()?;
         let reserve = FileInfo { name: RESERVE_FILE.into(), length: self.config.reserve_bytes };
         self.has_reserve_file = disk.list_files()?.contains(&reserve);
-        self.quarantine = Quarantine::load(disk)?;
-        Ok(())
+        Ok(self.load_quarantine()?)
     }
 
     /// Ends the last segment at its last sync marker, and puts the valid entries after that into `writing`.

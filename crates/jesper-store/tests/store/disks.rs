@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jesper_store::{Disk, FileDisk, Ledger, MemoryDisk, StoreConfig, StoreError};
-use jesper_types::{KeyRange, Operation};
+use jesper_types::{CommitBody, KeyRange, Operation};
 
 use crate::harness::*;
 use crate::quarantine::read_files;
@@ -93,7 +93,10 @@ fn the_stored_bytes_match_format_1_and_opening_them_raises_only_the_version() {
     node.commit(&shard_id, vec![create_put("a", "one"), create_put("b", "two")]);
     node.commit(&shard_id, vec![create_mutation("a", Operation::Purge)]);
     node.run_for_seconds(1);
-    node.commit(&shard_id, vec![create_put("b", "three")]);
+    // `TestNode::commit` would change the pinned request id.
+    let body = CommitBody::Write(vec![create_put("b", "three")]);
+    let commit = write_commit(&mut node.ledger, &shard_id, node.term, node.now, body).unwrap();
+    node.ledger.settle(&shard_id, certify_head(&commit.head));
     node.ledger.derive_successors(&shard_id, &[create_descriptor(1, KeyRange::full())]);
     node.flush();
 

@@ -55,6 +55,44 @@ fn a_damaged_store_is_quarantined_whole_despite_a_crash_at_any_step() {
 }
 
 #[test]
+fn abandoned_records_are_archived_or_else_not_dropped() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.commit(&shard_id, vec![create_put("a", "adopted"), create_put("b", "adopted")]);
+    node.commit(&shard_id, vec![create_put("a", "settled"), create_put("c", "purged")]);
+    node.append(
+        &shard_id,
+        vec![create_put("a", "tail"), create_mutation("c", jesper_types::Operation::Purge)],
+    )
+    .unwrap();
+    node.run_for_seconds(2);
+    let expected = node.verify_contents();
+    let abandon_shard = |node: &mut TestNode| {
+        node.ledger.quarantine_records(&shard_id, "test", |counter| counter.sequence > 0);
+        node.ledger.drop_shard(&shard_id);
+        node.write_batch()
+    };
+    node.disk.set_capacity(node.disk.get_used_bytes());
+    assert!(matches!(abandon_shard(&mut node), Err(StoreError::Io(_))));
+    node.disk.set_capacity(u64::MAX);
+    node.restart_after_power_loss();
+    assert_eq!(node.verify_contents(), expected);
+
+    abandon_shard(&mut node).unwrap();
+    node.restart_after_power_loss();
+    let files = read_files(&node.disk, &node.ledger.list_quarantined_data().pop().unwrap().directory);
+    let mut archive = tar::Archive::new(&files["records.tar"][..]);
+    let values = archive
+        .entries()
+        .unwrap()
+        .map(Result::unwrap)
+        .filter(|entry| entry.path().unwrap().ends_with("value"));
+    assert_eq!(
+        Vec::from_iter(values.map(|entry| std::io::read_to_string(entry).unwrap())),
+        ["tail", "settled"]
+    );
+}
+
+#[test]
 fn a_full_disk_is_quarantined_and_counts_as_used_until_it_is_deleted() {
     let mut node = create_populated_node();
     flip_bit(&node.disk, "checkpoint", 30);

@@ -15,6 +15,7 @@ mod locate;
 mod ls;
 mod namespace;
 mod node;
+mod node_drain;
 mod node_run;
 mod pool;
 mod pool_settings;

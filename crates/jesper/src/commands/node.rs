@@ -1,22 +1,18 @@
 //! `jesper node`: adds, changes, drains, retires and lists nodes, and runs one.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::try_join_all;
 use jesper_admin::NodeOptions;
-use jesper_client::RecordClient;
 use jesper_types::work::WorkerSettings;
-use jesper_types::{KeyRange, MIN_LAB_COUNT, MembershipError, NodeId, NodeState, SecretKey};
+use jesper_types::{MIN_LAB_COUNT, MembershipError, NodeId, NodeState, SecretKey};
 use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::{LabArguments, LabSession};
+use super::node_drain::{list_replicated_shards, wait_for_drain};
 use super::pool_settings::parse_byte_count;
 use crate::context::{Context, block_on};
-
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -172,17 +168,7 @@ async fn drain_node(
     let client = session.connect(session.lab.get_membership()?).await?;
     // Releases the lock on the lab directory, because a drain can take hours.
     drop(session);
-    let mut reported_count = None;
-    loop {
-        let shard_count = count_replicated_shards(&client, &node).await?;
-        if reported_count.replace(shard_count) != Some(shard_count) {
-            eprintln!("Shards left on node {name}: {shard_count}");
-        }
-        if shard_count == 0 {
-            return Ok(());
-        }
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-    }
+    wait_for_drain(&client, &node, &name).await
 }
 
 async fn retire_node(
@@ -199,7 +185,7 @@ async fn retire_node(
             session.is_online,
             "--offline cannot check that node {name} is drained; check `jesper status`, then add --force"
         );
-        let shard_count = count_replicated_shards(&session.connect(membership).await?, &node).await?;
+        let shard_count = list_replicated_shards(&session.connect(membership).await?, &node).await?.len();
         ensure!(
             shard_count == 0,
             "node {name} is still a replica of {shard_count} shards; run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
@@ -214,12 +200,6 @@ fn set_node_state(session: &mut LabSession, name: &str, state: NodeState) -> Res
     let entry = session.lab.get_node_mut(name)?;
     entry.state = state;
     Ok(NodeId { lab, key: entry.key })
-}
-
-async fn count_replicated_shards(client: &RecordClient, node: &NodeId) -> Result<usize> {
-    let (membership, range) = (client.get_membership(), KeyRange::full());
-    let shards = try_join_all(membership.list_labs().map(|lab| client.list_shards(lab.id, &range))).await?;
-    Ok(shards.iter().flatten().filter(|shard| shard.descriptor.has_replica_node(node)).count())
 }
 
 #[derive(Serialize)]

@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestPool, wait_until};
 
-const ADDRESS: &str = "lab-00:raw/key";
+pub const ADDRESS: &str = "lab-00:raw/key";
 
-fn start_pool_with_value(layout: &DevLayout) -> TestPool {
+pub fn start_pool_with_value(layout: &DevLayout) -> TestPool {
     let pool = TestPool::start_with(layout);
     pool.run(0, &["namespace", "create", "raw", "--shared"]).assert_success();
     pool.run_with_stdin(0, &["put", "-", ADDRESS], &[1; 5000]).assert_success();

@@ -1,5 +1,6 @@
 //! `jesper status`: the pool's health, with a next step for each problem.
 
+mod node_reports;
 mod problems;
 mod survey;
 

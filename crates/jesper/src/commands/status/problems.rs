@@ -7,6 +7,7 @@ use jesper_types::status::{ShardStatus, SuspicionReason};
 use jesper_types::{Descriptor, Evidence, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
 use serde::Serialize;
 
+use super::node_reports::list_reported_problems;
 use super::survey::Survey;
 use crate::commands::evidence::{EvidenceSummary, format_timestamp, name_fork_signers};
 use crate::output::format_bytes;
@@ -42,6 +43,9 @@ pub enum ProblemKind {
     UnreachableNode,
     MissingCopies,
     DiskFull,
+    QuarantinedData,
+    ClonedNode,
+    DiskReadErrors,
     FailedAudit,
     OverQuota,
     WrongClock,
@@ -60,6 +64,7 @@ pub fn list_problems(survey: &Survey) -> Vec<Problem> {
     finder.check_losses();
     finder.check_nodes();
     finder.check_clocks();
+    finder.check_learners();
     finder.check_audits();
     finder.check_labs();
     finder.problems.sort_by_key(|problem| (Reverse(problem.severity), problem.kind));
@@ -89,9 +94,11 @@ impl ProblemKind {
             Self::PossibleLoss | Self::DivergentShard | Self::ForkedShard | Self::NoQuorum => {
                 Severity::Critical
             }
-            Self::AcceptedLoss | Self::Evidence | Self::DrainingNode | Self::CopyInProgress => {
-                Severity::Notice
-            }
+            Self::AcceptedLoss
+            | Self::Evidence
+            | Self::DiskReadErrors
+            | Self::DrainingNode
+            | Self::CopyInProgress => Severity::Notice,
             _ => Severity::Warning,
         }
     }
@@ -121,6 +128,13 @@ impl ProblemKind {
             }
             Self::DiskFull => {
                 "The node's lab frees disk space, raises disk_limit_bytes in node.toml, or adds a node with `jesper node add`."
+            }
+            Self::QuarantinedData => {
+                "The node's lab checks its disk. Once no shard lacks copies or reports a possible loss, it deletes that subdirectory of the data directory."
+            }
+            Self::ClonedNode => "The node's lab stops every copy of the node's directory but one.",
+            Self::DiskReadErrors => {
+                "The node fetches the affected data again. Its lab checks or replaces the disk."
             }
             Self::FailedAudit => {
                 "The replica is replaced once three members agree. The node's lab checks its disk."
@@ -260,14 +274,11 @@ impl ProblemFinder<'_> {
                     node,
                     format!("is not reachable: {}", describe_cause(error)),
                 ),
-                Ok(status) if status.is_disk_full => {
-                    let description = format!(
-                        "refuses writes because its disk is full at {}",
-                        format_bytes(status.disk_bytes)
-                    );
-                    self.add_node_problem(ProblemKind::DiskFull, node, description);
+                Ok(status) => {
+                    for (kind, description) in list_reported_problems(status) {
+                        self.add_node_problem(kind, node, description);
+                    }
                 }
-                Ok(_) => {}
             }
             if !survey.membership.is_active(node) {
                 let shard_count =
@@ -295,6 +306,18 @@ impl ProblemFinder<'_> {
                 time.abs_diff(median) / 1_000_000
             );
             self.add_node_problem(ProblemKind::WrongClock, node, description);
+        }
+    }
+
+    fn check_learners(&mut self) {
+        let reports = self.survey.shards.iter().flat_map(|shard| self.survey.list_member_reports(shard));
+        let mut shard_counts = BTreeMap::<NodeId, usize>::new();
+        for learner in reports.flat_map(|(_, report)| &report.full_learners) {
+            *shard_counts.entry(*learner).or_default() += 1;
+        }
+        for (node, shard_count) in shard_counts {
+            let description = format!("has no space for {shard_count} of the shards that must move to it");
+            self.add_node_problem(ProblemKind::DiskFull, &node, description);
         }
     }
 
