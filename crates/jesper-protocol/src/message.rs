@@ -11,6 +11,8 @@ use crate::gossip::GossipMessage;
 
 /// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
+/// Limits the lists whose items are far larger in memory than encoded. One frame of them could take gigabytes.
+const MAX_COMPACT_ITEMS: usize = 1 << 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -157,6 +159,7 @@ pub enum FetchReply {
 pub struct TransferTarget {
     pub certified: Arc<CertifiedHead>,
     /// If the head precedes the shard's base: one proof per split since then, oldest first.
+    #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, SplitProof, _>")]
     pub split_proofs: Vec<SplitProof>,
 }
 
@@ -185,6 +188,7 @@ pub enum AuditMessage {
     },
     Answer {
         nonce: u64,
+        #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, AuditAnswer, _>")]
         answers: Vec<AuditAnswer>,
     },
     /// Asks a co-replica to supply no values of these records to `lab` until the audit's deadline.
@@ -257,5 +261,25 @@ impl PeerMessage {
 impl From<&CertifiedHead> for CertificateNotice {
     fn from(certified: &CertifiedHead) -> Self {
         Self { counter: certified.head.counter, receipts: Arc::new(certified.receipts.clone()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_store::TransferItem;
+
+    use super::*;
+
+    #[test]
+    fn long_lists_of_compact_items_do_not_decode() {
+        for (item_count, is_valid) in [(64, true), (MAX_COMPACT_ITEMS + 1, false)] {
+            let answer = AuditMessage::Answer { nonce: 0, answers: vec![AuditAnswer::Lost; item_count] };
+            assert_eq!(decode::<AuditMessage>(&encode(&answer)).is_ok(), is_valid);
+            let items = vec![TransferItem::Proof(Proof::default()); item_count];
+            assert_eq!(
+                decode::<TransferPage>(&encode(&TransferPage { items, ..Default::default() })).is_ok(),
+                is_valid
+            );
+        }
     }
 }

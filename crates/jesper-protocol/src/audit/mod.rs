@@ -14,7 +14,9 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use self::samples::{MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, find_retained_record, read_value, sample_records};
+use self::samples::{
+    MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, find_retained_record, may_be_retained, read_value, sample_records,
+};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -224,7 +226,6 @@ impl Auditor {
         let mut challenges = Vec::from_iter(std::mem::take(&mut self.challenges));
         // After a seal, two challenges can be for one shard. The older one then replaces the newer one.
         challenges.sort_by_key(|(_, challenge)| challenge.round_count);
-        let work_limit_us = context.get_total_work_us() + MAX_CHALLENGE_WORK_US;
         for ((shard, peer), mut challenge) in challenges {
             if !context.has_elapsed(challenge.started_at, RETRY_INTERVAL) {
                 self.challenges.insert((shard, peer), challenge);
@@ -233,18 +234,15 @@ impl Auditor {
             let Some(local) = find_current_shard(context, shards, &shard, &challenge.headers[0].key) else {
                 continue;
             };
-            challenge.round_count += 1;
-            // Past the work limit, only a challenge that is about to fail needs to know its retained records.
-            let is_overdue = challenge.is_overdue(context);
-            challenge.headers.retain(|header| {
-                !is_overdue && context.get_total_work_us() >= work_limit_us
-                    || find_retained_record(context, &local.shard.id, &get_address(header)).is_some()
-            });
+            challenge.headers.retain(|header| may_be_retained(context, &local.shard.id, header));
             let is_replaced = !local.descriptor().has_replica_node(&peer)
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
             let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
-            if is_overdue {
-                record_failure(context, local, peer, first);
+            challenge.round_count += 1;
+            if challenge.is_overdue(context) {
+                if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
+                    record_failure(context, local, peer, first);
+                }
             } else {
                 context.probe(peer);
                 self.send_challenge(context, local, peer, challenge);

@@ -58,6 +58,15 @@ pub fn read_value(
     Some((stored, value))
 }
 
+/// Predicts [`find_retained_record`] without a walk. It is wrong only if a forced seal has abandoned `header`.
+pub fn may_be_retained(context: &Context, shard: &ShardId, header: &RecordHeader) -> bool {
+    context.ledger.find_record(shard, &header.key).ok().flatten().is_some_and(|latest| {
+        let distance_bytes = latest.header.chain_bytes.checked_sub(header.chain_bytes);
+        distance_bytes.is_some_and(|bytes| bytes < MAX_LOOKUP_BYTES)
+            && !latest.header.is_removed(header.version)
+    })
+}
+
 pub fn find_retained_record(
     context: &Context,
     shard: &ShardId,

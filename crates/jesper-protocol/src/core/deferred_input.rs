@@ -68,7 +68,10 @@ impl Core {
         match message {
             Lineage(items) => self.schedule_list(from, items, Lineage),
             Gossip(Membership(items)) => self.schedule_list(from, items, |part| Gossip(Membership(part))),
-            Gossip(Evidence(items)) => self.schedule_list(from, items, |part| Gossip(Evidence(part))),
+            // The time for one item grows with the offender's shards.
+            Gossip(Evidence(items)) => {
+                items.into_iter().for_each(|item| self.schedule_part(from, Gossip(Evidence(vec![item]))))
+            }
             Gossip(Successions(items)) => self.schedule_list(from, items, |part| Gossip(Successions(part))),
             Gossip(Sizes(items)) => self.schedule_list(from, items, |part| Gossip(Sizes(part))),
             message => self.schedule_part(from, message),

@@ -161,7 +161,7 @@ impl Core {
             self.shard_deadline = self.shard_deadline.into_iter().chain(deadline).min();
             deadline.is_some()
         });
-        self.context.work_shares.finish_flush();
+        self.context.work_shares.finish_flush(&self.context.ledger);
         if is_tick || self.has_background_work {
             self.has_background_work = self.context.ledger.run_background_step(now);
         }

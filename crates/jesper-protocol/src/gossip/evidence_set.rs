@@ -19,6 +19,8 @@ use crate::context::Context;
 pub const MAX_EVIDENCE_PER_OFFENDER: usize = 256;
 pub const MAX_EVIDENCE_PER_SHARD: usize = 64;
 const MAX_EVIDENCE_BYTES: usize = 64 << 10;
+/// An insertion visits the items and the shards of the offender.
+const RANKING_US_PER_ENTRY: u64 = 2;
 const METADATA_PREFIX: &[u8] = b"gossip/evidence/";
 
 #[derive(Default)]
@@ -99,6 +101,8 @@ impl EvidenceSet {
         let ranked_ids = self.rank_items(evidence.offender());
         self.mark_excess(&ranked_ids);
         let removed_ids = self.list_redundant_ids(context, sizes, evidence.offender(), ranked_ids);
+        let shard_count = context.directory.count_shards(&evidence.offender());
+        context.work_shares.add_work(RANKING_US_PER_ENTRY * (shard_count + MAX_EVIDENCE_PER_OFFENDER) as u64);
         let is_kept = !removed_ids.contains(&id);
         if is_kept {
             context.ledger.put_metadata(&[METADATA_PREFIX, &id].concat(), encode(&self.items[&id]));

@@ -61,7 +61,8 @@ impl LocalShard {
             return Some(TransferTarget { certified, split_proofs: Vec::new() });
         }
         let bytes = context.ledger.get_metadata(&get_metadata_key(&self.shard.id, &certified.head))?;
-        Some(decode(bytes).expect("the ledger returns the metadata that was stored"))
+        // Format 1 could store a target that its source had padded past the decoder's limit.
+        decode(bytes).ok()
     }
 
     /// Verifies that `target` is a certified head of this shard or an ancestor, and returns this shard's tree root.

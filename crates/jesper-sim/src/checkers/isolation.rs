@@ -1,7 +1,7 @@
 //! Whatever one lab sends, the other labs' nodes stay within their resource limits and keep their data, and their
 //! calls succeed. A panic or a new incarnation on an intact disk ends any run before this check.
 
-use jesper_types::{Operation, RECEIPTS_NAMESPACE, wire::Condition};
+use jesper_types::{NodeId, Operation, RECEIPTS_NAMESPACE, wire::Condition};
 
 use super::{CheckResult, ensure, history::check_history};
 use crate::{node::open_ledger, scheduler::MILLISECOND, simulation::Simulation};
@@ -54,15 +54,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Checks that no other node than its members holds the first shard of lab 0, which has never needed a move.
+    /// Checks that lab 0's one shard has copies only on its first members, and on the substitute for the lying lab.
     pub fn check_copy_count(&self, lying_lab: usize) -> CheckResult {
         let descriptor =
             &self.membership.get_lab(&self.pool.labs[0].id).expect("lab 0 is a founder").first_descriptor;
+        let is_lying = |node: &NodeId| node.lab == self.pool.labs[lying_lab].id;
+        let placed = self.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_lying);
         for (index, core) in self.list_cores() {
             let node = &self.nodes[index];
-            let may_hold_copy = [0, lying_lab].contains(&node.lab) || descriptor.has_replica_node(&node.id);
+            let may_hold_copy = [0, lying_lab].contains(&node.lab) || placed.contains(&node.id);
             ensure!(
-                may_hold_copy || core.ledger().get_shard(&descriptor.compute_id()).is_none(),
+                may_hold_copy || core.get_status().shards.iter().all(|shard| shard.owner != descriptor.owner),
                 Isolation,
                 "Node({index}) charges lab 0 for a copy that placement does not select"
             );

@@ -22,6 +22,7 @@ pub const MAX_ITEMS_PER_PAGE: usize = 512;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransferPage {
     pub head_hashes: Vec<Hash>,
+    #[borsh(deserialize_with = "jesper_types::decode_bounded_list::<MAX_ITEMS_PER_PAGE, TransferItem, _>")]
     pub items: Vec<TransferItem>,
     /// In the last page only. The importer checks their hashes but not their signatures.
     pub term_heads: Vec<Signed<Head>>,
