@@ -44,7 +44,7 @@ class Workspace:
         return [json.loads(line) for line in self.run_command(f"--json {command_line}", user).splitlines()]
 
     def get_node_directory(self, node: str) -> Path:
-        return self.workspace.directory / "pool" / node.replace(".", "/nodes/")
+        return self.directory / "pool" / node.replace(".", "/nodes/")
 
     def stop_node(self, node: str, stop_signal: signal.Signals) -> None:
         with (self.get_node_directory(node) / "node.pid").open() as pid_file:

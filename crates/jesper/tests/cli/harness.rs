@@ -43,11 +43,11 @@ impl TestPool {
     pub fn create_with(layout: &DevLayout) -> Self {
         let directory = TempDir::new().unwrap();
         layout.create_pool(&directory.path().join("pool")).unwrap();
-        Self::start_existing(directory)
+        Self::open_existing(directory)
     }
 
-    /// Starts the stopped pool in the subdirectory `pool` of `directory`.
-    pub fn start_existing(directory: TempDir) -> Self {
+    /// Opens the stopped pool in the subdirectory `pool` of `directory`.
+    pub fn open_existing(directory: TempDir) -> Self {
         let pool = DevPool::open(&directory.path().join("pool"), Path::new(EXECUTABLE)).unwrap();
         Self { pool, directory }
     }
