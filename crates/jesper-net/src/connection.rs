@@ -18,7 +18,7 @@ use crate::frame::{
     measure_payload,
 };
 use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
-use crate::{MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
+use crate::{Direction, MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
 
 /// A dialer closes a connection after one to two such periods without traffic. An acceptor waits three times
 /// as long, so that its close does not race with a request.
@@ -127,8 +127,20 @@ impl Connection {
             written_bytes += length;
         }
 
+        if self.dispatcher.guard.shared.handler.is_none() {
+            self.record_transfers(read_bytes);
+        }
         self.has_recent_traffic |= read_bytes + written_bytes > 0;
         if read_bytes.max(written_bytes) < IO_QUANTUM_BYTES { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    fn record_transfers(&mut self, read_bytes: usize) {
+        let LinkGuard { shared, link, .. } = &self.dispatcher.guard;
+        let is_reading = self.stream.has_incomplete_record() || self.decoder.has_incomplete_frame();
+        shared.transfer_clock.record_transfer(&link.progress, Direction::Download, read_bytes, is_reading);
+        let is_writing = !self.stream.is_flushed() || !self.unsent.is_empty();
+        let sent_bytes = self.stream.take_sent_byte_count();
+        shared.transfer_clock.record_transfer(&link.progress, Direction::Upload, sent_bytes, is_writing);
     }
 
     async fn close(&mut self, reason: NetError) {

@@ -18,8 +18,10 @@ use crate::connection::run_connection;
 use crate::frame::{Hello, Kind};
 use crate::link::Link;
 use crate::statistics::Counters;
-use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket};
-use crate::{Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics};
+use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes};
+use crate::{
+    Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics, TransferClock,
+};
 
 /// The time allowed for name resolution and the TCP and TLS handshakes together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -112,14 +114,27 @@ impl Endpoint {
         }
     }
 
+    /// Returns the clock of this endpoint's transfers. It runs only on a client.
+    pub fn transfer_clock(&self) -> &Arc<TransferClock> {
+        &self.shared.transfer_clock
+    }
+
     pub fn read_statistics(&self) -> Statistics {
         self.shared.counters.read_statistics()
     }
 
     fn new(identity: Identity, handler: Option<Arc<dyn Handler>>) -> Self {
-        let (slots, counters, version_mismatch_logged_at) = Default::default();
+        let (slots, counters, transfer_clock, version_mismatch_logged_at) = Default::default();
         let instance_id = rand::random();
-        let shared = Shared { identity, handler, counters, version_mismatch_logged_at, instance_id, slots };
+        let shared = Shared {
+            identity,
+            handler,
+            counters,
+            transfer_clock,
+            version_mismatch_logged_at,
+            instance_id,
+            slots,
+        };
         Self { shared: Arc::new(shared) }
     }
 
@@ -170,6 +185,7 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub handler: Option<Arc<dyn Handler>>,
     pub counters: Arc<Counters>,
+    pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
@@ -293,6 +309,9 @@ impl Drop for LinkGuard {
 async fn run_dialer(mut guard: LinkGuard, address: String) {
     let handshake = async {
         let mut socket = connect_socket(&address).await?;
+        if guard.shared.handler.is_none() {
+            limit_unsent_bytes(&socket);
+        }
         let session = guard.shared.identity.connect_tls(&mut socket).await?;
         Ok((session.remote_key, SecureStream::new(socket, session, guard.shared.counters.clone())))
     };

@@ -100,6 +100,10 @@ pub(crate) struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    pub fn has_incomplete_frame(&self) -> bool {
+        !self.partial.is_empty()
+    }
+
     pub fn decode_input(&mut self, mut input: &[u8], sink: &mut impl FrameSink) -> Result<(), NetError> {
         while !input.is_empty() {
             let limit = sink.get_payload_limit();
@@ -190,6 +194,21 @@ mod tests {
             }
             assert_eq!(frames, [(1, vec![7; 100]), (2, vec![9]), (3, vec![])]);
         }
+    }
+
+    #[test]
+    fn frame_kinds_lanes_and_the_hello_have_their_pinned_bytes() {
+        use Kind::{Dropped, IdleClose, Message, Reject, Request, Response};
+        let kinds = [Kind::Hello, Reject, IdleClose, Message, Request, Response, Dropped];
+        let lanes = [Lane::Control, Lane::Bulk, Lane::Service];
+        assert_eq!(borsh::to_vec(&(kinds, lanes)).unwrap(), [0, 1, 2, 3, 4, 5, 6, 0, 1, 2]);
+        let hello =
+            Hello { version: 2, pool_id: [3; 32], lane: Lane::Bulk, instance_id: Some(4), lab: [5; 16] };
+        let mut frame = Vec::new();
+        append_frame(&mut frame, Kind::Hello, 7, measure_payload(&hello).unwrap(), &hello);
+        let expected: [&[u8]; 4] =
+            [&[60, 0, 0, 0, 0, 7, 0, 0, 0, 2, 0], &[3; 32], &[1, 1, 4, 0, 0, 0, 0, 0, 0, 0], &[5; 16]];
+        assert_eq!(frame, expected.concat());
     }
 
     #[test]

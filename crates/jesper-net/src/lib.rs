@@ -17,6 +17,7 @@ mod records;
 mod statistics;
 mod stream;
 mod tls;
+mod transfer_clock;
 
 pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
@@ -25,6 +26,7 @@ pub use handler::{Handler, Session};
 pub use link::{PendingResponse, Responder};
 pub use statistics::Statistics;
 pub use tls::Identity;
+pub use transfer_clock::{Direction, ExpectedTransfer, TransferClock, TransferTimer};
 
 /// An Ed25519 public key.
 pub type KeyBytes = [u8; 32];

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use crate::NetError;
 use crate::frame::{HEADER_BYTES, Kind, append_frame, measure_payload};
 use crate::statistics::Counters;
+use crate::transfer_clock::ConnectionProgress;
 
 /// The most bytes queued on one link.
 const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
@@ -40,6 +41,12 @@ impl PendingResponse {
         let (sender, receiver) = oneshot::channel();
         let _ = sender.send(Err(error));
         Self { receiver, registration: None }
+    }
+
+    /// Returns `None` once a later request is answered, which shows that no transfer delays this one.
+    pub(crate) fn get_connection_progress(&self) -> Option<&[ConnectionProgress; 2]> {
+        let (link, request_id) = self.registration.as_ref()?;
+        (link.state.lock().max_answered_id <= *request_id).then_some(&link.progress)
     }
 }
 
@@ -89,6 +96,7 @@ impl Drop for Responder {
 }
 
 pub(crate) struct Link {
+    pub progress: [ConnectionProgress; 2],
     state: Mutex<State>,
     counters: Arc<Counters>,
 }
@@ -101,6 +109,7 @@ struct State {
     queued_bytes: usize,
     pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
     next_request_id: u32,
+    max_answered_id: u32,
     task_waker: Option<Waker>,
     close_reason: Option<NetError>,
     /// Set once a dialed connection may have sent frames.
@@ -109,7 +118,7 @@ struct State {
 
 impl Link {
     pub fn new(counters: Arc<Counters>) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::default(), counters })
+        Arc::new(Self { progress: Default::default(), state: Mutex::default(), counters })
     }
 
     pub fn send_frame(
@@ -163,7 +172,10 @@ impl Link {
     }
 
     pub fn complete_request(&self, request_id: u32, result: Result<Bytes, NetError>) {
-        let sender = self.state.lock().pending_requests.remove(&request_id);
+        let mut state = self.state.lock();
+        state.max_answered_id = state.max_answered_id.max(request_id);
+        let sender = state.pending_requests.remove(&request_id);
+        drop(state);
         if let Some(sender) = sender {
             let _ = sender.send(result);
         }

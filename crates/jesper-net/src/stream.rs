@@ -31,6 +31,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// as common NAT timeouts allow, because a machine has thousands of idle connections.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(200);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+#[cfg(target_os = "linux")]
+const MAX_KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; IO_QUANTUM_BYTES]);
@@ -67,6 +69,13 @@ pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL))
 }
 
+/// Keeps the kernel from accepting megabytes at once, so that a write shows the progress of an upload.
+pub(crate) fn limit_unsent_bytes(_socket: &TcpStream) {
+    // Without the option, the progress is only coarser.
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(_socket).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES);
+}
+
 pub(crate) struct SecureStream {
     socket: TcpStream,
     records: RecordLayer,
@@ -74,6 +83,8 @@ pub(crate) struct SecureStream {
     unread: Vec<u8>,
     /// The encrypted records of the last write, and how many of their bytes the socket has taken.
     unsent: (Vec<Vec<u8>>, usize),
+    /// The bytes that the socket has taken since [`Self::take_sent_byte_count`].
+    sent_byte_count: usize,
     counters: Arc<Counters>,
 }
 
@@ -85,12 +96,25 @@ impl SecureStream {
             records: session.records,
             unread: session.unread,
             unsent: Default::default(),
+            sent_byte_count: 0,
             counters,
         }
     }
 
     pub fn get_remote_address(&self) -> io::Result<SocketAddr> {
         self.socket.peer_addr()
+    }
+
+    pub fn has_incomplete_record(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.unsent.0.is_empty()
+    }
+
+    pub fn take_sent_byte_count(&mut self) -> usize {
+        std::mem::take(&mut self.sent_byte_count)
     }
 
     /// Registers the socket with `runtime` instead, so that its input wakes only that runtime's thread.
@@ -142,6 +166,7 @@ impl SecureStream {
             match write_records(&self.socket, records, *sent_length) {
                 Ok(length) => {
                     *sent_length += length;
+                    self.sent_byte_count += length;
                     self.counters.sent_bytes.fetch_add(length as u64, Relaxed);
                     self.counters.write_calls.fetch_add(1, Relaxed);
                 }

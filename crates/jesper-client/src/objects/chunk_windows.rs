@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+pub(super) use jesper_net::Direction;
 use jesper_types::ShardId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -13,12 +14,6 @@ use tokio::sync::Semaphore;
 use crate::Result;
 
 const WINDOW_BYTES: usize = 48 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Direction {
-    Upload,
-    Download,
-}
 
 /// The shard is `None` for an owner whose routes are not known yet.
 type WindowId = (Direction, Option<ShardId>);

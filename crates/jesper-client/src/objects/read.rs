@@ -9,7 +9,7 @@ use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
-use crate::{Consistency, Environment, ProvedPage, ReadOptions, Verified};
+use crate::{Consistency, ProvedPage, ReadOptions, Verified};
 
 /// How long the read of an old version waits for a quorum before one replica suffices.
 const VERSION_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -229,6 +229,7 @@ impl Client {
         if !header.is_live {
             return Err(create_error(MissingState::Deleted));
         }
+        let _download = self.records.expect_download(header.value_size.into());
         let mut links = self.read_version(*owner, &header.key, header.version).await?.into_inner().records;
         if links.first().is_some_and(|latest| latest.header.is_removed(header.version)) {
             return Err(create_error(MissingState::Purged));
@@ -260,9 +261,8 @@ impl Client {
             )
         };
         let read_later = async {
-            let (environment, delay) =
-                (self.records.environment(), VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2));
-            environment.sleep_until(environment.get_time() + delay.as_micros() as u64).await;
+            let delay = VERSION_QUORUM_TIMEOUT.min(self.records.timeout() / 2);
+            self.records.sleep_excluding_downloads(delay.as_micros() as u64).await;
             Box::pin(read(Consistency::Immutable)).await
         };
         tokio::select! {

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::chunk_windows::Direction;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
-use super::{Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
+use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
 use crate::{Consistency, ReadOptions, Verified};
 
 /// One proved version of an object. A large value's chunks are fetched when it is read.
@@ -134,7 +134,10 @@ impl Object {
             Direction::Download,
             upload_records.find_known_shard(self.info.owner, &key).map(|shard| shard.id),
         );
-        let get = Box::pin(upload_records.get(self.info.owner, &key, options));
+        let get = Box::pin(async {
+            let _download = upload_records.expect_download(reference.size.min(CHUNK_BYTES as u64));
+            upload_records.get(self.info.owner, &key, options).await
+        });
         // An index chunk has no task of its own, and a caller that stops polling must not occupy the window.
         let page = if reference.is_index {
             get.await

@@ -1,5 +1,8 @@
 //! The only interface between the record layer and the outside world.
 
+use std::sync::Arc;
+
+use jesper_net::TransferClock;
 use jesper_types::{
     Membership, NodeId, Timestamp,
     wire::{Request, Response},
@@ -23,6 +26,16 @@ pub trait Environment: Send + Sync + 'static {
     fn send_request(&self, membership: &Membership, node: NodeId, request: Request) -> Self::Reply;
 
     fn sleep_until(&self, time: Timestamp) -> Self::Timer;
+
+    /// Returns the microseconds since the previous call in which transfers in progress delayed `reply`.
+    fn take_transfer_time(&self, _reply: &mut Self::Reply) -> u64 {
+        0
+    }
+
+    /// Returns `None` if a transfer's duration does not depend on its size.
+    fn transfer_clock(&self) -> Option<&Arc<TransferClock>> {
+        None
+    }
 
     /// Lets other operations run, so that they add their signatures to a batch.
     fn yield_now(&self) -> impl Future<Output = ()> + Send;

@@ -27,6 +27,10 @@ const MIN_BACKOFF_US: u64 = 10_000;
 const MAX_BACKOFF_US: u64 = 400_000;
 /// With an exhausted retry budget, a request that was refused for overload waits this much longer.
 const UNBUDGETED_RETRY_DELAY_US: u64 = 2_000_000;
+/// While transfers delay a request, the interval between its wake-ups doubles up to this time.
+const MAX_TRANSFER_POLL_INTERVAL_US: u64 = 100_000;
+/// Later requests do not postpone the deadline, or a node that answers every retry slowly could do so indefinitely.
+const MAX_EXTENDING_CALLS: u64 = 12;
 
 pub(super) struct Exchange<'a, E: Environment, P> {
     pub client: &'a RecordClient<E>,
@@ -34,6 +38,7 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     pub membership: Arc<Membership>,
     /// The time of the last event.
     pub now: Timestamp,
+    /// It is postponed by the time that the requests wait for transfers in progress.
     pub deadline: Timestamp,
     pub calls: Vec<Call<P>>,
     /// Parallel to `calls`.
@@ -46,14 +51,18 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     unverified_successions: Vec<Arc<Succession>>,
     may_be_sealed: bool,
     timer: Option<(Timestamp, E::Timer)>,
+    min_wake_at: Timestamp,
+    call_count: u64,
     /// The key for which discovery asks for routes.
     key: &'a [u8],
 }
 
 pub(super) struct Call<P> {
     pub node: NodeId,
+    /// It is postponed like the deadline, so hedges, failovers and latencies exclude the time of transfers.
     pub sent_at: Timestamp,
     pub purpose: P,
+    extends_deadline: bool,
 }
 
 pub(super) enum Event<P> {
@@ -100,13 +109,22 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             unverified_successions: Vec::new(),
             may_be_sealed: false,
             timer: None,
+            min_wake_at: 0,
+            call_count: 0,
             key,
         }
     }
 
     pub fn send_request(&mut self, node: NodeId, request: Request, purpose: P) {
         self.replies.push(self.client.environment().send_request(&self.membership, node, request));
-        self.calls.push(Call { node, sent_at: self.now, purpose });
+        self.call_count += 1;
+        let extends_deadline = self.call_count <= MAX_EXTENDING_CALLS;
+        self.calls.push(Call { node, sent_at: self.now, purpose, extends_deadline });
+    }
+
+    pub fn abandon_calls(&mut self) {
+        self.calls.clear();
+        self.replies.clear();
     }
 
     /// Waits for a reply, for `wake_at` or for the deadline. It can return `Event::Wake` early.
@@ -118,9 +136,12 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         if std::mem::take(&mut self.may_be_sealed) && self.client.view().is_sealed(&self.route.shard.id) {
             return Event::Sealed;
         }
-        let input = self.wait_for_input(wake_at.min(self.deadline)).await;
+        let input = self.wait_for_input(wake_at.max(self.min_wake_at).min(self.deadline)).await;
         self.now = self.client.environment().get_time();
-        self.may_be_sealed = !matches!(input, Input::Reply(..));
+        if !matches!(input, Input::Reply(..)) {
+            self.may_be_sealed = true;
+            self.exclude_transfer_time();
+        }
         match input {
             Input::Timer => Event::Wake,
             Input::Discovery(index, result) => {
@@ -212,6 +233,20 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             expired_timer.map_or(Poll::Pending, |_| Poll::Ready(Input::Timer))
         })
         .await
+    }
+
+    fn exclude_transfer_time(&mut self) {
+        let (mut max_delay, mut extension) = (0, 0);
+        for (call, reply) in self.calls.iter_mut().zip(&mut self.replies) {
+            let delay = self.client.environment().take_transfer_time(reply);
+            call.sent_at = self.now.min(call.sent_at + delay);
+            max_delay = max_delay.max(delay);
+            if call.extends_deadline {
+                extension = extension.max(delay);
+            }
+        }
+        self.deadline = self.deadline.saturating_add(extension);
+        self.min_wake_at = self.now + MAX_TRANSFER_POLL_INTERVAL_US.min(2 * max_delay);
     }
 
     fn complete_call(&mut self, index: usize, result: Result<Response, LinkError>) -> Event<P> {

@@ -27,6 +27,7 @@ mod read;
 mod read_batching;
 mod state_directory;
 mod submit;
+mod transfer_time;
 mod view;
 mod watermark;
 mod window;

@@ -8,11 +8,14 @@ use std::{
 };
 
 use futures::{FutureExt, future::Either};
-use jesper_net::{Endpoint, Identity, Lane, NetError, PeerId, PendingResponse, Rejection, Target};
+use jesper_net::{
+    Direction, Endpoint, ExpectedTransfer, Identity, Lane, NetError, PeerId, PendingResponse, Rejection,
+    Target, TransferClock, TransferTimer,
+};
 use jesper_types::{
     CHUNKS_NAMESPACE, ClientConfig, LabId, Membership, NodeId, Operation, PublicKey, SecretKey, Timestamp,
     Verifier, decode, get_system_time,
-    wire::{Content, Refusal, Request, Response},
+    wire::{Content, Refusal, Request, Response, WriteRequest},
 };
 use tokio::time::{Instant, Sleep};
 
@@ -42,8 +45,12 @@ enum Backend {
     Manual(ManualEnvironment),
 }
 
-/// Holds `None` if the membership has no address for the node.
-pub struct NetReply(Option<PendingResponse>);
+pub struct NetReply {
+    /// `None` if the membership has no address for the node.
+    pending: Option<PendingResponse>,
+    timer: TransferTimer,
+    _upload: Option<ExpectedTransfer>,
+}
 
 impl RecordClient {
     /// Creates a client that authenticates with `key`, a user, root or node key of `lab`.
@@ -115,9 +122,25 @@ impl Environment for NetEnvironment {
         }
         let peer = PeerId { lab: node.lab.0, key: node.key.0 };
         let target = membership.get_node_address(&node).map(|address| Target { peer, address });
-        let response =
+        let clock = self.endpoint().transfer_clock();
+        let upload = match &request {
+            Request::Write(WriteRequest { operation: Operation::Put { value, .. }, .. }) => {
+                Some(clock.expect_transfer(Direction::Upload, value.len() as u64))
+            }
+            _ => None,
+        };
+        let pending =
             target.map(|target| self.endpoint().send_request(target, select_lane(&request), &request));
-        Either::Left(NetReply(response))
+        Either::Left(NetReply { pending, timer: clock.start_timer(), _upload: upload })
+    }
+
+    fn take_transfer_time(&self, reply: &mut Self::Reply) -> u64 {
+        let Either::Left(NetReply { pending: Some(pending), timer, .. }) = reply else { return 0 };
+        self.endpoint().transfer_clock().take_response_delay(timer, pending)
+    }
+
+    fn transfer_clock(&self) -> Option<&Arc<TransferClock>> {
+        self.as_manual().is_none().then(|| self.endpoint().transfer_clock())
     }
 
     fn sleep_until(&self, time: Timestamp) -> Self::Timer {
@@ -140,7 +163,7 @@ impl Future for NetReply {
     type Output = Result<Response, LinkError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
-        let Some(pending) = &mut self.0 else {
+        let Some(pending) = &mut self.pending else {
             return Poll::Ready(Err(LinkError {
                 cause: "the membership has no address for the node".into(),
                 is_unsent: true,

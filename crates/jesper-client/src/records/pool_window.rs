@@ -45,10 +45,10 @@ impl<E: Environment> RecordClient<E> {
     /// Waits until an overloaded pool can take one more operation of this process, or refuses it. Reads and writes
     /// do this themselves. The operation counts as in flight until the permit is dropped.
     pub async fn admit_operation(&self) -> Result<Permit<'_>> {
-        self.acquire_pool_permit(self.compute_deadline()).await
+        self.acquire_pool_permit(&mut self.compute_deadline()).await
     }
 
-    pub(super) async fn acquire_pool_permit(&self, deadline: Timestamp) -> Result<Permit<'_>> {
+    pub(super) async fn acquire_pool_permit(&self, deadline: &mut Timestamp) -> Result<Permit<'_>> {
         let pool_window = &self.view().pool_window;
         // Operations that wait for a failed shard yield no samples, and the limit must still rise.
         let adjust_limit = |now| {

@@ -189,7 +189,7 @@ impl<E: Environment> RecordClient<E> {
     pub(super) async fn read_page_despite_loss(
         &self,
         read: &Read,
-        deadline: Timestamp,
+        mut deadline: Timestamp,
     ) -> Result<ProvedPage> {
         let Read { owner, query: Query { ref range, limit, .. }, content, consistency, min_counter } = *read;
         if limit == 0 || range.is_empty() {
@@ -213,7 +213,7 @@ impl<E: Environment> RecordClient<E> {
                 min_counter,
                 watermark: watermark_head,
             };
-            let result = self.fetch_page(&route, request, deadline).await;
+            let result = self.fetch_page(&route, request, &mut deadline).await;
             let Some(mut page) = result.map_err(|error| self.attribute_to_loss(&route, error))? else {
                 continue;
             };

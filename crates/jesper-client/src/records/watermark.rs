@@ -102,7 +102,7 @@ impl<E: Environment> RecordClient<E> {
         route: &Route,
         key: &[u8],
         mut heads: [Watermark; 2],
-        deadline: Timestamp,
+        mut deadline: Timestamp,
     ) -> Result<()> {
         heads.sort_by_key(|certified| certified.head.counter);
         let [mut older, mut newer] = heads;
@@ -125,7 +125,7 @@ impl<E: Environment> RecordClient<E> {
                 min_counter,
                 watermark,
             };
-            match self.fetch_page(&route, request, deadline).await? {
+            match self.fetch_page(&route, request, &mut deadline).await? {
                 Some(page) if page.head.head.counter.term == min_counter.term => return Ok(()),
                 // A third term has started, so its head must extend `newer` too.
                 Some(page) => older = std::mem::replace(&mut newer, page.head),

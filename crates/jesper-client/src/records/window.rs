@@ -9,11 +9,12 @@ use std::{
 };
 
 use futures::future::{Either, select};
+use jesper_net::Direction;
 use jesper_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::Environment;
+use super::{Environment, transfer_time::BusyTimer};
 
 /// This many operations may always be in flight.
 pub(super) const MIN_LIMIT: usize = 32;
@@ -60,11 +61,12 @@ impl Window {
         Some(self.adopt_permit(self.permits.try_acquire().ok()?))
     }
 
-    /// While the operation waits, `is_cancelled` is called at least every [`MAX_POLL_INTERVAL_US`].
+    /// While the operation waits, `is_cancelled` is called at least every [`MAX_POLL_INTERVAL_US`], and uploads
+    /// in progress postpone `deadline`.
     pub async fn acquire_permit(
         &self,
         environment: &impl Environment,
-        deadline: Timestamp,
+        deadline: &mut Timestamp,
         is_cancelled: impl Fn(Timestamp) -> bool,
     ) -> Result<Permit<'_>, WaitError> {
         if let Some(permit) = self.try_acquire_permit() {
@@ -111,7 +113,7 @@ impl Window {
     async fn wait_for_permit(
         &self,
         environment: &impl Environment,
-        deadline: Timestamp,
+        deadline: &mut Timestamp,
         is_cancelled: impl Fn(Timestamp) -> bool,
     ) -> Result<Permit<'_>, WaitError> {
         self.waiting_count.fetch_add(1, Relaxed);
@@ -120,14 +122,17 @@ impl Window {
         let poll_interval =
             deadline.saturating_sub(now).div_ceil(MIN_POLLS_PER_WAIT).min(MAX_POLL_INTERVAL_US);
         // Under a lasting overload, every operation would otherwise start too late to finish before its deadline.
-        let shed_at = now.midpoint(deadline);
+        let mut shed_at = now.midpoint(*deadline);
+        let mut upload_timer = BusyTimer::start(environment, Direction::Upload);
         let mut acquisition = pin!(self.permits.acquire());
         loop {
             let input =
-                select(&mut acquisition, environment.sleep_until(deadline.min(now + poll_interval))).await;
+                select(&mut acquisition, environment.sleep_until((now + poll_interval).min(*deadline))).await;
             now = environment.get_time();
+            let upload_time = upload_timer.take_busy_time();
+            (*deadline, shed_at) = (deadline.saturating_add(upload_time), shed_at + upload_time);
             match input {
-                _ if now >= deadline => return Err(WaitError::Deadline),
+                _ if now >= *deadline => return Err(WaitError::Deadline),
                 _ if is_cancelled(now) => return Err(WaitError::Cancelled),
                 Either::Left((permit, _)) => {
                     return Ok(self.adopt_permit(permit.expect("the semaphore is never closed")));
@@ -177,7 +182,8 @@ mod tests {
         let (window, environment) = (Window::new(100), ManualEnvironment::new(1, 0));
         let mut permits = Vec::from_iter(std::iter::from_fn(|| window.try_acquire_permit()));
         window.update_limit(|_, in_flight_count| in_flight_count / 2);
-        let mut waiting = Box::pin(window.acquire_permit(&environment, 1000, |_| false));
+        let mut deadline = 1000;
+        let mut waiting = Box::pin(window.acquire_permit(&environment, &mut deadline, |_| false));
         permits.truncate(50);
         assert!((&mut waiting).now_or_never().is_none());
         permits.pop();

@@ -90,7 +90,7 @@ impl<E: Environment> RecordClient<E> {
         options: WriteOptions,
     ) -> Result<Verified<SavedWrite>> {
         check_sizes(&operation).map_err(|error| Error::InvalidArgument(error.to_string()))?;
-        let deadline = self.compute_deadline();
+        let mut deadline = self.compute_deadline();
         let request_id = options.request_id.unwrap_or_else(|| self.create_request_id());
         let mut request = WriteRequest {
             shard: Default::default(),
@@ -109,7 +109,7 @@ impl<E: Environment> RecordClient<E> {
                 result.map_err(|error| attempts.classify_error(error))?;
             }
             if let Some(saved) =
-                Submission::new(self, &route, &request, &mut attempts, deadline).run().await?
+                Submission::new(self, &route, &request, &mut attempts, deadline).run(&mut deadline).await?
             {
                 return Ok(Verified::new(saved));
             }

@@ -26,21 +26,23 @@ use super::{
 use crate::{Answer, Error, Result};
 
 impl<E: Environment> RecordClient<E> {
-    /// Returns a verified page, or `None` if the shard has successors.
+    /// Returns a verified page, or `None` if the shard has successors. Transfers postpone `deadline`.
     pub(super) async fn fetch_page(
         &self,
         route: &Route,
         request: PageRequest<'_>,
-        deadline: Timestamp,
+        deadline: &mut Timestamp,
     ) -> Result<Option<ProvedPage>> {
         if request.needs_quorum {
-            route.read_breaker.wait_for_admission(self.environment(), deadline).await?;
+            route.read_breaker.wait_for_admission(self.environment(), *deadline).await?;
         }
         let permit = self.acquire_pool_permit(deadline).await?;
         self.view().hedge_budget.record_operation();
         self.shared.retry_budget.record_operation();
-        let mut fetch = Fetch::new(Exchange::new(self, route, &request.query.range.start, deadline), request);
+        let mut fetch =
+            Fetch::new(Exchange::new(self, route, &request.query.range.start, *deadline), request);
         let result = fetch.run().await;
+        *deadline = fetch.exchange.deadline;
         drop(permit);
         if request.needs_quorum {
             route.read_breaker.record_result(&result);

@@ -1,20 +1,28 @@
 //! Passes a write through its shard's circuit breaker and the congestion windows, and reports its outcome to them.
 
+use jesper_net::Direction;
+use jesper_types::{
+    Operation, Timestamp,
+    wire::{Condition, WriteRequest},
+};
+
 use super::Submission;
 use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
 use crate::{Answer, Result};
 
 /// Values of this size also count against their writer's window.
 const LARGE_VALUE_BYTES: u64 = 32 << 10;
+/// With this many bytes to upload, a redirect would cost more than a preflight's round trip.
+const MIN_PREFLIGHT_BYTES: u64 = 1 << 20;
 
 impl<E: Environment> Submission<'_, E> {
-    /// Returns the saved write, or `None` if it must be routed again.
-    pub async fn run(mut self) -> Result<Option<SavedWrite>> {
-        let Exchange { client, route, deadline, .. } = self.exchange;
+    /// Returns the saved write, or `None` if it must be routed again. Transfers postpone `deadline`.
+    pub async fn run(mut self, deadline: &mut Timestamp) -> Result<Option<SavedWrite>> {
+        let Exchange { client, route, .. } = self.exchange;
         // A full disk still accepts deletes and purges.
         let has_value = self.get_value_size() > 0;
         if has_value {
-            let admission = route.write_breaker.wait_for_admission(client.environment(), deadline).await;
+            let admission = route.write_breaker.wait_for_admission(client.environment(), *deadline).await;
             admission.map_err(|error| self.classify_error(error))?;
         }
         let is_cancelled =
@@ -36,11 +44,14 @@ impl<E: Environment> Submission<'_, E> {
             Some(client.acquire_pool_permit(deadline).await.map_err(|error| self.classify_error(error))?);
         let started_at = client.environment().get_time();
         let windows = windows.map(|window| window.map(|window| (window, window.count_in_flight())));
-        self.exchange.now = started_at;
+        (self.exchange.now, self.exchange.deadline) = (started_at, *deadline);
         // Only a write that the breaker has admitted can test the node.
         self.target = route.untested_writer.lock().take().or(self.target);
+        self.is_preflight = self.needs_preflight();
         let result = self.run_attempts(permits[1].take()).await;
         let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
+        let transfer_time = self.exchange.deadline - std::mem::replace(deadline, self.exchange.deadline);
+        let latency = now.saturating_sub(started_at + transfer_time);
 
         if has_value {
             route.write_breaker.record_result(&result);
@@ -52,12 +63,35 @@ impl<E: Environment> Submission<'_, E> {
             }
             match self.is_refused_for_overload {
                 true => window.lower_limit(1),
-                false => window.record_outcome(in_flight_count, now.saturating_sub(started_at), is_saved),
+                false => window.record_outcome(in_flight_count, latency, is_saved),
             }
             if self.outage.is_some() {
                 window.record_outage();
             }
         }
         result
+    }
+
+    /// Returns the request of the next attempt. A preflight has no value and never applies, so the writer answers it
+    /// with a conflict, and every other node with the refusal that the write would get.
+    pub(super) fn build_attempt(&self) -> WriteRequest {
+        let mut request =
+            WriteRequest { searched_counter: self.attempts.searched_counter, ..self.request.clone() };
+        if self.is_preflight {
+            request.operation = Operation::Put { value: Default::default(), metadata: Vec::new() };
+            request.condition = Condition::NEVER;
+            request.request_id = self.exchange.client.create_request_id();
+        }
+        request
+    }
+
+    fn needs_preflight(&self) -> bool {
+        let (value_size, clock) =
+            (self.get_value_size(), self.exchange.client.environment().transfer_clock());
+        value_size >= LARGE_VALUE_BYTES
+            && self.exchange.route.last_writer.lock().is_none()
+            && clock.is_some_and(|clock| {
+                clock.get_expected_bytes(Direction::Upload) + value_size >= MIN_PREFLIGHT_BYTES
+            })
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct Submission<'a, E: Environment> {
     /// The earliest time of the next attempt on any node.
     resend_at: Timestamp,
     redirect_count: u32,
+    /// The attempts only locate the writer: see [`Self::build_attempt`].
+    is_preflight: bool,
     outage: Option<OutageGuard>,
     /// Released before a response is verified, because that can need a read with a permit of its own.
     pool_permit: Option<Permit<'a>>,
@@ -119,6 +121,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             is_refused_for_overload: false,
             resend_at: 0,
             redirect_count: 0,
+            is_preflight: false,
             outage: None,
             pool_permit: None,
         }
@@ -155,6 +158,11 @@ impl<'a, E: Environment> Submission<'a, E> {
                 }
             };
             let result = match result {
+                Ok(_) if self.is_preflight => {
+                    (self.is_preflight, self.target) = (false, Some(node));
+                    self.exchange.abandon_calls();
+                    continue;
+                }
                 Ok(response) => self.handle_response(node, response).await?,
                 Err(answer) => Err(answer),
             };
@@ -188,14 +196,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         if retry_at > now {
             return retry_at;
         }
-        self.exchange.send_request(
-            node,
-            Request::Write(WriteRequest {
-                searched_counter: self.attempts.searched_counter,
-                ..self.request.clone()
-            }),
-            Purpose::Attempt,
-        );
+        self.exchange.send_request(node, Request::Write(self.build_attempt()), Purpose::Attempt);
         now + SILENCE_TIMEOUT_US
     }
 
