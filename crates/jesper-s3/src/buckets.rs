@@ -66,8 +66,8 @@ impl Gateway {
     /// Checks with a fresh read that the bucket exists and that this lab may read it.
     pub async fn check_bucket(&self, name: &str) -> S3Result<()> {
         let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
-        let namespace = self.client.get_namespace(owner, &namespace).await.map_s3_error()?;
-        if owner != self.client.lab() && namespace.visibility == Visibility::Private {
+        let visibility = self.client.read_visibility(owner, &namespace).await.map_s3_error()?;
+        if owner != self.client.lab() && visibility == Visibility::Private {
             return Err(s3_error!(AccessDenied, "bucket {name} is another lab's private namespace"));
         }
         Ok(())

@@ -13,6 +13,8 @@ use rustix::io::Errno;
 
 /// The file name prefix of unfinished downloads. Uploads ignore such files and downloads refuse such keys.
 pub const PARTIAL_FILE_PREFIX: &str = ".jesper-partial-";
+/// Concurrent fsyncs share one commit of the file system's journal (journal/file-transfers.md).
+pub const MAX_CONCURRENT_FSYNCS: usize = 64;
 const ACL_ATTRIBUTE_NAME: &str = "system.posix_acl_access";
 const MAX_ACL_BYTES: usize = 1 << 16;
 
@@ -21,6 +23,12 @@ pub struct OutputFile {
     pub file: File,
     mode: u32,
     rename: Option<(tempfile::TempPath, PathBuf)>,
+}
+
+/// A closed temporary file whose contents are durable.
+pub struct DurableFile {
+    pub temporary_path: tempfile::TempPath,
+    pub destination: PathBuf,
 }
 
 impl OutputFile {
@@ -51,12 +59,26 @@ impl OutputFile {
 
     /// Makes the contents and the name durable. After an error of `fsync` or `close`, the destination is unchanged.
     pub fn commit(self) -> io::Result<()> {
-        let Some((temporary_path, path)) = self.rename else { return sync_and_close(self.file) };
-        inherit_permissions(&self.file, &path, |mode| mode & (self.mode | 0o111))?;
-        sync_and_close(self.file)?;
-        temporary_path.persist(&path)?;
-        sync_directory(get_parent_directory(&path))
+        let Some(DurableFile { temporary_path, destination }) = self.sync_contents()? else { return Ok(()) };
+        temporary_path.persist(&destination)?;
+        sync_directory(get_parent_directory(&destination))
     }
+
+    /// The first half of [`Self::commit`]. Returns `None` for a device or pipe, which needs no rename.
+    pub fn sync_contents(self) -> io::Result<Option<DurableFile>> {
+        if let Some((_, destination)) = &self.rename {
+            inherit_permissions(&self.file, destination, |mode| mode & (self.mode | 0o111))?;
+        }
+        sync_and_close(self.file)?;
+        Ok(self.rename.map(|(temporary_path, destination)| DurableFile { temporary_path, destination }))
+    }
+}
+
+/// Makes the entries of the directories at `paths` durable.
+pub fn sync_directories(paths: impl IntoIterator<Item = PathBuf>) -> anyhow::Result<()> {
+    paths.into_iter().try_for_each(|path| {
+        sync_directory(&path).with_context(|| format!("cannot write the directory {}", path.display()))
+    })
 }
 
 /// Returns the mode with which to create the replacement of `path`. That of an existing file is

@@ -1,17 +1,17 @@
 //! `jesper snapshot`: creates, lists, deletes and exports snapshots, and verifies exports offline.
 
-use std::collections::HashSet;
-use std::fs::{self, File};
+mod extraction;
+
+use std::fs::File;
 use std::io::BufReader;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use jesper_client::{ExportReader, ExportSummary, SnapshotInfo, format_key};
+use jesper_client::{ExportReader, ExportSummary, SnapshotInfo};
 use jesper_types::{Hash, Membership};
 use serde::Serialize;
 
-use super::sync::prepare_destination;
+use self::extraction::extract_objects;
 use crate::connection::resolve_owner;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
@@ -139,63 +139,15 @@ pub fn verify_export(
     let missing_count =
         output_directory.map_or(Ok(0), |directory| extract_objects(&mut reader, directory))?;
     let summary = reader.finish()?;
-    print_export(context, "verified", row, summary)?;
+    let printed = print_export(context, "verified", row, summary);
     let exit_code = match missing_count {
-        0 => return Ok(()),
+        0 => return printed,
         _ if summary.encrypted_count > 0 => ExitCode::Denied,
         _ if summary.purged_count == missing_count => ExitCode::Absent,
         _ => ExitCode::Other,
     };
     Err(exit_code
         .with_message(format!("{missing_count} of {} objects were not extracted", summary.record_count)))
-}
-
-/// Returns the number of objects that are not extracted: they are purged or encrypted, or have no usable path.
-fn extract_objects(reader: &mut ExportReader<BufReader<File>>, directory: &Path) -> Result<u64> {
-    jesper_types::create_directory(directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-    let (mut missing_count, mut file_ids) = (0, HashSet::new());
-    while let Some(object) = reader.read_object()? {
-        let key = object.info.key();
-        let key_suffix = [key.namespace().as_bytes(), b"/", key.name()].concat();
-        let result = if key_suffix.ends_with(b"/") && object.info.size == 0 {
-            // A directory marker yields the parent directories of any key below it.
-            prepare_destination(directory, &[&key_suffix[..], b"child"].concat()).map(drop)
-        } else if object.is_readable {
-            match create_extracted_file(directory, &key_suffix, &mut file_ids) {
-                Ok(mut output) => {
-                    reader.copy_value(&mut output.file)?;
-                    output.commit().map_err(Into::into)
-                }
-                Err(error) => Err(error),
-            }
-        } else {
-            Err(anyhow::anyhow!("its value is purged or encrypted"))
-        };
-        if let Err(error) = result {
-            let message = format!("cannot extract {}: {error:#}", format_key(key));
-            eprintln!("warning: {}", escape_control_characters(&message));
-            missing_count += 1;
-        }
-    }
-    Ok(missing_count)
-}
-
-/// `file_ids` holds the device and inode of each file that this extraction has created. On a file system that
-/// ignores case, another key can have the path of one of them.
-fn create_extracted_file(
-    directory: &Path,
-    key_suffix: &[u8],
-    file_ids: &mut HashSet<(u64, u64)>,
-) -> Result<OutputFile> {
-    let get_file_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    let path = prepare_destination(directory, key_suffix)?;
-    let is_extracted =
-        path.symlink_metadata().is_ok_and(|metadata| file_ids.contains(&get_file_id(metadata)));
-    anyhow::ensure!(!is_extracted, "the file system maps another key to the same path");
-    let output = OutputFile::create_replacement(path, 0o666)?;
-    file_ids.insert(get_file_id(output.file.metadata()?));
-    Ok(output)
 }
 
 async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {

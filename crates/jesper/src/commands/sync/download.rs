@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use jesper_client::{Address, Client, ObjectInfo};
-use jesper_types::{KeyRange, get_parent_directory, sync_directory};
+use jesper_types::{KeyRange, get_parent_directory};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -24,9 +24,7 @@ use super::{Options, Outcome, TransferQueue, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
 use crate::exit::ExitCode;
-
-/// Concurrent fsyncs share one commit of the file system's journal (journal/file-transfers.md).
-const MAX_OPEN_FILES: usize = 64;
+use crate::output_file::{MAX_CONCURRENT_FSYNCS, sync_directories};
 
 pub async fn download_prefix(
     context: &Context,
@@ -59,7 +57,7 @@ pub async fn download_prefix(
         options,
         progress: queue.progress.clone(),
         state: SyncState::load(context, options, "download", directory, &prefix)?,
-        open_file_permits: Semaphore::new(MAX_OPEN_FILES),
+        open_file_permits: Semaphore::new(MAX_CONCURRENT_FSYNCS),
         changed_directories: Mutex::default(),
         deferred: Mutex::default(),
     });
@@ -74,7 +72,7 @@ pub async fn download_prefix(
         next_object = objects.try_next().await?;
     }
     queue.join_all_transfers().await?;
-    downloader.sync_directories()?;
+    sync_directories(downloader.changed_directories.lock().drain())?;
     downloader.finish_deferred_downloads(&mut queue, &key_suffixes).await?;
     if queue.should_delete() && directory.exists() {
         let parents = downloader.delete_extra_files(&mut queue, directory, &key_suffixes).await?;
@@ -230,7 +228,7 @@ impl Downloader {
             self.start_download(queue, download).await?;
         }
         queue.join_all_transfers().await?;
-        self.sync_directories()
+        sync_directories(self.changed_directories.lock().drain())
     }
 
     /// Deletes the regular files at and below `root` that have no key. Returns their directories.
@@ -272,12 +270,6 @@ impl Downloader {
                 let _ = fs::remove_dir(&path);
             }
         }
-    }
-
-    fn sync_directories(&self) -> Result<()> {
-        self.changed_directories.lock().drain().try_for_each(|path| {
-            sync_directory(&path).with_context(|| format!("cannot write the directory {}", path.display()))
-        })
     }
 
     /// Returns `path` relative to the destination directory. It is empty unless `path` is below it.
