@@ -17,6 +17,7 @@ use crate::frame::{
     Frame, FrameDecoder, FrameSink, Hello, Kind, MAX_HELLO_BYTES, append_frame, decode_payload,
     measure_payload,
 };
+use crate::lab_buffers::BufferCharge;
 use crate::stream::{IO_QUANTUM_BYTES, SecureStream};
 use crate::{Direction, MAX_FRAME_BYTES, NetError, PROTOCOL_VERSION, Rejection, Responder, Session};
 
@@ -36,8 +37,16 @@ pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
     let mut connection = Connection {
         stream,
         decoder: FrameDecoder::default(),
-        dispatcher: Dispatcher { guard, is_dialer, has_hello: false, session: None, next_runtime: None },
+        dispatcher: Dispatcher {
+            guard,
+            is_dialer,
+            has_hello: false,
+            session: None,
+            charge: None,
+            next_runtime: None,
+        },
         unsent: Bytes::new(),
+        segment_bytes: 0,
         has_recent_traffic: false,
     };
     match connection.transfer_frames().await {
@@ -57,6 +66,8 @@ struct Connection {
     dispatcher: Dispatcher,
     /// The part of the current segment that is not encrypted yet.
     unsent: Bytes,
+    /// The size of that whole segment, which stays allocated.
+    segment_bytes: usize,
     has_recent_traffic: bool,
 }
 
@@ -117,6 +128,7 @@ impl Connection {
         while self.stream.poll_flush(context)?.is_ready() && written_bytes < IO_QUANTUM_BYTES {
             if self.unsent.is_empty() {
                 self.unsent = link.take_segment().map(Bytes::from).unwrap_or_default();
+                self.segment_bytes = self.unsent.len();
             }
             let length = self.unsent.len().min(IO_QUANTUM_BYTES);
             if length == 0 {
@@ -127,6 +139,11 @@ impl Connection {
             written_bytes += length;
         }
 
+        if let Some(charge) = &mut self.dispatcher.charge {
+            charge.set_buffered_bytes(
+                self.decoder.get_buffer_capacity() + self.segment_bytes + link.get_queued_bytes(),
+            )?;
+        }
         if self.dispatcher.guard.shared.handler.is_none() {
             self.record_transfers(read_bytes);
         }
@@ -186,6 +203,8 @@ struct Dispatcher {
     has_hello: bool,
     /// Absent on a client endpoint, which receives only responses.
     session: Option<Box<dyn Session>>,
+    /// Present with `session`.
+    charge: Option<BufferCharge>,
     /// Set from the hello until the connection has moved.
     next_runtime: Option<Handle>,
 }
@@ -200,6 +219,7 @@ impl Dispatcher {
         self.guard.peer.lab = hello.lab;
         if let Some(handler) = &shared.handler {
             self.session = Some(handler.authorize(&self.guard.peer)?);
+            self.charge = Some(shared.lab_buffers.create_charge(hello.lab));
         }
         if !self.is_dialer {
             self.next_runtime = self.session.as_mut().and_then(|session| session.bind_lane(hello.lane));

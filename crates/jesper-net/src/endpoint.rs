@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
 use crate::frame::{Hello, Kind};
+use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
 use crate::statistics::Counters;
 use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes};
@@ -130,6 +131,7 @@ impl Endpoint {
             identity,
             handler,
             counters,
+            lab_buffers: LabBuffers::default(),
             transfer_clock,
             version_mismatch_logged_at,
             instance_id,
@@ -185,6 +187,7 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub handler: Option<Arc<dyn Handler>>,
     pub counters: Arc<Counters>,
+    pub lab_buffers: LabBuffers,
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     instance_id: u64,

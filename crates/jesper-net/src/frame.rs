@@ -104,6 +104,10 @@ impl FrameDecoder {
         !self.partial.is_empty()
     }
 
+    pub fn get_buffer_capacity(&self) -> usize {
+        self.partial.capacity()
+    }
+
     pub fn decode_input(&mut self, mut input: &[u8], sink: &mut impl FrameSink) -> Result<(), NetError> {
         while !input.is_empty() {
             let limit = sink.get_payload_limit();

@@ -12,6 +12,7 @@ mod endpoint;
 mod error;
 mod frame;
 mod handler;
+mod lab_buffers;
 mod link;
 mod records;
 mod statistics;

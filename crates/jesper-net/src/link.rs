@@ -181,6 +181,10 @@ impl Link {
         }
     }
 
+    pub fn get_queued_bytes(&self) -> usize {
+        self.state.lock().queued_bytes
+    }
+
     pub fn has_pending_requests(&self) -> bool {
         !self.state.lock().pending_requests.is_empty()
     }

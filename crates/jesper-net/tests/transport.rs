@@ -97,12 +97,18 @@ async fn connect_with_rustls(address: &str) -> TlsStream<TcpStream> {
     TlsConnector::from(create_identity(9).get_client_config()).connect(name, socket).await.unwrap()
 }
 
-/// Sends a hello of `version` and then `suffix`, and returns the node's rejection.
-async fn get_rejection(node: &TestNode, version: u16, suffix: &[u8]) -> Rejection {
+/// Sends a hello of `version` and then `suffix`.
+async fn send_raw_hello(node: &TestNode, version: u16, suffix: &[u8]) -> TlsStream<TcpStream> {
     let mut stream = connect_with_rustls(&node.address).await;
     let hello = borsh::to_vec(&(version, POOL_ID, Lane::Control, None::<u64>, LAB)).unwrap();
     let header = borsh::to_vec(&(hello.len() as u32, 0u8, 0u32)).unwrap();
     stream.write_all(&[&header, &hello, suffix].concat()).await.unwrap();
+    stream
+}
+
+/// Returns the node's answer to [`send_raw_hello`].
+async fn get_rejection(node: &TestNode, version: u16, suffix: &[u8]) -> Rejection {
+    let mut stream = send_raw_hello(node, version, suffix).await;
     loop {
         let mut frame = vec![0; stream.read_u32_le().await.unwrap() as usize + 5];
         stream.read_exact(&mut frame).await.unwrap();
@@ -306,4 +312,18 @@ async fn version_1_is_rejected_in_its_own_encoding_and_its_rejection_names_both_
     let result = Endpoint::new_client(create_identity(2)).send_request(target, Lane::Control, &0u8).await;
     let expected = format!("uses wire protocol version 1, but this process uses version {PROTOCOL_VERSION}");
     assert!(result.unwrap_err().to_string().contains(&expected));
+}
+
+#[tokio::test]
+async fn incomplete_frames_past_the_limit_of_a_lab_close_its_connections() {
+    let node = TestNode::start(1).await;
+    let (mut connections, header) = (tokio::task::JoinSet::new(), (MAX_FRAME_BYTES as u32, 3u8, 0u32, 0u8));
+    for _ in 0..20 {
+        let mut stream = send_raw_hello(&node, PROTOCOL_VERSION, &borsh::to_vec(&header).unwrap()).await;
+        connections.spawn(async move { drop(stream.read_to_end(&mut Vec::new()).await) });
+    }
+    while connections.len() > 15 {
+        tokio::time::timeout(Duration::from_secs(60), connections.join_next()).await.unwrap();
+    }
+    assert_eq!(node.endpoint.read_statistics().open_connections, 15);
 }
