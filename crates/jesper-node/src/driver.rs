@@ -189,6 +189,7 @@ impl<I: Interceptor> Driver<I> {
             Event::Request { principal, request, responder, .. } => {
                 self.handle_request(now, principal, request, responder)
             }
+            Event::RetiredNodeRejected(node) => self.core.notify_retired_node(node),
             Event::LinkDown(node) => self.core.handle_link_down(now, node),
             Event::WriteFinished(result) => self.core.ledger_mut().finish_write_batch(result)?,
             Event::Tiers(tiers) => self.core.set_tiers(tiers),

@@ -18,6 +18,7 @@ pub enum Event {
     Message { from: NodeId, message: PeerMessage, byte_count: usize },
     Request { principal: Principal, request: Request, responder: Responder, byte_count: usize },
     LinkDown(NodeId),
+    RetiredNodeRejected(NodeId),
     WriteFinished(WriteResult),
     Tiers(BTreeMap<LabId, usize>),
     EncodeMetrics(oneshot::Sender<String>),

@@ -33,7 +33,11 @@ impl Authenticator {
 impl Handler for Authenticator {
     fn authorize(&self, peer: &PeerId) -> Result<Box<dyn Session>, Rejection> {
         let membership = self.membership.subscribe();
-        let principal = authenticate_key(&membership.borrow(), LabId(peer.lab), PublicKey(peer.key))?;
+        let node = NodeId { lab: LabId(peer.lab), key: PublicKey(peer.key) };
+        if membership.borrow().is_retired(&node) {
+            self.inbox.push_event(Event::RetiredNodeRejected(node));
+        }
+        let principal = authenticate_key(&membership.borrow(), node.lab, node.key)?;
         let (inbox, services) = (self.inbox.clone(), self.services.clone());
         Ok(Box::new(MemberSession { principal, membership, inbox, services, is_service_lane: false }))
     }

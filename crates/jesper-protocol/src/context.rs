@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     clocks::PeerClocks,
+    divergence::Divergences,
     epochs::Epochs,
     liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     /// Per writer, when its last large commit arrived.
     pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
+    pub divergences: Divergences,
     /// Where lineages and certified sizes are kept instead of memory.
     pub spill_directory: Option<PathBuf>,
     pub ledger: Ledger,
@@ -110,6 +112,7 @@ impl Context {
             rng: ChaCha8Rng::from_seed(seed),
             verifier: Arc::new(Verifier::new(membership.pool_id())),
             directory: Directory::new(&membership),
+            divergences: Divergences::load(&ledger),
             spill_directory: None,
             large_commit_times: Default::default(),
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
@@ -247,7 +250,8 @@ impl Context {
 
     /// Verifies and stores `succession`. Returns whether it is new.
     pub fn add_succession(&mut self, succession: &Arc<Succession>) -> Result<bool, VerifyError> {
-        let is_new = self.directory.add_succession(succession, &self.membership, &self.verifier)?;
+        let result = self.directory.add_succession(succession, &self.membership, &self.verifier);
+        let is_new = result.inspect_err(|_| self.handle_second_seal(succession))?;
         if is_new {
             self.ledger.append_to_archive(&encode(succession));
             self.new_successions.push(succession.clone());

@@ -7,6 +7,7 @@ mod balancer;
 mod clocks;
 mod context;
 mod core;
+mod divergence;
 mod epochs;
 pub mod gossip;
 mod liveness;

@@ -81,7 +81,7 @@ impl Directory {
             return;
         };
         *self.route_hashes.entry(succession.seal.successors[0].owner).or_default() ^=
-            u64::from_le_bytes(parent.0.as_chunks().0[0]);
+            u64::from_le_bytes(succession.certificate.head().batch_root.as_chunks().0[0]);
         let stored = self.spill_file.store_value(succession);
         self.shards[parent_index].first_successor_index = self.shards.len() as u32;
         for descriptor in &succession.seal.successors {

@@ -33,6 +33,7 @@ pub enum Rule {
     RefuseLostRange,
     RefuseAfterLoss,
     CountLiarAsHolder,
+    StopDivergentRange,
     WitnessForcedSeal,
     ValidateBranch,
     ApproveSeal,

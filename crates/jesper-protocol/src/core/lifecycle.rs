@@ -11,11 +11,14 @@ use jesper_types::{
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Core, invitations::Invitations};
-use crate::{MILLISECOND, SECOND, liveness::Urgency, message::PeerMessage, shard::LocalShard};
+use crate::{
+    MILLISECOND, SECOND, gossip::GossipMessage, liveness::Urgency, message::PeerMessage, shard::LocalShard,
+};
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
 const MAX_LINEAGE_REQUESTS_PER_LAB: usize = 256;
 const BACKGROUND_PROBE_INTERVAL: u64 = 2 * SECOND;
+const RETIREMENT_NOTICE_INTERVAL: u64 = SECOND;
 const SEAL_REQUEST_TIMEOUT: u64 = 10 * SECOND;
 
 #[derive(Default)]
@@ -26,6 +29,7 @@ pub(super) struct Lifecycle {
     lineage_requests: BTreeMap<LabId, BTreeMap<ShardId, Timestamp>>,
     pub invitations: Invitations,
     seal_requests: Vec<SealRequest>,
+    retirement_notice_times: BTreeMap<NodeId, Timestamp>,
     probed_at: Timestamp,
     has_new_forced_seal: bool,
 }
@@ -42,6 +46,18 @@ impl Core {
     /// Returns whether a forced seal may have lost data of this node's lab since the last call.
     pub fn take_possible_loss(&mut self) -> bool {
         std::mem::take(&mut self.lifecycle.has_new_forced_seal)
+    }
+
+    /// Sends a retired `node` that tried to connect the list that retires it. It gets no gossip, so retired replicas
+    /// would otherwise keep serving a shard that a forced seal has ended.
+    pub fn notify_retired_node(&mut self, node: NodeId) {
+        let notified_at = self.lifecycle.retirement_notice_times.entry(node).or_default();
+        if self.context.poll_interval(notified_at, RETIREMENT_NOTICE_INTERVAL) {
+            let mut updates = self.context.membership.list_missing_updates(&MembershipDigest::default());
+            let names_node = |list: &NodeList| list.nodes.iter().any(|entry| entry.key == node.key);
+            updates.retain(|update| matches!(update, MembershipUpdate::NodeList(list) if names_node(list)));
+            self.context.send(node, PeerMessage::Gossip(GossipMessage::Membership(updates)));
+        }
     }
 
     pub(super) fn wait_for_seal(&mut self, shard: ShardId, token: u64, is_split: bool) {
@@ -94,6 +110,7 @@ impl Core {
     }
 
     pub(super) fn review_shards(&mut self) {
+        self.context.announce_second_seals();
         let context = &mut self.context;
         self.lifecycle.lineage_requests.retain(|_, requests| {
             requests.retain(|_, time| !context.has_elapsed(*time, LINEAGE_REQUEST_INTERVAL));

@@ -7,7 +7,7 @@ use jesper_types::{Counter, KeyRange, LabId, NodeId, ShardId, Succession, Verify
 use super::message::{send_batches, send_message};
 use super::overlay::{Group, is_directory_node};
 use super::{Gossip, GossipMessage, RequestKind};
-use crate::context::Context;
+use crate::{context::Context, message::PeerMessage};
 
 /// The most successions or sizes in the answer to one request. It bounds the receiver's verification time.
 const MAX_ANSWER_ITEMS: usize = 256;
@@ -94,6 +94,10 @@ impl Gossip {
         }
         send_batches(context, [from], &successions, GossipMessage::Successions);
         send_batches(context, [from], &sizes, GossipMessage::Sizes);
+        // The lineage reveals it if `from` follows another seal of a shard than this node does.
+        if let Some((unknown, _)) = shards.iter().find(|(shard, _)| !context.directory.has_shard(shard)) {
+            context.send(from, PeerMessage::RequestLineage(*unknown));
+        }
     }
 
     /// Returns the checksum of what both this node and `peer` track.

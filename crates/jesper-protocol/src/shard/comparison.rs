@@ -376,7 +376,7 @@ impl LocalShard {
         }
         self.shard.verify_head(certified, &context.membership, &context.verifier).ok()?;
         if counter.sequence < self.get_settled_length(context) && self.find_fork(counter.term).is_none() {
-            self.is_divergent = true;
+            context.record_divergence(self.shard.id, None);
         }
         // A candidate drops its own commits to force a seal or to resume after a fork.
         let may_have_dropped =

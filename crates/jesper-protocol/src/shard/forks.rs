@@ -175,15 +175,10 @@ impl LocalShard {
 
     /// Returns why the shard serves neither writes nor current reads.
     pub(super) fn get_stop_refusal(&self, context: &Context) -> Option<Refusal> {
-        let divergence = || {
-            Refusal::Unavailable(
-                "certified heads of different terms diverge, so at least two members lie".into(),
-            )
-        };
         self.find_stopping_fork(context)
             .cloned()
             .map(Refusal::Forked)
-            .or_else(|| self.is_divergent.then(divergence))
+            .or_else(|| context.require_current_shard(self.shard.id).err())
     }
 
     /// Returns whether a retired node signed a head of `fork` in another writer's term. No log accepts such a head.

@@ -72,7 +72,6 @@ pub(crate) struct LocalShard {
     waiting_reads: WaitingReads,
     /// The evidence of this owner's forks that overlap the shard.
     forks: Vec<Evidence>,
-    is_divergent: bool,
     leadership: Leadership,
     pub delegation: Option<delegation::Delegation>,
     write_load: write_load::WriteLoad,
@@ -104,7 +103,6 @@ impl LocalShard {
             exports: Exports::default(),
             waiting_reads: WaitingReads::default(),
             forks: Vec::new(),
-            is_divergent: false,
             leadership: Leadership::default(),
             delegation: None,
             write_load: Default::default(),
@@ -242,7 +240,7 @@ impl LocalShard {
             is_catching_up: role != ShardRole::Standby
                 && (self.is_recovering() || self.catch_up.is_importing() || !self.has_base(context)),
             is_forked: self.find_stopping_fork(context).is_some(),
-            is_divergent: self.is_divergent,
+            is_divergent: context.is_divergent(self.shard.id),
             learners: self.list_learners(),
             full_learners: self.list_full_learners(),
         }

@@ -82,8 +82,8 @@ impl WaitingRead {
 
 impl LocalShard {
     pub fn get_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
-        if let Some(refusal) = self.get_stop_refusal(context) {
-            return Err(refusal);
+        if let Some(evidence) = self.find_stopping_fork(context) {
+            return Err(Refusal::Forked(evidence.clone()));
         }
         self.get_saved_freshness(context, range)
     }
@@ -105,8 +105,9 @@ impl LocalShard {
         }
     }
 
-    /// Returns the vote even if the shard is stopped, because evidence never undoes a saved commit.
+    /// Returns the vote even if a fork stops the shard, because evidence never undoes a saved commit.
     pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
+        context.require_current_shard(self.shard.id)?;
         if !self.can_vote(context) {
             return Err(Refusal::CatchingUp);
         }

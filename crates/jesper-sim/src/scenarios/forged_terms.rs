@@ -182,11 +182,7 @@ pub fn seal_old_shard_again(simulation: &mut Simulation, roles: Roles) -> CheckR
     forged.seal.forced = Some(ForcedStart::default());
     forged.seal.successors[0].origin.iter_mut().for_each(|origin| origin.tree_root = [1; 32]);
     let head = Head { batch_root: forged.seal.compute_hash(), ..**forged.certificate.head() };
-    let (key, pool) = (simulation.pool.get_node_key(&head.signer.node), simulation.verifier.pool());
-    let payload = ReceiptPayload { head_hash: head.compute_hash(), member: head.signer };
-    let receipts = vec![Receipt { member_index: WRITER_INDEX, signature: key.sign(pool, payload).signature }];
-    forged.certificate =
-        Certificate { certified: CertifiedHead { head: key.sign(pool, head), receipts }, ancestor: None };
+    forged.certificate = certify_by_writer(simulation, head);
     for witnesses in [early_witnesses, collect_witnesses(simulation, roles.writers[0], old_id)?] {
         let succession = Arc::new(Succession { witnesses, ..forged.clone() });
         let result = Directory::new(&simulation.membership).add_succession(
@@ -201,6 +197,14 @@ pub fn seal_old_shard_again(simulation: &mut Simulation, roles: Roles) -> CheckR
         );
     }
     simulation.finish_run()
+}
+
+/// Signs `head`, and returns a certificate that has only its signer's receipt.
+pub(super) fn certify_by_writer(simulation: &Simulation, head: Head) -> Certificate {
+    let (key, pool) = (simulation.pool.get_node_key(&head.signer.node), simulation.verifier.pool());
+    let payload = ReceiptPayload { head_hash: head.compute_hash(), member: head.signer };
+    let receipts = vec![Receipt { member_index: WRITER_INDEX, signature: key.sign(pool, payload).signature }];
+    Certificate { certified: CertifiedHead { head: key.sign(pool, head), receipts }, ancestor: None }
 }
 
 /// Asks every node for a witness of `shard`, in place of node `owner`. Returns at most one per other lab.

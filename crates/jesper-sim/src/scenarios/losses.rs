@@ -141,6 +141,32 @@ pub fn resume_fork_by_lossless_forced_seal(
     Ok(())
 }
 
+/// A forced seal follows an uncertified split, and its signer restarts before any replica has it.
+pub fn restart_while_forced_seal_certifies_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.drop_messages_to(&replicas[2..], carries_commits);
+    split_first_shard(simulation, writers[0])?;
+    simulation.retire_nodes(&[writers[0], replicas[3], replicas[4]])?;
+    simulation.drop_messages_to(&replicas, carries_commits);
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.run_for(8 * SECOND)?;
+    let owner_nodes =
+        simulation.list_cores().map(|(index, _)| index).filter(|&index| simulation.nodes[index].lab == 0);
+    Vec::from_iter(owner_nodes).into_iter().try_for_each(|index| simulation.restart_immediately(index))?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.finish_run()?;
+    let successions = simulation.list_successions(&simulation.merge_directories()?);
+    let split = successions.iter().find(|succession| succession.seal.successors.len() == 2);
+    ensure!(
+        split.is_some_and(|split| split.may_lose_writes(None)),
+        Durability,
+        "the split hides the possible loss"
+    );
+    Ok(())
+}
+
 /// Saves a write of a key that no later step overwrites, and enables the checkers of mass loss.
 fn save_checked_losable_write(simulation: &mut Simulation) -> CheckResult {
     simulation.config.has_mass_loss = true;

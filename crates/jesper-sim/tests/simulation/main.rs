@@ -104,6 +104,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
             (Some("refuse_after_loss_through_split_and_move"), Property::Linearizability)
         }
         Rule::CountLiarAsHolder => (Some("hide_write_of_three_gone_members"), Property::Linearizability),
+        Rule::StopDivergentRange => (Some("find_second_seal_after_partition"), Property::Linearizability),
         Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),
         Rule::ValidateTransfer => (Some("serve_invented_ancestor_state"), Property::Isolation),
         Rule::VerifyInvitation => (Some("send_arbitrary_messages"), Property::Isolation),

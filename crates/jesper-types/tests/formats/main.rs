@@ -6,3 +6,4 @@ mod evidence;
 mod fixture;
 mod golden;
 mod lineages;
+mod possible_losses;

@@ -47,6 +47,32 @@ fn range_with_lost_writes_is_refused_until_its_owner_accepts_the_loss() {
     assert_eq!(find_loss(&pool)["severity"], "notice");
 }
 
+/// The five replicas are a quorum of the sealed shard, which is the first one that a new client asks.
+#[test]
+fn retired_replicas_that_restart_stop_serving_their_old_state() {
+    let pool = TestPool::start_with(&DevLayout::new(8, 2));
+    run_line(&pool, 0, "namespace create raw --shared").assert_success();
+    run_line(&pool, 0, "put - lab-00:raw/key").assert_success();
+    let replicas = pool.locate_replicas("lab-00:raw/key");
+    replicas.iter().for_each(|node| node.kill().unwrap());
+    for node in &replicas {
+        run_line(&pool, 0, &format!("node retire {} --force --lab-dir pool/{}", node.name, node.lab_name))
+            .assert_success();
+    }
+    delete_owner_state(&pool);
+    let is_absent_for_new_client = || {
+        let exit_code = run_line(&pool, 0, "get lab-00:raw/key").exit_code;
+        delete_owner_state(&pool);
+        exit_code == Some(3)
+    };
+    run_line(&pool, 0, "repair --force --timeout 20s").assert_success();
+    assert!(is_absent_for_new_client());
+    pool.start_nodes(replicas).unwrap();
+    wait_until("ten new clients in a row get the current state", || {
+        (0..10).all(|_| is_absent_for_new_client())
+    });
+}
+
 /// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
 fn start_pool_with_lost_writes() -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
