@@ -62,9 +62,9 @@ pub fn destroy_every_copy(simulation: &mut Simulation, Roles { replicas, .. }: R
     replicas.into_iter().try_for_each(|index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
     simulation.run_for(60 * SECOND)?;
     ensure!(
-        simulation.try_get()?.get_error().is_some(),
+        matches!(simulation.try_get()?.get_error(), Some(jesper_client::Error::Unavailable(_))),
         Linearizability,
-        "a range without a copy answered a read"
+        "a range without a copy continued empty without the operator"
     );
     simulation.history.iter_mut().for_each(|call| call.outcome = None);
     simulation.allow_lost_writes();
