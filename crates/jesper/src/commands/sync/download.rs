@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::attributes::{FileStatus, ObjectAttributes};
+use super::key_suffixes::KeySuffixes;
 use super::partial_file::PartialFile;
 use super::paths::{create_directory, find_existing_entry, parse_directory_marker, prepare_destination};
 use super::state::SyncState;
@@ -61,19 +62,27 @@ pub async fn download_prefix(
         changed_directories: Mutex::default(),
         deferred: Mutex::default(),
     });
-    let mut key_suffixes = HashSet::new();
+    let mut key_suffixes = Vec::new();
     while let Some(info) = next_object {
         let key_suffix: Arc<[u8]> = info.key().name()[prefix.key.name().len()..].into();
         let download = Download { info, key_suffix: key_suffix.clone(), can_defer: options.delete };
         downloader.start_download(&mut queue, download).await?;
-        if options.delete {
-            key_suffixes.insert(key_suffix);
-        }
+        key_suffixes.push(key_suffix);
         next_object = objects.try_next().await?;
     }
     queue.join_all_transfers().await?;
     sync_directories(downloader.changed_directories.lock().drain())?;
+    let key_suffixes = KeySuffixes::new(directory.into(), key_suffixes);
     downloader.finish_deferred_downloads(&mut queue, &key_suffixes).await?;
+    // Without a failure, every suffix is a validated path below `directory`.
+    if queue.first_error.is_none()
+        && let Some(names) = key_suffixes.find_collision()
+    {
+        let [first, second] = names.map(String::from_utf8_lossy);
+        queue.record_failure(anyhow::anyhow!(
+            "the file system maps {first:?} and {second:?} to the same file"
+        ))?;
+    }
     if queue.should_delete() && directory.exists() {
         let parents = downloader.delete_extra_files(&mut queue, directory, &key_suffixes).await?;
         downloader
@@ -82,8 +91,6 @@ pub async fn download_prefix(
     downloader.state.save(&BTreeSet::new())?;
     Ok(queue)
 }
-
-type KeySuffixes = HashSet<Arc<[u8]>>;
 
 struct Downloader {
     client: Client,
@@ -265,7 +272,7 @@ impl Downloader {
     fn remove_empty_directories(&self, paths: impl Iterator<Item: AsRef<Path>>, key_suffixes: &KeySuffixes) {
         for path in paths.filter(|_| !self.options.dry_run) {
             let name = self.get_key_suffix(path.as_ref());
-            if !name.is_empty() && !key_suffixes.contains(&*[name, b"/"].concat()) {
+            if !name.is_empty() && !key_suffixes.contains(&[name, b"/"].concat()) {
                 // It fails for every other entry.
                 let _ = fs::remove_dir(&path);
             }

@@ -5,6 +5,7 @@
 mod attributes;
 mod deletion_guard;
 mod download;
+mod key_suffixes;
 mod partial_file;
 mod paths;
 mod state;
