@@ -16,7 +16,8 @@ A call from the node's own key does not end the silence: on a cloned machine, th
 
 ## Learners without space
 
-An aborted transfer frees its pages, so the learner had space again, reported no full disk and started over.
+An aborted transfer frees its pages, so the learner had space again, reported no full disk and started over. In the scenario
+`drain_to_small_disk` it received about 6,170 pages in each minute. It now receives none in the second one.
 
 | Option | Result |
 |---|---|
