@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -29,24 +29,24 @@ const MAX_PENDING_REQUESTS: usize = 1 << 16;
 /// Frames are appended to one buffer, and so written in one system call, up to this size.
 const SEGMENT_BYTES: usize = 256 << 10;
 
-/// The response to a request that is already queued. It has no timeout; dropping it abandons the request.
+/// The response to a request that is already queued. It has no timeout; dropping it abandons the request,
+/// and a large one that is still queued is then not sent.
 #[must_use = "dropping a PendingResponse discards the response"]
 pub struct PendingResponse {
     receiver: oneshot::Receiver<Result<Bytes, NetError>>,
     registration: Option<(Arc<Link>, u32)>,
+    has_own_segment: bool,
 }
 
 impl PendingResponse {
     pub(crate) fn from_error(error: NetError) -> Self {
         let (sender, receiver) = oneshot::channel();
         let _ = sender.send(Err(error));
-        Self { receiver, registration: None }
+        Self { receiver, registration: None, has_own_segment: false }
     }
 
-    /// Returns `None` once a later request is answered, which shows that no transfer delays this one.
     pub(crate) fn get_connection_progress(&self) -> Option<&[ConnectionProgress; 2]> {
-        let (link, request_id) = self.registration.as_ref()?;
-        (link.state.lock().max_answered_id <= *request_id).then_some(&link.progress)
+        self.registration.as_ref().map(|(link, _)| &link.progress)
     }
 }
 
@@ -64,6 +64,9 @@ impl Drop for PendingResponse {
     fn drop(&mut self) {
         if let Some((link, request_id)) = &self.registration {
             link.state.lock().pending_requests.remove(request_id);
+            if self.has_own_segment {
+                link.remove_queued_request(*request_id);
+            }
         }
     }
 }
@@ -109,7 +112,6 @@ struct State {
     queued_bytes: usize,
     pending_requests: foldhash::HashMap<u32, oneshot::Sender<Result<Bytes, NetError>>>,
     next_request_id: u32,
-    max_answered_id: u32,
     task_waker: Option<Waker>,
     close_reason: Option<NetError>,
     /// Set once a dialed connection may have sent frames.
@@ -148,8 +150,9 @@ impl Link {
         state.next_request_id = next_request_id;
         self.enqueue_frame(&mut state, Kind::Request, request_id, payload)?;
         state.pending_requests.insert(request_id, sender);
+        let has_own_segment = state.open_segment.len() > SEGMENT_BYTES;
         wake_task(state);
-        Ok(PendingResponse { receiver, registration: Some((self, request_id)) })
+        Ok(PendingResponse { receiver, registration: Some((self, request_id)), has_own_segment })
     }
 
     /// Binds the queue to the connection that was dialed for it. Returns false if the link is closed.
@@ -172,10 +175,7 @@ impl Link {
     }
 
     pub fn complete_request(&self, request_id: u32, result: Result<Bytes, NetError>) {
-        let mut state = self.state.lock();
-        state.max_answered_id = state.max_answered_id.max(request_id);
-        let sender = state.pending_requests.remove(&request_id);
-        drop(state);
+        let sender = self.state.lock().pending_requests.remove(&request_id);
         if let Some(sender) = sender {
             let _ = sender.send(result);
         }
@@ -218,6 +218,22 @@ impl Link {
             let _ = sender.send(Err(reason.clone()));
         }
         reason
+    }
+
+    /// Removes a request that has a segment of its own, unless the connection's task has taken that.
+    fn remove_queued_request(&self, request_id: u32) {
+        let state = &mut *self.state.lock();
+        let is_request = |segment: &Vec<u8>| {
+            <(u32, Kind, u32)>::deserialize(&mut &**segment)
+                .is_ok_and(|(_, kind, id)| (kind, id) == (Kind::Request, request_id))
+        };
+        let segment = match state.full_segments.iter().position(is_request) {
+            Some(index) => state.full_segments.remove(index),
+            None => is_request(&state.open_segment).then(|| std::mem::take(&mut state.open_segment)),
+        };
+        let byte_count = segment.map_or(0, |segment| segment.len());
+        state.queued_bytes -= byte_count;
+        self.counters.queued_bytes.fetch_sub(byte_count as u64, Relaxed);
     }
 
     fn enqueue_frame(

@@ -327,3 +327,17 @@ async fn incomplete_frames_past_the_limit_of_a_lab_close_its_connections() {
     }
     assert_eq!(node.endpoint.read_statistics().open_connections, 15);
 }
+
+#[tokio::test]
+async fn a_large_request_that_is_abandoned_in_the_queue_is_not_sent() {
+    let mut node = TestNode::start(1).await;
+    let client = Endpoint::new_client(create_identity(2));
+    let send_request = |byte: u8| client.send_request(node.get_target(), Lane::Bulk, &vec![byte; 1 << 20]);
+    let [first, _second, third] = [1, 2, 3].map(send_request);
+    drop((first, third));
+    let _fourth = send_request(4);
+    for expected in [2, 4] {
+        assert_eq!(node.receive_request().await.0.last(), Some(&expected));
+    }
+    assert_eq!(client.read_statistics().queued_bytes, 0);
+}

@@ -122,6 +122,11 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         self.calls.push(Call { node, sent_at: self.now, purpose, extends_deadline });
     }
 
+    /// Returns whether the next event is [`Event::Sealed`], unless the deadline has passed.
+    pub fn is_sealed(&self) -> bool {
+        self.may_be_sealed && self.client.view().is_sealed(&self.route.shard.id)
+    }
+
     pub fn abandon_calls(&mut self) {
         self.calls.clear();
         self.replies.clear();
@@ -133,13 +138,14 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             return Event::Deadline;
         }
         // Checked before waiting, so that the operation has seen the reply that revealed the seal.
-        if std::mem::take(&mut self.may_be_sealed) && self.client.view().is_sealed(&self.route.shard.id) {
+        if self.is_sealed() {
             return Event::Sealed;
         }
         let input = self.wait_for_input(wake_at.max(self.min_wake_at).min(self.deadline)).await;
         self.now = self.client.environment().get_time();
-        if !matches!(input, Input::Reply(..)) {
-            self.may_be_sealed = true;
+        let is_reply = matches!(input, Input::Reply(..));
+        self.may_be_sealed = !is_reply;
+        if !is_reply {
             self.exclude_transfer_time();
         }
         match input {

@@ -123,6 +123,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
         let order =
             order_replicas(&route.replica_health, request.is_chunk(), is_batched, exchange.now, random);
         let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
+        let min_page_delay = min_page_delay.max(request.get_download_delay(exchange.client.environment()));
         // A client that never asks for votes measures whole page latencies.
         let includes_round_trip = !request.needs_quorum && page_delay.get_upper_bound().is_some();
         Self {

@@ -1,17 +1,19 @@
 //! The parameters of a fetch.
 
+use jesper_net::Direction;
 use jesper_types::{
     CHUNKS_NAMESPACE, Counter, Head, Query, Signed,
     wire::{Content, Record},
 };
 
 use crate::{
-    Answer, ProvedPage,
+    Answer, Environment, ProvedPage,
     records::{health::LatencyEstimate, page::Layout, view::PoolView},
 };
 
 const TIME_PER_CHUNK_US: u64 = 250_000;
 const TIME_PER_ENTRY_US: u64 = 50;
+const LARGE_DOWNLOAD_BYTES: u64 = 256 << 10;
 
 /// What to read, and what the served head must satisfy.
 #[derive(Clone, Copy)]
@@ -44,6 +46,16 @@ impl PageRequest<'_> {
             _ if self.is_chunk() => (chunk, TIME_PER_CHUNK_US),
             _ => (point, 0),
         }
+    }
+
+    /// Returns a lower limit for the page delay. During a large download, a hedge of any value can cost as much as
+    /// that of a chunk.
+    pub(super) fn get_download_delay(&self, environment: &impl Environment) -> u64 {
+        let is_download = matches!(self.content, Content::History { with_value: true, .. })
+            && environment
+                .transfer_clock()
+                .is_some_and(|clock| clock.get_expected_bytes(Direction::Download) >= LARGE_DOWNLOAD_BYTES);
+        if is_download { TIME_PER_CHUNK_US } else { 0 }
     }
 
     /// Ends `page` before its first missing value. Fails if it would then make no progress.

@@ -131,7 +131,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         loop {
             // A shard without a quorum must not block its writer's other shards.
             writer_permit.take_if(|_| self.outage.is_some());
-            let wake_at = self.send_attempt();
+            let wake_at = if self.exchange.is_sealed() { self.exchange.now } else { self.send_attempt() };
             let event = self.exchange.wait_for_event(wake_at).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
                 let health = self.exchange.client.view().get_health(call.node);
