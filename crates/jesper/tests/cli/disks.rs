@@ -41,7 +41,8 @@ fn copy_node(pool: &TestPool, node: &DevNode, name: &str) -> PathBuf {
     let directory = pool.get_path(name);
     assert!(Command::new("cp").arg("-aL").args([&node.directory, &directory]).status().unwrap().success());
     let listen_address = SocketAddr::new(node.listen_address.ip(), 0);
-    let config = NodeConfig { listen_address, metrics_address: None, ..NodeConfig::load(&directory).unwrap() };
+    let config =
+        NodeConfig { listen_address, metrics_address: None, ..NodeConfig::load(&directory).unwrap() };
     config.save(&directory).unwrap();
     directory
 }
@@ -83,7 +84,8 @@ fn a_node_refuses_a_data_directory_of_foreign_files() {
         fs::write(node.data_directory.join(name), name).unwrap();
     }
     let expected = read_tree(&node.data_directory);
-    pool.run(0, &["node", "run", "--dir", node.directory.to_str().unwrap()]).assert_failure(1, "data/checkpoint");
+    pool.run(0, &["node", "run", "--dir", node.directory.to_str().unwrap()])
+        .assert_failure(1, "data/checkpoint");
     assert_eq!(read_tree(&node.data_directory), expected);
 }
 
@@ -129,14 +131,17 @@ fn a_drain_to_a_node_without_space_names_it_and_continues_once_it_has_space() {
     pool.run_with_stdin(0, &["put", "-", ADDRESS], &vec![1; 12 << 20]).assert_success();
     let node = pool.locate_replicas(ADDRESS)[0];
     let lab_directory = format!("pool/{}", node.lab_name);
-    let run_node_command = |arguments: &[&str]| pool.run(0, &[&["node"], arguments, &["--lab-dir", &lab_directory]].concat());
+    let run_node_command =
+        |arguments: &[&str]| pool.run(0, &[&["node"], arguments, &["--lab-dir", &lab_directory]].concat());
     let address = SocketAddr::new(node.listen_address.ip(), 9000).to_string();
-    run_node_command(&["add", "small", "--address", &address, "--listen", &address, "--disk-limit", "6MB"]).assert_success();
+    run_node_command(&["add", "small", "--address", &address, "--listen", &address, "--disk-limit", "6MB"])
+        .assert_success();
     let directory = pool.get_path(&format!("{lab_directory}/nodes/small"));
     let process = NodeProcess::start(&directory);
 
     let small_name = format!("{}.small", node.lab_name);
-    run_node_command(&["drain", &node.name, "--wait"]).assert_failure(1, &format!("{small_name} has no space"));
+    run_node_command(&["drain", &node.name, "--wait"])
+        .assert_failure(1, &format!("{small_name} has no space"));
     assert_eq!(find_problem(&get_status(&pool), "disk_full").unwrap()["node"], small_name);
 
     drop(process);
