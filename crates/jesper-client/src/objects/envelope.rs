@@ -104,7 +104,7 @@ impl ObjectInfo {
     }
 
     /// Interprets a verified `header`. `find_key` returns the key of a private record.
-    pub(crate) fn from_header(
+    pub fn from_header(
         owner: LabId,
         header: RecordHeader,
         find_key: impl FnOnce(&Key, &Salt) -> Option<DataKey>,

@@ -1,0 +1,53 @@
+"""A client of a Jesper pool. It trusts no node: every result is verified first."""
+
+from jesper._native import VERSION as __version__
+from jesper._native import Object, ObjectInfo, Saved
+from jesper.async_client import AsyncClient
+from jesper.client import Client
+from jesper.errors import (
+    ConfigError,
+    ConflictError,
+    ForkError,
+    InvalidArgumentError,
+    JesperError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    PossibleLossError,
+    QuotaExceededError,
+    UnavailableError,
+    VerificationError,
+)
+from jesper.files import ObjectReader, ObjectWriter
+from jesper.results import Directory, Export, Namespace, Proof, SnapshotInfo
+from jesper.verification import verify_export, verify_proof
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ConfigError",
+    "ConflictError",
+    "Directory",
+    "Export",
+    "ForkError",
+    "InvalidArgumentError",
+    "JesperError",
+    "Namespace",
+    "NotFoundError",
+    "Object",
+    "ObjectInfo",
+    "ObjectReader",
+    "ObjectWriter",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "PossibleLossError",
+    "Proof",
+    "QuotaExceededError",
+    "Saved",
+    "SnapshotInfo",
+    "UnavailableError",
+    "VerificationError",
+    "__version__",
+    "verify_export",
+    "verify_proof",
+]

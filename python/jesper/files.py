@@ -1,0 +1,173 @@
+"""Blocking file objects for values of any size."""
+
+import asyncio
+import errno
+import inspect
+import io
+import itertools
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from types import TracebackType
+
+from jesper._native import CHUNK_BYTES, ObjectInfo, Reader, Saved, Writer
+from jesper._types import BytesLike, Readable
+
+MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
+
+
+class ObjectReader(io.BufferedReader):
+    """A seekable binary file with the bytes of the version `info`, whatever is written later."""
+
+    def __init__(self, reader: Reader) -> None:
+        super().__init__(_RawReader(reader))
+        self.info: ObjectInfo = reader.info
+        self.size = self.info.size
+
+
+class ObjectWriter(io.BufferedIOBase):
+    """A binary file whose contents become one version when it is closed. `saved` is then that version.
+
+    It saves nothing if a write fails, if its `with` block raises, or if it is never closed.
+    """
+
+    mode = "wb"
+
+    def __init__(self, writer: Writer) -> None:
+        self.saved: Saved | None = None
+        self._writer: Writer | None = writer
+        self._buffer = bytearray()
+        self._position = 0
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def write(self, data: BytesLike, /) -> int:
+        if self._writer is None:
+            raise ValueError("write to closed file")
+        view = memoryview(data)
+        try:
+            if view.nbytes < CHUNK_BYTES and view.format == "B":
+                self._buffer += view.tobytes()
+                if len(self._buffer) >= CHUNK_BYTES:
+                    self._send_buffer(self._writer)
+            else:
+                self._send_buffer(self._writer)
+                self._writer.write(data).wait()
+        except BaseException:
+            self.discard()
+            raise
+        self._position += view.nbytes
+        return view.nbytes
+
+    def close(self) -> None:
+        """Returns once the value is saved."""
+        writer = self._writer
+        self.discard()
+        if writer is not None:
+            self._send_buffer(writer)
+            self._finish_upload(writer)
+
+    def discard(self) -> None:
+        """Closes the file without saving it."""
+        self._writer = None
+        super().close()
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        if error_type is None:
+            self.close()
+        else:
+            self.discard()
+
+    def __del__(self) -> None:
+        self.discard()
+
+    def _send_buffer(self, writer: Writer) -> None:
+        if self._buffer:
+            writer.write(self._buffer).wait()
+            self._buffer.clear()
+
+    def _finish_upload(self, writer: Writer) -> None:
+        self.saved = writer.commit().wait()
+
+
+class _RawReader(io.RawIOBase):
+    """Caches whole chunks, and doubles its read-ahead while reads are sequential."""
+
+    mode = "rb"
+
+    def __init__(self, reader: Reader) -> None:
+        self.name = reader.info.address
+        self._reader = reader
+        self._size = reader.info.size
+        self._position = 0
+        self._cache_start = 0
+        self._cache = memoryview(b"")
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self._size}
+        if whence not in origins or origins[whence] + offset < 0:
+            raise OSError(errno.EINVAL, f"cannot seek to offset {offset} with whence {whence}")
+        self._position = origins[whence] + offset
+        return self._position
+
+    def readall(self) -> bytes:
+        value = self._reader.read_range(self._position, self._size).wait()
+        self._position += len(value)
+        return value
+
+    def readinto(self, buffer: BytesLike, /) -> int:
+        if self._position >= self._size:
+            return 0
+        target = memoryview(buffer).cast("B")
+        cache_end = self._cache_start + len(self._cache)
+        if not self._cache_start <= self._position < cache_end:
+            read_ahead_bytes = 2 * len(self._cache) if self._position == cache_end else 0
+            start = self._position - self._position % CHUNK_BYTES
+            end = self._position + min(max(len(target), read_ahead_bytes), MAX_READ_AHEAD_BYTES)
+            value = self._reader.read_range(start, end + -end % CHUNK_BYTES).wait()
+            self._cache_start, self._cache = start, memoryview(value)
+        piece = self._cache[self._position - self._cache_start :][: len(target)]
+        target[: len(piece)] = piece
+        self._position += len(piece)
+        return len(piece)
+
+    def close(self) -> None:
+        self._cache = memoryview(b"")
+        super().close()
+
+
+def iterate_pieces(source: Readable | Iterable[BytesLike]) -> Iterator[BytesLike]:
+    """Iterates over a file's contents in chunks, or over an iterable's items."""
+    if isinstance(source, str | bytes | bytearray | memoryview):
+        raise TypeError(f"source is {type(source).__name__}; expected a binary file or an iterable of bytes")
+    if hasattr(source, "read"):
+        return iter(lambda: source.read(CHUNK_BYTES), b"")
+    return iter(source)
+
+
+async def iterate_pieces_async(
+    source: AsyncIterable[BytesLike] | Readable | Iterable[BytesLike],
+) -> AsyncIterator[BytesLike]:
+    """As `iterate_pieces`, without blocking the event loop."""
+    read = getattr(source, "read", None)
+    if inspect.iscoroutinefunction(read):
+        # Iterating over an asyncio stream would split it into lines.
+        while (contents := await read(CHUNK_BYTES)) != b"":
+            yield contents
+    elif isinstance(source, AsyncIterable):
+        async for piece in source:
+            yield piece
+    else:
+        pieces = iterate_pieces(source)
+        while next_pieces := await asyncio.to_thread(lambda: list(itertools.islice(pieces, 1))):
+            yield next_pieces[0]

@@ -1,0 +1,61 @@
+"""Results other than objects and their versions."""
+
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Literal
+
+from jesper._native import ObjectInfo, parse_address
+
+
+@dataclass(frozen=True)
+class Namespace:
+    name: str
+    is_shared: bool
+    retention_seconds: float | None
+    """How long a replaced or deleted version is kept. `None` keeps every version."""
+    created: datetime
+
+
+@dataclass(frozen=True)
+class Directory:
+    objects: list[ObjectInfo]
+    prefixes: list[str]
+    """The key prefix of each subdirectory, which ends in `/`."""
+
+
+@dataclass(frozen=True)
+class SnapshotInfo:
+    owner: str
+    name: str
+    root: str
+    """The citable identifier, in hexadecimal."""
+    namespace: str | None
+    record_count: int
+    byte_count: int
+    created: datetime
+
+
+@dataclass(frozen=True)
+class Export:
+    snapshot: SnapshotInfo
+    purged_count: int
+    """Objects that the export replaces with a proof that the owner removed them."""
+    encrypted_count: int
+    """Private objects that the export holds without their keys."""
+
+
+@dataclass(frozen=True)
+class Proof:
+    """What a verified file proves about a certified state, which need not be the current one."""
+
+    kind: Literal["record", "absence", "range", "storage_receipt"]
+    owner: str
+    objects: list[ObjectInfo]
+    """All live objects of a range in key order, or one key's versions from the requested one to the latest."""
+    _start: bytes = field(repr=False)
+    _end: bytes | None = field(repr=False)
+
+    def covers(self, address: str) -> bool:
+        """Returns whether the proof decides `address`. A covered address that `objects` lacks had no value."""
+        owner, key = parse_address(address)
+        return owner == self.owner and self._start <= key and (self._end is None or key < self._end)

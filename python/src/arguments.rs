@@ -1,0 +1,119 @@
+//! Converts Python arguments to the client's types.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use jesper_client::{Address, Metadata, PutOptions};
+use jesper_types::Key;
+use jesper_types::wire::Condition;
+use pyo3::exceptions::PyTypeError;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::{PyBytes, PyMemoryView, PyString};
+
+use crate::error::{Failure, Result};
+
+/// A larger `bytes` object is referenced instead of copied.
+const MAX_COPIED_VALUE_BYTES: usize = 16 << 10;
+
+/// The bytes of a `str`. As in a file name, a lone surrogate stands for a byte that is not UTF-8.
+pub struct KeyText(pub Vec<u8>);
+
+/// `OWNER:NAMESPACE/KEY`.
+pub struct AddressArgument(pub Address);
+
+/// The contents of any object with the buffer protocol, at the time of the call.
+pub struct Value(pub Bytes);
+
+/// The bounds of a Python slice.
+#[derive(Clone, Copy, Default, FromPyObject)]
+pub struct Slice(Option<i64>, Option<i64>);
+
+/// `if_version`, `if_absent` and `metadata`.
+#[derive(FromPyObject)]
+pub struct PutArguments(Option<u64>, bool, Option<BTreeMap<String, String>>);
+
+impl FromPyObject<'_, '_> for KeyText {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        let text = object.cast::<PyString>()?;
+        Ok(Self(match text.to_str() {
+            Ok(text) => text.into(),
+            Err(_) => text.call_method1("encode", ("utf-8", "surrogateescape"))?.extract()?,
+        }))
+    }
+}
+
+impl FromPyObject<'_, '_> for AddressArgument {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        let KeyText(text) = object.extract()?;
+        let name_start = text.iter().position(|&byte| byte == b'/').map_or(text.len(), |index| index + 1);
+        let address =
+            String::from_utf8_lossy(&text[..name_start]).parse().and_then(|Address { owner, key }| {
+                Ok(Address { owner, key: Key::new(key.namespace(), &text[name_start..])? })
+            });
+        Ok(Self(address.map_err(|error| {
+            Failure::from_invalid_argument(format!("address {:?}: {error}", String::from_utf8_lossy(&text)))
+        })?))
+    }
+}
+
+impl FromPyObject<'_, '_> for Value {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        let bytes = match object.cast::<PyBytes>() {
+            Ok(bytes) => bytes.to_owned(),
+            Err(_) => {
+                let view = PyMemoryView::from(&object)?;
+                if view.getattr(intern!(object.py(), "format"))?.eq("O")? {
+                    return Err(PyTypeError::new_err(
+                        "value is an array of object pointers; serialize it first",
+                    ));
+                }
+                view.call_method0(intern!(object.py(), "tobytes"))?.cast_into()?
+            }
+        };
+        Ok(Self(match bytes.as_bytes() {
+            contents if contents.len() <= MAX_COPIED_VALUE_BYTES => Bytes::copy_from_slice(contents),
+            _ => Bytes::from_owner(PyBackedBytes::from(bytes)),
+        }))
+    }
+}
+
+impl Slice {
+    pub fn resolve_range(self, size: u64) -> Range<u64> {
+        let resolve_index = |index: i64| u64::try_from(index).unwrap_or(size.saturating_add_signed(index));
+        self.0.map_or(0, resolve_index)..self.1.map_or(size, resolve_index)
+    }
+}
+
+impl PutArguments {
+    pub fn into_options(self) -> Result<PutOptions> {
+        let Self(if_version, if_absent, metadata) = self;
+        let condition = match (if_version, if_absent) {
+            (Some(_), true) => return Err(create_exclusion_error("if_version", "if_absent")),
+            (Some(version), false) => Condition::Version(version),
+            (None, true) => Condition::NotLive,
+            (None, false) => Condition::Always,
+        };
+        let metadata = Metadata { user: metadata.unwrap_or_default(), ..Metadata::default() };
+        Ok(PutOptions { condition, metadata, ..PutOptions::default() })
+    }
+}
+
+pub fn parse_seconds(name: &str, seconds: f64) -> Result<Duration> {
+    Duration::try_from_secs_f64(seconds).ok().filter(|duration| !duration.is_zero()).ok_or_else(|| {
+        Failure::from_invalid_argument(format!("{name} is {seconds}; expected a positive number of seconds"))
+    })
+}
+
+pub fn create_exclusion_error(first_name: &str, second_name: &str) -> Failure {
+    Failure::from_invalid_argument(format!("{first_name} cannot be combined with {second_name}"))
+}

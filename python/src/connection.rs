@@ -1,0 +1,212 @@
+//! Reads and writes of single objects by address, with the rules of the command line.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use jesper_client::{
+    Address, Client, Consistency, Error, GetOptions, MissingState, Object, ObjectError, ProofClaim,
+    ProvedPage, PutOptions, SavedWrite, Snapshot, Version, VersionState,
+};
+use jesper_local_files::output_file::write_proof_file;
+use jesper_types::wire::Condition;
+use jesper_types::{KeyRange, LabId};
+
+use crate::arguments::{Slice, create_exclusion_error};
+use crate::batch::Limiter;
+use crate::error::{ErrorClass, Failure, Result};
+use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
+
+const MAX_OPEN_SNAPSHOTS: usize = 16;
+
+pub struct Connection {
+    pub client: Client,
+    pub lab_name: Arc<str>,
+    pub limiter: Limiter,
+    /// A snapshot's name is never reused, so an entry cannot become outdated.
+    pub snapshots: tokio::sync::Mutex<HashMap<(LabId, String), Snapshot>>,
+}
+
+/// Selects the version to read: `version`, `snapshot` and `allow_stale`.
+#[derive(Clone, pyo3::FromPyObject)]
+pub struct Selection(Option<u64>, Option<String>, bool);
+
+impl Connection {
+    pub fn new(client: Client) -> Self {
+        let lab_name = client.records().get_membership().get_lab_name(&client.lab()).into();
+        Self { client, lab_name, limiter: Limiter::new(), snapshots: Default::default() }
+    }
+
+    pub async fn put_value(
+        &self,
+        address: Address,
+        value: Bytes,
+        options: PutOptions,
+        receipt_path: Option<PathBuf>,
+    ) -> Result<Extended<Saved>> {
+        self.require_writable(&address)?;
+        let saved = self.client.put_with(&address.key, value, options).await?;
+        self.finish_write(saved.into_inner(), receipt_path).await
+    }
+
+    /// A key without a value is reported as missing, and gets no tombstone.
+    pub async fn delete_key(
+        &self,
+        address: Address,
+        if_version: Option<u64>,
+        receipt_path: Option<PathBuf>,
+    ) -> Result<Extended<Saved>> {
+        self.require_writable(&address)?;
+        match self
+            .client
+            .delete_if(&address.key, if_version.map_or(Condition::Live, Condition::Version))
+            .await
+        {
+            Err(ObjectError::Record(Error::Conflict { version })) if if_version.is_none() => {
+                let state = if version == 0 { MissingState::Absent } else { MissingState::Deleted };
+                Err(ObjectError::Missing { key: address.key, state, version }.into())
+            }
+            result => self.finish_write(result?.into_inner(), receipt_path).await,
+        }
+    }
+
+    pub async fn finish_write(
+        &self,
+        saved: SavedWrite,
+        receipt_path: Option<PathBuf>,
+    ) -> Result<Extended<Saved>> {
+        if let Some(path) = receipt_path {
+            let result = self.write_proof(path, self.client.records().export_write(&saved)).await;
+            result.map_err(|Failure { class, message }| {
+                Failure::new(class, format!("version {} is saved, but {message}", saved.header.version))
+            })?;
+        }
+        let membership = self.client.records().get_membership();
+        let replicas = saved.list_receipt_replicas();
+        let receipts = replicas.iter().map(|replica| membership.get_node_name(&replica.node)).collect();
+        let info = self.client.describe_header(self.client.lab(), saved.header);
+        Ok(Extended(ObjectInfo::new(self.lab_name.clone(), info), Saved { receipts }))
+    }
+
+    pub async fn get_value(
+        &self,
+        address: Address,
+        selection: &Selection,
+        slice: Slice,
+        proof_path: Option<PathBuf>,
+    ) -> Result<ObjectOutput> {
+        let object = self.open_object(&address, selection, proof_path).await;
+        self.limiter.record_read(object.as_ref().map_or(0, |object| object.info.size));
+        let object = object?;
+        let value = Pieces(match slice.resolve_range(object.info.size) {
+            range if range == (0..object.info.size) && range.end < jesper_client::CHUNK_BYTES as u64 => {
+                vec![object.read_all().await?]
+            }
+            range => object.stream_range(range).try_collect().await?,
+        });
+        let info = ObjectInfo::new(address.owner.into(), object.info);
+        Ok(ObjectOutput { info, value, is_stale: object.is_stale })
+    }
+
+    pub async fn open_object(
+        &self,
+        Address { owner, key }: &Address,
+        selection: &Selection,
+        proof_path: Option<PathBuf>,
+    ) -> Result<Object> {
+        let owner = self.resolve_owner(Some(owner)).await?;
+        match (selection, &proof_path) {
+            (&Selection(version, None, allow_stale), _) => {
+                let options = GetOptions { version, allow_stale, ..GetOptions::default() };
+                let page = self.client.get_page(owner, key, &options).await?;
+                self.write_record_proof(proof_path, &page).await?;
+                Ok(self.client.open_page(key, page, options)?)
+            }
+            (Selection(None, Some(name), false), None) => {
+                Box::pin(async { Ok(self.open_snapshot(owner, name).await?.get(key).await?) }).await
+            }
+            _ => Err(create_exclusion_error("snapshot", "version, allow_stale or proof")),
+        }
+    }
+
+    pub async fn get_info(&self, address: Address, snapshot: Option<String>) -> Result<ObjectInfo> {
+        let (owner, key) = (self.resolve_owner(Some(&address.owner)).await?, address.key);
+        let info = match snapshot {
+            None => self.client.get_info(owner, &key).await?,
+            Some(name) => {
+                let snapshot = self.open_snapshot(owner, &name).await?;
+                let info = snapshot.list(KeyRange::point(key.as_bytes())).try_next().await?;
+                info.ok_or(ObjectError::Missing { key, state: MissingState::Absent, version: 0 })?
+            }
+        };
+        Ok(ObjectInfo::new(address.owner.into(), info))
+    }
+
+    /// Returns the versions from `min_version` on, oldest first.
+    pub async fn get_history(
+        &self,
+        Address { owner: owner_name, key }: Address,
+        min_version: u64,
+        proof_path: Option<PathBuf>,
+    ) -> Result<Vec<ObjectInfo>> {
+        let owner = self.resolve_owner(Some(&owner_name)).await?;
+        let page = self.client.records().get_history(owner, &key, min_version, Consistency::Saved).await?;
+        self.write_record_proof(proof_path, &page).await?;
+        let mut versions = self.client.describe_history(page);
+        if versions.is_empty() {
+            return Err(ObjectError::Missing { key, state: MissingState::Absent, version: 0 }.into());
+        }
+        versions.retain(|version| version.info.header.version >= min_version);
+        let owner_name = Arc::<str>::from(owner_name);
+        let describe = |Version { info, state, .. }| {
+            ObjectInfo::new(owner_name.clone(), info).with_purged(state == VersionState::Purged)
+        };
+        Ok(versions.into_iter().rev().map(describe).collect())
+    }
+
+    pub async fn open_snapshot(&self, owner: LabId, name: &str) -> Result<Snapshot> {
+        let (mut snapshots, id) = (self.snapshots.lock().await, (owner, name.to_owned()));
+        if let Some(snapshot) = snapshots.get(&id) {
+            return Ok(snapshot.clone());
+        }
+        let snapshot = self.client.open_snapshot(owner, name).await?;
+        if snapshots.len() == MAX_OPEN_SNAPSHOTS {
+            snapshots.clear();
+        }
+        snapshots.insert(id, snapshot.clone());
+        Ok(snapshot)
+    }
+
+    /// Returns the lab called `name`, or the client's own lab.
+    pub async fn resolve_owner(&self, name: Option<&str>) -> Result<LabId> {
+        match name.filter(|name| **name != *self.lab_name) {
+            Some(name) => Ok(Box::pin(self.client.records().resolve_lab(name)).await?),
+            None => Ok(self.client.lab()),
+        }
+    }
+
+    /// Fails unless `address` is in a user namespace of the client's own lab.
+    pub fn require_writable(&self, address: &Address) -> Result<()> {
+        let (Address { owner, key }, lab_name) = (address, &*self.lab_name);
+        let message = if key.namespace().starts_with('_') {
+            format!("namespace {:?} is reserved and read-only", key.namespace())
+        } else if owner != lab_name {
+            format!("only lab {owner} can write {address}, and this client config belongs to lab {lab_name}")
+        } else {
+            return Ok(());
+        };
+        Err(Failure::new(ErrorClass::PermissionDenied, message))
+    }
+
+    pub async fn write_proof(&self, path: PathBuf, claim: ProofClaim) -> Result<()> {
+        let records = self.client.records().clone();
+        Ok(tokio::task::spawn_blocking(move || write_proof_file(&path, &records, claim)).await??)
+    }
+
+    async fn write_record_proof(&self, path: Option<PathBuf>, page: &ProvedPage) -> Result<()> {
+        let Some(path) = path else { return Ok(()) };
+        self.write_proof(path, ProofClaim::Record(Box::new(self.client.records().export_page(page)))).await
+    }
+}

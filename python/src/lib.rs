@@ -1,0 +1,36 @@
+//! `jesper._native`: the Rust client behind the Python package `jesper`.
+//!
+//! Each call converts its arguments and returns an [`operation::Operation`], which the blocking client waits for
+//! and the asyncio client awaits. Runtime threads never take the GIL, and Python threads never run the client.
+
+mod arguments;
+mod batch;
+mod connection;
+mod error;
+mod listing;
+mod operation;
+mod results;
+mod runtime;
+mod session;
+mod stream;
+mod transfer;
+mod verify;
+
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        operation::{Completion, CompletionQueue, Operation, Task},
+        results::{Object, ObjectInfo, Saved},
+        runtime::{pause_runtime, resume_runtime},
+        session::{Session, connect},
+        stream::Stream,
+        transfer::{Reader, Writer},
+        verify::{parse_address, verify_export, verify_proof},
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const CHUNK_BYTES: usize = jesper_client::CHUNK_BYTES;
+}

@@ -1,0 +1,146 @@
+//! Listings of a prefix, in the current state or in a snapshot.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use jesper_client::{Address, ProofClaim, RangeProof};
+use jesper_types::{Key, KeyRange, LabId};
+
+use crate::arguments::{KeyText, create_exclusion_error};
+use crate::connection::Connection;
+use crate::error::{Failure, Result};
+use crate::results::ObjectInfo;
+
+const MAX_SNAPSHOT_BATCH_ENTRIES: usize = 1000;
+/// The fewest keys that one read of a directory asks for.
+const MIN_DIRECTORY_SCAN_KEYS: usize = 256;
+const MAX_DIRECTORY_SCAN_KEYS: usize = 8000;
+
+type Batches = BoxStream<'static, Result<Vec<jesper_client::ObjectInfo>>>;
+
+/// `start`, `end` and `limit`.
+#[derive(pyo3::FromPyObject)]
+pub struct Bounds(Option<KeyText>, Option<KeyText>, Option<u64>);
+
+impl Connection {
+    /// The stream writes the proof file before it ends.
+    pub async fn list_prefix(
+        self: Arc<Self>,
+        Address { owner: owner_name, key: prefix }: Address,
+        Bounds(start, end, limit): Bounds,
+        snapshot: Option<String>,
+        proof_path: Option<PathBuf>,
+    ) -> Result<BoxStream<'static, Result<Vec<ObjectInfo>>>> {
+        let build_bound =
+            |KeyText(name)| Key::new(prefix.namespace(), name).map(|key| key.as_bytes().to_vec());
+        let (start, end) = (start.map(build_bound).transpose()?, end.map(build_bound).transpose()?);
+        let range = KeyRange::prefix(prefix.as_bytes())
+            .intersect(&KeyRange { start: start.unwrap_or_default(), end });
+        let owner = self.resolve_owner(Some(&owner_name)).await?;
+        let batches = match proof_path {
+            None => self.list_range(owner, range, limit.unwrap_or(u64::MAX), snapshot.as_deref()).await?,
+            Some(_) if snapshot.is_some() => return Err(create_exclusion_error("snapshot", "proof")),
+            Some(_) if range.is_empty() || limit == Some(0) => {
+                return Err(Failure::from_invalid_argument(
+                    "proof needs a non-empty key range: check start, end and limit",
+                ));
+            }
+            Some(path) => self.list_with_proof(owner, RangeProof { range, limit, pages: Vec::new() }, path),
+        };
+        let owner_name = Arc::<str>::from(owner_name);
+        let describe = move |info| ObjectInfo::new(owner_name.clone(), info);
+        Ok(batches.map_ok(move |infos| infos.into_iter().map(&describe).collect()).boxed())
+    }
+
+    /// Returns the objects whose keys have no `/` after the prefix, and the other keys' distinct prefixes up to that
+    /// `/`. It seeks past the keys of each such subdirectory.
+    pub async fn list_directory(
+        &self,
+        Address { owner: owner_name, key: prefix }: Address,
+        snapshot: Option<String>,
+    ) -> Result<(Vec<ObjectInfo>, Vec<KeyText>)> {
+        let (owner, owner_name) =
+            (self.resolve_owner(Some(&owner_name)).await?, Arc::<str>::from(owner_name));
+        let (mut objects, mut directories) = (Vec::new(), Vec::<KeyText>::new());
+        let (mut range, mut limit) = (KeyRange::prefix(prefix.as_bytes()), MIN_DIRECTORY_SCAN_KEYS);
+        loop {
+            let (previous_entry_count, mut key_count) = (objects.len() + directories.len(), 0);
+            let mut batches =
+                self.list_range(owner, range.clone(), limit as u64, snapshot.as_deref()).await?;
+            while let Some(infos) = batches.try_next().await? {
+                key_count += infos.len();
+                for info in infos {
+                    let suffix = &info.key().name()[prefix.name().len()..];
+                    let Some(index) = suffix.iter().position(|&byte| byte == b'/') else {
+                        range.start = [info.key().as_bytes(), &[0]].concat();
+                        objects.push(ObjectInfo::new(owner_name.clone(), info));
+                        continue;
+                    };
+                    let directory = &info.key().name()[..=prefix.name().len() + index];
+                    if directories.last().is_none_or(|KeyText(last)| last != directory) {
+                        range.start = [prefix.as_bytes(), &suffix[..index], &[b'/' + 1]].concat();
+                        directories.push(KeyText(directory.into()));
+                    }
+                }
+            }
+            if key_count < limit {
+                return Ok((objects, directories));
+            }
+            // A round trip costs about as much as reading this many keys per entry.
+            limit = (objects.len() + directories.len() - previous_entry_count) * MIN_DIRECTORY_SCAN_KEYS;
+            limit = limit.min(MAX_DIRECTORY_SCAN_KEYS);
+        }
+    }
+
+    async fn list_range(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        limit: u64,
+        snapshot: Option<&str>,
+    ) -> Result<Batches> {
+        let Some(name) = snapshot else {
+            let client = self.client.clone();
+            let pages = self.client.scan_headers(owner, range, limit, false);
+            return Ok(pages
+                .map_ok(move |page| describe_page(&client, page.into_inner()))
+                .err_into()
+                .boxed());
+        };
+        let snapshot = self.open_snapshot(owner, name).await?;
+        if range.is_empty() {
+            return Ok(stream::empty().boxed());
+        }
+        let results = snapshot.list(range).take(limit as usize).ready_chunks(MAX_SNAPSHOT_BATCH_ENTRIES);
+        Ok(results.map(|results| Ok(results.into_iter().collect::<Result<_, _>>()?)).boxed())
+    }
+
+    fn list_with_proof(self: Arc<Self>, owner: LabId, proof: RangeProof, path: PathBuf) -> Batches {
+        let pages =
+            self.client.scan_headers(owner, proof.range.clone(), proof.limit.unwrap_or(u64::MAX), false);
+        let batches = stream::try_unfold(
+            (self, pages, proof, path),
+            async |(connection, mut pages, mut proof, path)| {
+                let Some(page) = pages.try_next().await? else {
+                    return connection.write_proof(path, ProofClaim::Range(proof)).await.map(|()| None);
+                };
+                proof.pages.push(connection.client.records().export_page(&page));
+                Ok(Some((
+                    describe_page(&connection.client, page.into_inner()),
+                    (connection, pages, proof, path),
+                )))
+            },
+        );
+        batches.boxed()
+    }
+}
+
+fn describe_page(
+    client: &jesper_client::Client,
+    page: jesper_client::ProvedPage,
+) -> Vec<jesper_client::ObjectInfo> {
+    let owner = page.owner();
+    page.records.into_iter().map(|record| client.describe_header(owner, record.header)).collect()
+}
