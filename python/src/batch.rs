@@ -25,9 +25,10 @@ pub struct ItemResult<T>(pub Result<T>);
 
 /// The bytes that an operation transfers.
 pub enum ValueSize {
-Known(usize),
-/// Assumed to be that of the largest recent read.
-Unknown,}
+    Known(usize),
+    /// Assumed to be that of the largest recent read.
+    Unknown,
+}
 
 /// Queues operations before their timeouts start, so that a caller can submit any number at once.
 pub struct Limiter {
@@ -37,7 +38,9 @@ pub struct Limiter {
     estimated_read_bytes: AtomicU64,
 }
 
-struct Batch<I, F> { connection: Arc<Connection>, get_size: fn(&I) -> ValueSize,
+struct Batch<I, F> {
+    connection: Arc<Connection>,
+    get_size: fn(&I) -> ValueSize,
     /// The items of each key, with their indexes.
     groups: Mutex<std::vec::IntoIter<Vec<(usize, Address, I)>>>,
     run_item: F,
@@ -49,7 +52,10 @@ struct Batch<I, F> { connection: Arc<Connection>, get_size: fn(&I) -> ValueSize,
 /// Runs `run_item` for all `items` concurrently, but in order for equal addresses. Returns one result per item,
 /// and the index of the first failure other than a proved absence of the key.
 pub async fn run_batch<I, T, F, R>(
-    connection: Arc<Connection>, items: Vec<(Address, I)>, get_size: fn(&I) -> ValueSize, run_item: F,
+    connection: Arc<Connection>,
+    items: Vec<(Address, I)>,
+    get_size: fn(&I) -> ValueSize,
+    run_item: F,
 ) -> Result<(Vec<ItemResult<T>>, Option<usize>)>
 where
     I: Send + 'static,
@@ -90,7 +96,8 @@ impl<I, T, F: Fn(Arc<Connection>, Address, I) -> R, R: Future<Output = Result<T>
 
     /// Without the check, a large batch would take many timeouts to fail during an outage.
     async fn run_unless_unavailable(&self, address: Address, item: I) -> Result<T> {
-        let _permit = self.connection.limiter.admit_operation((self.get_size)(&item)).await; if let Some(failure) = self.outage.get() {
+        let _permit = self.connection.limiter.admit_operation((self.get_size)(&item)).await;
+        if let Some(failure) = self.outage.get() {
             return Err(failure.clone());
         }
         let answered_count = self.answered_count.load(Relaxed);
@@ -117,8 +124,6 @@ impl Limiter {
         }
     }
 
-    
-
     pub fn record_read(&self, byte_count: u64) {
         let estimate = self.estimated_read_bytes.load(Relaxed);
         let new_estimate = byte_count.max(estimate - estimate / ESTIMATE_DECAY_DIVISOR);
@@ -129,7 +134,10 @@ impl Limiter {
     }
 
     pub async fn admit_operation(&self, size: ValueSize) -> SemaphorePermit<'_> {
-let get_byte_count = || match size { ValueSize::Known(byte_count) => byte_count as u64, ValueSize::Unknown => self.estimated_read_bytes.load(Relaxed), };
+        let get_byte_count = || match size {
+            ValueSize::Known(byte_count) => byte_count as u64,
+            ValueSize::Unknown => self.estimated_read_bytes.load(Relaxed),
+        };
         let count_permits =
             || get_byte_count().clamp(1, MAX_TRANSFER_BYTES).div_ceil(BYTES_PER_PERMIT) as u32;
         if let Ok(permit) = self.permits.try_acquire_many(count_permits()) {

@@ -38,7 +38,8 @@ pub enum ErrorClass {
     Config,
     /// A local file's error, which is a built-in `OSError`.
     Os {
-        kind: io::ErrorKind, errno: Option<i32>,
+        kind: io::ErrorKind,
+        errno: Option<i32>,
         path: Option<PathBuf>,
     },
 }
@@ -143,7 +144,8 @@ impl From<io::Error> for Failure {
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         error.downcast::<ObjectError>().map(Self::from).unwrap_or_else(|error| {
-            let errno = error.downcast_ref().and_then(io::Error::raw_os_error);let kind = error.downcast_ref().map_or(io::ErrorKind::Other, io::Error::kind);
+            let errno = error.downcast_ref().and_then(io::Error::raw_os_error);
+            let kind = error.downcast_ref().map_or(io::ErrorKind::Other, io::Error::kind);
             Self::new(ErrorClass::Os { kind, errno, path: None }, format!("{error:#}"))
         })
     }

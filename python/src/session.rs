@@ -61,9 +61,15 @@ impl Session {
             Ok((address.extract::<AddressArgument>()?.0, value.extract::<Value>()?.0))
         })?;
         let connection = self.0.get()?.clone();
-        Ok(Operation::new(run_batch(connection, items, |value| ValueSize::Known(value.len()), move |connection, address, value| { let options = options.clone();
-            async move { connection.put_value(address, value, options, None).await }
-        })))
+        Ok(Operation::new(run_batch(
+            connection,
+            items,
+            |value| ValueSize::Known(value.len()),
+            move |connection, address, value| {
+                let options = options.clone();
+                async move { connection.put_value(address, value, options, None).await }
+            },
+        )))
     }
 
     fn put_file(
@@ -102,9 +108,12 @@ impl Session {
 
     fn delete_many(&self, addresses: &Bound<PyAny>) -> PyResult<Operation> {
         let connection = self.0.get()?.clone();
-        Ok(Operation::new(run_batch(connection, extract_addresses(addresses)?, |()| ValueSize::Known(0), |connection, address, ()| {
-            async move { connection.delete_key(address, None, None).await }
-        })))
+        Ok(Operation::new(run_batch(
+            connection,
+            extract_addresses(addresses)?,
+            |()| ValueSize::Known(0),
+            |connection, address, ()| async move { connection.delete_key(address, None, None).await },
+        )))
     }
 
     fn get(
@@ -121,9 +130,15 @@ impl Session {
 
     fn get_many(&self, addresses: &Bound<PyAny>, selection: Selection) -> PyResult<Operation> {
         let connection = self.0.get()?.clone();
-        Ok(Operation::new(run_batch(connection, extract_addresses(addresses)?, |()| ValueSize::Unknown, move |connection, address, ()| { let selection = selection.clone();
-            async move { connection.get_value(address, &selection, Slice::default(), None).await }
-        })))
+        Ok(Operation::new(run_batch(
+            connection,
+            extract_addresses(addresses)?,
+            |()| ValueSize::Unknown,
+            move |connection, address, ()| {
+                let selection = selection.clone();
+                async move { connection.get_value(address, &selection, Slice::default(), None).await }
+            },
+        )))
     }
 
     fn get_stream(
@@ -157,7 +172,9 @@ impl Session {
     }
 
     fn stat(&self, address: AddressArgument, snapshot: Option<String>) -> Result<Operation> {
-        self.create_limited_operation(ValueSize::Known(0), async move |connection| connection.get_info(address.0, snapshot).await)
+        self.create_limited_operation(ValueSize::Known(0), async move |connection| {
+            connection.get_info(address.0, snapshot).await
+        })
     }
 
     fn history(
@@ -271,14 +288,20 @@ impl Session {
         &self,
         run_call: impl FnOnce(Arc<Connection>) -> F,
     ) -> Result<Operation> {
-        Ok(Operation::new(run_call(self.0.get()?.clone()))) }
+        Ok(Operation::new(run_call(self.0.get()?.clone())))
+    }
 
-/// The call's future, which is large, is allocated only when the limiter admits it.
-fn create_limited_operation<T: IntoOutput, F: Future<Output = Result<T>> + Send + 'static>(&self, size: ValueSize, run_call: impl FnOnce(Arc<Connection>) -> F + Send + 'static) -> Result<Operation> {
-self.create_operation(async move |connection| {
-let _permit = connection.limiter.admit_operation(size).await;
-Box::pin(run_call(connection.clone())).await
-})}
+    /// The call's future, which is large, is allocated only when the limiter admits it.
+    fn create_limited_operation<T: IntoOutput, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        size: ValueSize,
+        run_call: impl FnOnce(Arc<Connection>) -> F + Send + 'static,
+    ) -> Result<Operation> {
+        self.create_operation(async move |connection| {
+            let _permit = connection.limiter.admit_operation(size).await;
+            Box::pin(run_call(connection.clone())).await
+        })
+    }
 }
 
 fn extract_addresses(addresses: &Bound<PyAny>) -> PyResult<Vec<(jesper_client::Address, ())>> {

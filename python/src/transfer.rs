@@ -150,7 +150,8 @@ impl Connection {
         self.require_writable(&address)?;
         let stage_value = async {
             let size = tokio::fs::metadata(path).await?.len() as usize;
-            let _permit = self.limiter.admit_operation(ValueSize::Known(size.max(MIN_FILE_TRANSFER_BYTES))).await;
+            let _permit =
+                self.limiter.admit_operation(ValueSize::Known(size.max(MIN_FILE_TRANSFER_BYTES))).await;
             let path = path.to_owned();
             let input = spawn_blocking(move || InputFile::open(&path)).await??;
             let staged = input.stage_value(&self.client, &address.key, &options, |_| {}).await?;

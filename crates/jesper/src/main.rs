@@ -4,13 +4,12 @@ mod commands;
 mod connection;
 mod context;
 mod exit;
-mod input_file;
 mod output;
-mod output_file;
 mod progress;
 mod rows;
 
 use clap::Parser;
+use jesper_local_files::{input_file, output_file};
 
 use crate::commands::Command;
 use crate::context::Context;
