@@ -47,6 +47,7 @@ def main() -> None:
     parser.add_argument("--dir", dest="directory", type=Path, required=True, help="for the pool and its data")
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--threads", type=int, default=2, help="client threads of each client machine")
+    parser.add_argument("--sites", default="0:0", help="each site's first client and first lab: 0:0,8:10,...")
     parser.add_argument("--layout", required=True, help="options for `jesper dev up`, including --seed")
     Machine(parser.parse_args()).run_plan()
 
@@ -101,6 +102,7 @@ class Machine:
             "start-at": arguments.start_at,
             "part": self.part,
             "parts": arguments.clients,
+            "sites": arguments.sites,
             "threads": arguments.threads,
         }
         return subprocess.Popen(

@@ -21,7 +21,7 @@ use crate::run::{read_back_ranges, run_until_answered};
 use crate::scheduler::{get_time_us, run_open_loop};
 use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, Put, Range, write_lines};
-use crate::workload::Workload;
+use crate::workload::{SiteStart, Workload};
 
 const RETRY_CONCURRENCY: usize = 256;
 const KEYS_PER_READ_BACK_RANGE: usize = 1000;
@@ -42,6 +42,9 @@ pub struct Arguments {
     /// The number of parts, normally one per machine
     #[arg(long, default_value_t = 1)]
     parts: u64,
+    /// The first part and the first lab of each site. A part acts only for the labs of its site
+    #[arg(long, value_name = "PART:LAB", value_delimiter = ',')]
+    sites: Vec<SiteStart>,
     /// Write each phase's report to NAME.json in this directory
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: PathBuf,
@@ -119,7 +122,14 @@ fn parse_plan(arguments: &Arguments, lab_count: usize) -> Result<Vec<Phase>> {
     let text = std::fs::read_to_string(plan).with_context(|| format!("cannot read {}", plan.display()))?;
     let parse_phase = |line: &str, index| -> Result<Phase> {
         let mut phase = Phase::try_parse_from(line.split_whitespace())?;
-        phase.workload = Workload { labs: Some(lab_count), part, parts, phase: index, ..phase.workload };
+        phase.workload = Workload {
+            labs: Some(lab_count),
+            part,
+            parts,
+            sites: arguments.sites.clone(),
+            phase: index,
+            ..phase.workload
+        };
         phase.workload.validate_options()?;
         Ok(phase)
     };

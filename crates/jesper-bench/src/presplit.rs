@@ -13,17 +13,16 @@ use crate::workload::Workload;
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
-/// Gives this part's owners equal shares of `shard_count` shards, and waits until each is on its own replicas.
+/// Gives this part's owners equal shares of `shard_count` shards, and waits until each is on its slot's replicas.
 pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64) -> Result<()> {
     let keys = workload.list_shard_boundaries(shard_count).map(|name| Key::new(&workload.namespace, name));
     let keys = keys.collect::<Result<Vec<_>, _>>()?;
-    let owners =
-        (0..workload.get_owner_count()).skip(workload.part as usize).step_by(workload.parts as usize);
-    try_join_all(owners.map(async |owner| {
+    try_join_all(workload.list_split_owners().map(async |owner| {
         let client = pool.get_client(owner)?.records();
         let split_and_move = async {
             split_at_keys(pool.get_observer(), client, &keys[1..]).await;
-            join_all(keys.iter().map(|key| wait_for_placement(pool.get_observer(), client.lab(), key))).await;
+            let wait_for_shard = |index| wait_for_placement(pool.get_observer(), client.lab(), &keys, index);
+            join_all((0..keys.len()).map(wait_for_shard)).await;
         };
         let is_finished = tokio::time::timeout(SPLIT_TIMEOUT, split_and_move).await.is_ok();
         ensure!(is_finished, "the shards of lab {owner} did not split and move within {SPLIT_TIMEOUT:?}");
@@ -48,11 +47,14 @@ async fn split_at_keys(observer: &RecordClient, owner: &RecordClient, keys: &[Ke
     join_all([left, right].map(|keys| Box::pin(split_at_keys(observer, owner, keys)))).await;
 }
 
-async fn wait_for_placement(observer: &RecordClient, owner: LabId, key: &Key) {
+/// Waits for the shard of `keys[index]`. A shard that also holds a neighbouring key is an ancestor from a stale
+/// route. A shard that keeps its parent's slot needs no move.
+async fn wait_for_placement(observer: &RecordClient, owner: LabId, keys: &[Key], index: usize) {
     let membership = observer.get_membership();
     loop {
-        if let Ok(location) = observer.locate(owner, key.as_bytes()).await
+        if let Ok(location) = observer.locate(owner, keys[index].as_bytes()).await
             && let descriptor = &location.shard.descriptor
+            && keys.iter().filter(|key| descriptor.range.contains(key.as_bytes())).count() == 1
             && membership
                 .list_replica_candidates(&owner, descriptor.slot, &|_| false)
                 .iter()

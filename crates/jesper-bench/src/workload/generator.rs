@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal, Zipf};
 
+use super::sites::Site;
 use super::{OutageKind, Workload, WorkloadKind, format_data_key};
 use crate::trace::{Action, Fault, FaultAction, NodeSelection, Put, Range, TraceLine};
 
@@ -28,6 +29,11 @@ const FORK_DURATION_US: u64 = 2_000_000;
 pub(super) struct Generator {
     workload: Workload,
     rng: ChaCha8Rng,
+    site: Site,
+    /// The cumulative share of the updates before the site's first owner, and after its last.
+    site_quantiles: [f64; 2],
+    /// The frequencies of this part's updates, reads and tasks, relative to the updates of an average part.
+    operation_weights: [f64; 3],
     /// The time of the next Poisson arrival.
     clock_us: f64,
     duration_us: u64,
@@ -49,7 +55,7 @@ impl Iterator for Generator {
             return self.scheduled.pop_first().map(|(_, line)| line);
         }
         self.advance_clock();
-        let [updates, reads, tasks] = self.workload.get_operation_weights();
+        let [updates, reads, tasks] = self.operation_weights;
         let (lab, action) = match self.rng.random_range(0.0..updates + reads + tasks) {
             choice if choice < updates => self.generate_update(),
             choice if choice < updates + reads => self.generate_read(),
@@ -67,11 +73,25 @@ impl Generator {
         let key_count = workload.get_preloaded_keys_per_owner().max(MIN_KEYS_PER_OWNER);
         let [key_exponent, busiest_share] =
             if is_skewed { [HOT_KEY_EXPONENT, BUSIEST_OWNER_SHARE] } else { [0.0; 2] };
+        let cumulative_owner_shares = compute_cumulative_shares(workload.get_owner_count(), busiest_share);
+        let site = workload.get_site();
+        let site_quantiles = [site.labs.start, site.labs.end]
+            .map(|lab| cumulative_owner_shares.iter().take(lab).next_back().copied().unwrap_or(0.0));
+        let part_ratio = workload.parts as f64 / site.part_count as f64;
+        let lab_share = site.labs.len() as f64 / workload.get_lab_count() as f64;
+        let [updates, reads, tasks] = workload.get_operation_weights().map(|weight| weight * part_ratio);
         Self {
             rng,
+            site,
+            site_quantiles,
+            operation_weights: [
+                updates * (site_quantiles[1] - site_quantiles[0]),
+                reads * lab_share,
+                tasks * lab_share,
+            ],
             clock_us: 0.0,
             duration_us: workload.duration.as_micros() as u64,
-            cumulative_owner_shares: compute_cumulative_shares(workload.get_owner_count(), busiest_share),
+            cumulative_owner_shares,
             key_ranks: Zipf::new(key_count as f64, key_exponent).expect("key_count is positive"),
             append_counts: vec![0; workload.get_lab_count()],
             task_count: workload.phase * INDEXES_PER_PHASE,
@@ -82,22 +102,30 @@ impl Generator {
     }
 
     pub fn advance_clock(&mut self) {
-        let total_rate = self.workload.get_rate() * self.workload.get_operation_weights().iter().sum::<f64>();
+        let total_rate = self.workload.get_rate() * self.operation_weights.iter().sum::<f64>();
         self.clock_us += self.rng.sample::<f64, _>(Exp1) * 1e6 * self.workload.parts as f64 / total_rate;
     }
 
-    /// Each part draws the acting lab from its own slice of the distribution. Like a real machine it then acts
-    /// for only a few labs, while all parts together follow the distribution.
-    fn sample_part_quantile(&mut self) -> f64 {
-        (self.workload.part as f64 + self.rng.random::<f64>()) / self.workload.parts as f64
+    /// Each part draws the acting lab from its own slice of its site's distribution. Like a real machine it then
+    /// acts for only a few labs, while all parts together follow the distribution.
+    fn compute_site_fraction(&self, part_fraction: f64) -> f64 {
+        (self.site.part_index as f64 + part_fraction) / self.site.part_count as f64
     }
 
     fn sample_acting_lab(&mut self) -> usize {
-        let lab_count = self.workload.get_lab_count();
-        ((self.sample_part_quantile() * lab_count as f64) as usize).min(lab_count - 1)
+        let (part_fraction, lab_count) = (self.rng.random(), self.site.labs.len());
+        self.site.labs.start
+            + ((self.compute_site_fraction(part_fraction) * lab_count as f64) as usize).min(lab_count - 1)
     }
 
-    pub fn find_owner(&self, quantile: f64) -> usize {
+    /// Returns the owner at `part_fraction`, from 0 to 1, of this part's updates.
+    pub fn find_part_owner(&self, part_fraction: f64) -> usize {
+        let [start, end] = self.site_quantiles;
+        let owner = self.find_owner(start + (end - start) * self.compute_site_fraction(part_fraction));
+        owner.clamp(self.site.labs.start, self.site.labs.end - 1)
+    }
+
+    fn find_owner(&self, quantile: f64) -> usize {
         self.cumulative_owner_shares.partition_point(|&share| share < quantile)
     }
 
@@ -134,8 +162,8 @@ impl Generator {
     }
 
     fn generate_update(&mut self) -> (usize, Action) {
-        let quantile = self.sample_part_quantile();
-        let owner = self.find_owner(quantile);
+        let part_fraction = self.rng.random();
+        let owner = self.find_part_owner(part_fraction);
         if self.sample_is_append() {
             let key = self.format_append_key(self.append_counts[owner]);
             self.append_counts[owner] += 1;
@@ -193,8 +221,10 @@ impl Generator {
     }
 
     pub fn schedule_forks(&mut self) {
-        let Workload { forks, part, parts, .. } = self.workload;
-        for index in (0..forks).filter(|index| index * parts / forks == part) {
+        let (forks, Site { labs, part_count, part_index }) = (self.workload.forks, self.workload.get_site());
+        let [start, end] =
+            [labs.start, labs.end].map(|lab| forks * lab as u64 / self.workload.get_lab_count() as u64);
+        for index in (start..end).filter(|index| (index - start) * part_count / (end - start) == part_index) {
             let at_us = self.duration_us * (index + 1) / (forks + 1);
             let (owner, key) = (self.sample_acting_lab(), format_data_key(self.rng.random()));
             let put = self.generate_put(key.clone());

@@ -2,6 +2,7 @@
 
 mod generator;
 mod preload;
+mod sites;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use self::generator::Generator;
+pub use self::sites::SiteStart;
 use crate::trace::TraceLine;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -86,6 +88,9 @@ pub struct Workload {
     /// The number of parts, normally one per machine
     #[arg(long, default_value_t = 1)]
     pub parts: u64,
+    /// The first part and the first lab of each site. A part acts only for the labs of its site
+    #[arg(long, value_name = "PART:LAB", value_delimiter = ',')]
+    pub sites: Vec<SiteStart>,
     /// Consecutive phases with one seed draw different operations, and continue the same append streams.
     #[arg(skip)]
     pub phase: u64,
@@ -101,7 +106,7 @@ impl Workload {
             self.get_operation_weights().iter().all(|weight| (0.0..=1e6).contains(weight)),
             "--reads-per-update and --tasks-per-update must be between 0 and 1e6"
         );
-        Ok(())
+        self.validate_sites()
     }
 
     pub fn get_lab_count(&self) -> usize {
@@ -138,8 +143,7 @@ impl Workload {
     /// Returns the labs for which this part may write, some of them twice.
     pub fn list_writing_labs(&self) -> impl Iterator<Item = usize> {
         let generator = Generator::new(self.clone());
-        let [first, last] =
-            [self.part, self.part + 1].map(|part| generator.find_owner(part as f64 / self.parts as f64));
+        let [first, last] = [0.0, 1.0].map(|fraction| generator.find_part_owner(fraction));
         (first..=last).chain(self.get_preload_slice().1.map(|owner| owner as usize))
     }
 

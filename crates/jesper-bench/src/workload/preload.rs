@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use super::generator::Generator;
+use super::sites::Site;
 use super::{Workload, compute_key_position, format_data_key, format_key_position};
 use crate::trace::{Action, TraceLine};
 
@@ -47,7 +48,11 @@ impl Workload {
     /// Returns this part's indexes among all preloaded records, and their owners.
     pub(super) fn get_preload_slice(&self) -> (Range<u64>, Range<u64>) {
         let keys_per_owner = self.get_preloaded_keys_per_owner();
-        let [start, end] = [self.part, self.part + 1].map(|part| self.preload * part / self.parts);
+        let Site { labs, part_count, part_index } = self.get_site();
+        let [site_start, site_end] =
+            [labs.start, labs.end].map(|lab| self.preload.min(lab as u64 * keys_per_owner));
+        let [start, end] = [part_index, part_index + 1]
+            .map(|index| site_start + (site_end - site_start) * index / part_count);
         (start..end, start / keys_per_owner..end.div_ceil(keys_per_owner))
     }
 

@@ -1,5 +1,7 @@
 //! Tests of the generated traces.
 
+use std::collections::BTreeMap;
+
 use clap::Parser;
 
 use super::*;
@@ -60,5 +62,43 @@ fn the_warmup_ramps_up_to_the_full_rate() {
     for (second, expected) in [5000, 15_000, 20_000, 20_000, 0].into_iter().enumerate() {
         let actual = times.iter().filter(|&at_us| at_us / 1_000_000 == second as u64).count();
         assert!(actual.abs_diff(expected) <= expected / 20, "second {second} has {actual} lines");
+    }
+}
+
+#[test]
+fn sites_keep_each_labs_load_and_confine_it_to_the_sites_parts() {
+    let count_lines = |options: &str, lab_ranges: [std::ops::Range<usize>; 5]| {
+        let (mut counts, mut split_owners) = (BTreeMap::<_, f64>::new(), Vec::new());
+        for (part, labs) in lab_ranges.into_iter().enumerate() {
+            let workload = parse_workload(&format!(
+                "peak --labs 8 --rate 10000 --preload 1001 --forks 16 --parts 5 --part {part}{options}"
+            ));
+            workload.validate_options().unwrap();
+            split_owners.extend(workload.list_split_owners());
+            assert!(
+                workload
+                    .list_split_owners()
+                    .chain(workload.list_writing_labs())
+                    .all(|lab| labs.contains(&lab))
+            );
+            for line in workload.generate_preload(40).chain(workload.generate_trace()) {
+                assert!(labs.contains(&line.lab), "part {part} acts for lab {}", line.lab);
+                *counts.entry((line.lab, line.get_operation_name())).or_default() += 1.0;
+            }
+        }
+        split_owners.sort_unstable();
+        assert_eq!(split_owners, Vec::from_iter(0..8));
+        counts
+    };
+    let actual_counts = count_lines(" --sites 0:0,3:2,4:3", [0..2, 0..2, 0..2, 2..3, 3..8]);
+    for (key, expected) in count_lines("", std::array::from_fn(|_| 0..8)) {
+        let actual = actual_counts.get(&key).copied().unwrap_or(0.0);
+        assert!(
+            (actual - expected).abs() < 6.0 * expected.sqrt(),
+            "{key:?}: {actual} is not near {expected}"
+        );
+    }
+    for sites in ["1:0", "0:0,1:0", "0:0,2:3", "0:0,1:8"] {
+        assert!(parse_workload(&format!("peak --parts 2 --sites {sites}")).validate_options().is_err());
     }
 }
