@@ -25,7 +25,7 @@ class BaseClient:
         self._config_path = os.path.join(os.getcwd(), config)
         self._timeout = timeout
         self._is_closed = False
-        self._sessions = {os.getpid(): self._create_session()}
+        self._sessions = {_native.get_fork_depth(): self._create_session()}
 
     @property
     def lab(self) -> str:
@@ -47,8 +47,8 @@ class BaseClient:
 
     @property
     def _session(self) -> _native.Session:
-        process_id = os.getpid()
-        return self._sessions.get(process_id) or self._sessions.setdefault(process_id, self._create_session())
+        fork_depth = _native.get_fork_depth()
+        return self._sessions.get(fork_depth) or self._sessions.setdefault(fork_depth, self._create_session())
 
     def _create_session(self) -> _native.Session:
         if self._is_closed:

@@ -22,7 +22,7 @@ mod _native {
     use crate::{
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, Saved},
-        runtime::{pause_runtime, resume_runtime},
+        runtime::{get_fork_depth, pause_runtime, resume_runtime},
         session::{Session, connect},
         stream::Stream,
         transfer::{Reader, Writer},
@@ -33,4 +33,9 @@ mod _native {
     const VERSION: &str = env!("CARGO_PKG_VERSION");
     #[pymodule_export]
     const CHUNK_BYTES: usize = jesper_client::CHUNK_BYTES;
+
+    #[pymodule_init]
+    fn initialize_module(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        Ok(crate::runtime::register_fork_handler()?)
+    }
 }

@@ -4,6 +4,7 @@
 //! generators for nonces and request ids, and it never uses or drops what it inherited.
 
 use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const MAX_WORKER_COUNT: usize = 8;
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
+/// Distinguishes a process from its ancestors, whose process ids the kernel can reuse.
+static FORK_DEPTH: AtomicU32 = AtomicU32::new(0);
 /// Locked only with the GIL, so never during a fork.
 static RUNTIME: Mutex<Option<ProcessLocal<&'static Runtime>>> = Mutex::new(None);
 
@@ -24,7 +27,7 @@ static RUNTIME: Mutex<Option<ProcessLocal<&'static Runtime>>> = Mutex::new(None)
 /// deregister the parent's sockets from their shared epoll instance.
 pub struct ProcessLocal<T> {
     value: ManuallyDrop<Option<T>>,
-    process_id: u32,
+    fork_depth: u32,
 }
 
 struct Runtime {
@@ -43,6 +46,23 @@ struct PauseState {
     fork_count: usize,
     /// Threads that have started, and have neither paused nor exited.
     active_thread_count: usize,
+}
+
+/// Python's own fork handlers would run too late, after it has dropped the objects of the other threads.
+pub fn register_fork_handler() -> std::io::Result<()> {
+    extern "C" fn increment_fork_depth() {
+        FORK_DEPTH.fetch_add(1, Relaxed);
+    }
+    // SAFETY: the handler is async-signal-safe, and Python never unloads an extension module.
+    match unsafe { libc::pthread_atfork(None, None, Some(increment_fork_depth)) } {
+        0 => Ok(()),
+        errno => Err(std::io::Error::from_raw_os_error(errno)),
+    }
+}
+
+#[pyfunction]
+pub fn get_fork_depth() -> u32 {
+    FORK_DEPTH.load(Relaxed)
 }
 
 /// Runs `future` on this process's runtime until the handle is dropped.
@@ -99,22 +119,21 @@ pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl<T> ProcessLocal<T> {
     pub fn new(value: T) -> Self {
-        Self { value: ManuallyDrop::new(Some(value)), process_id: std::process::id() }
+        Self { value: ManuallyDrop::new(Some(value)), fork_depth: get_fork_depth() }
     }
 
     pub fn get(&self) -> Result<&T> {
-        self.value.as_ref().filter(|_| self.process_id == std::process::id()).ok_or_else(|| {
-            Failure::from_invalid_argument(format!(
-                "this iterator or file belongs to process {}; open it again after a fork",
-                self.process_id
-            ))
+        self.value.as_ref().filter(|_| self.fork_depth == get_fork_depth()).ok_or_else(|| {
+            Failure::from_invalid_argument(
+                "this iterator or file belongs to a parent process; open it again after a fork",
+            )
         })
     }
 }
 
 impl<T> Drop for ProcessLocal<T> {
     fn drop(&mut self) {
-        if self.process_id == std::process::id() {
+        if self.fork_depth == get_fork_depth() {
             self.value.take();
         }
     }
