@@ -27,17 +27,18 @@ class Link:
     # The bytes that have passed the queue, by the sender's namespace.
     sent_bytes: Counter[str] = field(default_factory=Counter)
 
+    def run_relay(self, sender: str, source: int, destination: int) -> None:
+        # The devices fail once they are deleted with their namespaces.
+        with contextlib.suppress(OSError):
+            self.relay_packets(sender, source, destination)
+
     def relay_packets(self, sender: str, source: int, destination: int) -> None:
         packets: deque[tuple[float, bytes]] = deque()
         idle_at = 0.0
         while True:
             timeout = max(0, packets[0][0] - time.monotonic()) if packets else None
             if select.select([source], [], [], timeout)[0]:
-                try:
-                    packet, now = os.read(source, 2048), time.monotonic()
-                except OSError:
-                    # The device was deleted with its namespace.
-                    return
+                packet, now = os.read(source, 2048), time.monotonic()
                 if idle_at - now < self.queue_ms / 1000:
                     frame_bytes = len(packet) + ETHERNET_HEADER_BYTES
                     self.sent_bytes[sender] += frame_bytes
@@ -71,5 +72,5 @@ def create_link(link: Link) -> Iterator[None]:
                 run_in_namespace(namespace, f"ip {command}")
         for sender, receiver in [(POOL_NAMESPACE, CLIENT_NAMESPACE), (CLIENT_NAMESPACE, POOL_NAMESPACE)]:
             arguments = (sender, devices[sender], devices[receiver])
-            threading.Thread(target=link.relay_packets, args=arguments, daemon=True).start()
+            threading.Thread(target=link.run_relay, args=arguments, daemon=True).start()
         yield

@@ -19,10 +19,13 @@ const MIN_SHARE_OF_PEAK_RATE: f64 = 0.25;
 /// The time constants with which the rate and its peak decay.
 const RATE_DECAY_US: f64 = 250_000.0;
 const PEAK_DECAY_US: f64 = 2_000_000.0;
-/// A transfer may pause for as long as it has lasted, up to this time, as for a retransmission.
-const MAX_PAUSE_US: u64 = 500_000;
+/// A retransmission waits in the network's queues. A transfer may therefore pause for the time of this many bytes at
+/// its mean rate, within these bounds, but no longer than it has lasted.
+const MAX_QUEUE_BYTES: u64 = 4 << 20;
+const MIN_PAUSE_LIMIT_US: u64 = 500_000;
+const MAX_PAUSE_LIMIT_US: u64 = 3_000_000;
 /// One connection may pause for this time while others keep the network busy.
-const MAX_CONNECTION_PAUSE_US: u64 = 2_000_000;
+const MAX_CONNECTION_PAUSE_US: u64 = 5_000_000;
 /// The limits of a timer beyond the expected bytes. They cover one value of unknown size at 10 Mbit/s.
 const UNEXPECTED_BYTE_LIMIT: u64 = 2 << 20;
 const UNEXPECTED_TIME_LIMIT_US: u64 = 1_000_000;
@@ -70,6 +73,7 @@ struct Meter {
     busy_since: u64,
     busy_until: u64,
     earlier_busy_us: u64,
+    busy_period_bytes: u64,
 }
 
 #[derive(Default)]
@@ -193,11 +197,14 @@ impl Meter {
         let now = self.updated_at;
         if now > self.busy_until {
             self.earlier_busy_us += self.busy_until - self.busy_since;
-            (self.busy_since, self.busy_until) = (now, now);
+            (self.busy_since, self.busy_until, self.busy_period_bytes) = (now, now, 0);
         }
+        self.busy_period_bytes += byte_count as u64;
         let min_bytes_per_us = MIN_BYTES_PER_US.max(self.peak_bytes_per_us * MIN_SHARE_OF_PEAK_RATE);
         let duration = (byte_count as f64 / min_bytes_per_us) as u64;
-        let max_pause = duration.max(now - self.busy_since).min(MAX_PAUSE_US);
+        let busy_us = now - self.busy_since;
+        let queue_us = busy_us.saturating_mul(MAX_QUEUE_BYTES) / self.busy_period_bytes;
+        let max_pause = duration.max(busy_us).min(queue_us.clamp(MIN_PAUSE_LIMIT_US, MAX_PAUSE_LIMIT_US));
         self.busy_until = (self.busy_until + duration).min(now + max_pause);
     }
 }
