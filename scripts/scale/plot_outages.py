@@ -5,7 +5,8 @@ import math
 import sys
 from pathlib import Path
 
-from summarize import Json, load_results, merge_reports
+from costs import Json
+from summarize import find_latency_at_rank, load_results, merge_reports
 
 PHASES = ["random", "random-after", "labs", "labs-after"]
 OUTAGES = {"random": "10% of nodes killed", "labs": "six labs killed"}
@@ -49,13 +50,8 @@ def main() -> None:
 
 def compute_saved_percentile(distributions: list[Json], share: float) -> int:
     """Refusals count as the timeout, so the saved operations are the lowest in the histogram."""
-    remaining_count = share * sum(distribution["counts"].get("ok", 0) for distribution in distributions)
-    buckets = [bucket for distribution in distributions for bucket in distribution["histogram"].items()]
-    for bound, count in sorted(buckets, key=lambda bucket: int(bucket[0])):
-        remaining_count -= count
-        if remaining_count <= 0:
-            return int(bound)
-    raise ValueError("the histogram has fewer samples than counts.ok")
+    saved_count = sum(distribution["counts"].get("ok", 0) for distribution in distributions)
+    return find_latency_at_rank(distributions, share * saved_count)
 
 
 def compute_latency_y(latency_us: int) -> float:

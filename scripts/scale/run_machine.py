@@ -10,20 +10,26 @@ import lzma
 import os
 import random
 import re
-import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from joint_check import JointCheck
+from peers import PeerSampler
 
 BENCH_STEPS = {"split", "preload", "connect", "run"}
 MACHINE_STEPS = {"kill", "kill-labs", "restart", "count", "sample"}
 METRICS_TIMEOUT_SECONDS = 1
 COUNT_ATTEMPTS = 3
 COUNT_TIMEOUT = "60s"
+REPORT_POLL_SECONDS = 1
+MAX_LOG_BYTES = 100_000
 
 Json = dict[str, Any]
 
@@ -48,6 +54,8 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--threads", type=int, default=2, help="client threads of each client machine")
     parser.add_argument("--sites", default="0:0", help="each site's first client and first lab: 0:0,8:10,...")
+    parser.add_argument("--seed", type=int, help="replaces SEED in the plan (default: --start-at)")
+    parser.add_argument("--joint-check-port", type=int, help="clients exchange and jointly check their histories")
     parser.add_argument("--layout", required=True, help="options for `jesper dev up`, including --seed")
     Machine(parser.parse_args()).run_plan()
 
@@ -55,7 +63,11 @@ def main() -> None:
 class Machine:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
-        self.phases = parse_plan(arguments.plan.read_text(), arguments.machines)
+        seed = arguments.start_at if arguments.seed is None else arguments.seed
+        self.phases = parse_plan(arguments.plan.read_text().replace("SEED", str(seed)), arguments.machines)
+        self.hosts = [arguments.host_pattern.format(index) for index in range(arguments.servers + arguments.clients)]
+        self.peer_sampler = PeerSampler([host for host in self.hosts if host != self.hosts[arguments.index]])
+        self.history_directory = arguments.directory / "history"
         self.part: int = arguments.index - arguments.servers
         self.is_server = self.part < 0
         self.nodes: list[Json] = []
@@ -63,30 +75,51 @@ class Machine:
     def run_plan(self) -> None:
         self.arguments.output.mkdir(parents=True, exist_ok=True)
         self.create_pool()
-        bench = None if self.is_server else self.start_bench()
         samples = []
-        with ThreadPoolExecutor(len(self.phases)) as executor:
-            futures = []
+        with ThreadPoolExecutor(len(self.phases) + 1) as executor:
+            futures = [] if self.is_server else [executor.submit(self.run_client)]
             for phase in self.phases:
                 time.sleep(max(0, self.arguments.start_at + phase.start_seconds - time.time()))
-                samples.append({"phase": phase.name, **self.sample_resources()})
+                labels = {"phase": phase.name, "step": phase.step, "start_seconds": phase.start_seconds}
+                samples.append(labels | self.sample_resources())
                 self.write_result("samples", samples)
                 futures.append(executor.submit(self.run_step, phase))
-        for node in self.nodes:
-            shutil.copy(node["log"], self.arguments.output / f"{node['node']}.log")
-        if bench is not None:
-            self.copy_reports()
-            bench.wait()
-            self.copy_reports()
+                self.copy_logs()
         for future in futures:
             future.result()
 
-    def copy_reports(self) -> None:
-        for path in (self.arguments.directory / "reports").iterdir():
-            (self.arguments.output / f"report-{path.name}.xz").write_bytes(lzma.compress(path.read_bytes(), preset=4))
+    def run_client(self) -> None:
+        arguments = self.arguments
+        if arguments.joint_check_port is None:
+            self.copy_reports_until_exit(self.start_bench())
+            return
+        client_hosts = self.hosts[arguments.servers :]
+        joint_check = JointCheck(client_hosts, self.part, arguments.joint_check_port, self.history_directory)
+        bench = self.start_bench()
+        # A failure of this measurement leaves only the one after the run.
+        threading.Timer(arguments.start_at - time.time(), joint_check.measure_clock_offset).start()
+        self.copy_reports_until_exit(bench)
+        joint_check.send_histories()
+        self.write_result("joint-check", joint_check.check_partition())
+
+    def copy_reports_until_exit(self, bench: subprocess.Popen[bytes]) -> None:
+        copied_versions: set[tuple[Path, int, int]] = set()
+        is_running = True
+        while is_running:
+            time.sleep(REPORT_POLL_SECONDS)
+            is_running = bench.poll() is None
+            for path in self.arguments.directory.glob("reports/*.json"):
+                status = path.stat()
+                if (version := (path, status.st_ino, status.st_mtime_ns)) not in copied_versions:
+                    copied_versions.add(version)
+                    self.write_compressed(f"report-{path.stem}", path.read_bytes())
+
+    def copy_logs(self) -> None:
+        for node in self.nodes:
+            (self.arguments.output / f"{node['node']}.log").write_bytes(Path(node["log"]).read_bytes()[-MAX_LOG_BYTES:])
 
     def create_pool(self) -> None:
-        hosts = [self.arguments.host_pattern.format(index) for index in range(self.arguments.servers)]
+        hosts = self.hosts[: self.arguments.servers]
         role = ["--detach", "--local-host", hosts[self.arguments.index]] if self.is_server else ["--no-start"]
         self.run_dev_command("up", "--hosts", ",".join(hosts), *role, *self.arguments.layout.split())
         self.nodes = self.run_dev_command("status") if self.is_server else []
@@ -105,6 +138,8 @@ class Machine:
             "sites": arguments.sites,
             "threads": arguments.threads,
         }
+        if arguments.joint_check_port is not None:
+            options["history"] = self.history_directory
         return subprocess.Popen(
             ["jesper-bench", "phases", plan_path, *(f"--{name}={value}" for name, value in options.items())]
         )
@@ -140,11 +175,13 @@ class Machine:
         _, _, _, idle, io_wait, _, _, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
         interfaces = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         return {
+            "host": self.hosts[self.arguments.index],
             "time": time.time(),
             "idle_seconds": (idle + io_wait) / ticks_per_second,
             "steal_seconds": steal / ticks_per_second,
             "packets": {fields[0].rstrip(":"): int(fields[2]) + int(fields[10]) for fields in interfaces},
             "nodes": {node["node"]: sample_node(node) for node in self.nodes},
+            **self.peer_sampler.sample_peers(),
         }
 
     def run_dev_command(self, *options: str) -> list[Json]:
@@ -152,7 +189,12 @@ class Machine:
         return [json.loads(line) for line in subprocess.check_output(command).splitlines()]
 
     def write_result(self, name: str, value: object) -> None:
-        (self.arguments.output / f"{name}.json.xz").write_bytes(lzma.compress(json.dumps(value).encode(), preset=1))
+        self.write_compressed(name, json.dumps(value).encode())
+
+    def write_compressed(self, name: str, content: bytes) -> None:
+        temporary_path = self.arguments.output / f"{name}.tmp"
+        temporary_path.write_bytes(lzma.compress(content, preset=1))
+        temporary_path.replace(self.arguments.output / f"{name}.json.xz")
 
 
 def parse_plan(text: str, machine_count: int) -> list[Phase]:
@@ -173,18 +215,18 @@ def is_killed(node: Json, phase: Phase) -> bool:
 
 
 def sample_node(node: Json) -> dict[str, float]:
-    """Returns the node's unlabelled metrics, CPU time and memory, or nothing if it does not answer."""
-    try:
+    """Returns the CPU time and memory of a running node, and its unlabelled metrics if it answers."""
+    sample: dict[str, float] = {}
+    with suppress(OSError):
+        fields = Path(f"/proc/{node['pid']}/stat").read_text().split()
+        sample["pid"] = node["pid"]
+        sample["cpu_seconds"] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+        sample["resident_bytes"] = int(fields[23]) * os.sysconf("SC_PAGE_SIZE")
         url = f"http://{node['metrics_address']}/metrics"
         with urllib.request.urlopen(url, timeout=METRICS_TIMEOUT_SECONDS) as response:
             metrics = re.findall(r"^jesper_(\w+) (\S+)$", response.read().decode(), re.MULTILINE)
-        fields = Path(f"/proc/{node['pid']}/stat").read_text().split()
-    except OSError:
-        return {}
-    return {name: float(value) for name, value in metrics} | {
-        "cpu_seconds": (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK"),
-        "resident_bytes": int(fields[23]) * os.sysconf("SC_PAGE_SIZE"),
-    }
+        sample |= {name: float(value) for name, value in metrics}
+    return sample
 
 
 def fetch_count(lab_directory: Path, options: list[str]) -> Json:

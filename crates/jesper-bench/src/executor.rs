@@ -15,7 +15,7 @@ use crate::forks::ForkInjector;
 use crate::pool::Pool;
 use crate::scheduler::Executor;
 use crate::threads::get_thread_index;
-use crate::trace::{Action, Outcome, Put, Range, Status, TraceLine};
+use crate::trace::{Action, Outcome, Put, Range, Status, TRANSIENT_CLIENTS, TraceLine};
 use crate::value::{ValueHasher, ValueReader};
 
 /// Bounds the memory of open puts. A put that waits for it still counts its latency from `at_us`.
@@ -162,6 +162,11 @@ impl PoolExecutor {
     fn get_session(&self, line: &TraceLine) -> Result<Arc<Client>> {
         let client = self.pool.get_thread_client(line.lab)?;
         let mut sessions = self.sessions[get_thread_index().unwrap_or(0)].lock();
+        if TRANSIENT_CLIENTS.contains(&line.client) && !sessions.contains_key(&(line.lab, line.client)) {
+            sessions.retain(|(lab, id), _| *lab != line.lab || !TRANSIENT_CLIENTS.contains(id));
+            let transient = client.clone().with_records(self.pool.create_cold_client(line.lab));
+            sessions.insert((line.lab, line.client), transient.into());
+        }
         Ok(sessions.entry((line.lab, line.client)).or_insert_with(|| client.new_session().into()).clone())
     }
 }

@@ -16,6 +16,7 @@ mod report;
 mod resources;
 mod run;
 mod scheduler;
+mod slowest;
 mod threads;
 mod trace;
 mod value;
@@ -30,7 +31,7 @@ use clap::Parser;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::check::{CheckOptions, Violation, check_history};
+use crate::check::{CheckOptions, ClockOffset, Violation, check_history};
 use crate::report::{Merge, Report};
 use crate::trace::{read_lines, write_lines};
 
@@ -68,6 +69,9 @@ enum Command {
     Check {
         #[arg(required = true, value_name = "HISTORY")]
         histories: Vec<PathBuf>,
+        /// For each history, the bounds of a common reference clock minus its machine's clock
+        #[arg(long, value_name = "MIN:MAX", value_delimiter = ',', allow_hyphen_values = true)]
+        clock_offsets_us: Vec<ClockOffset>,
         #[command(flatten)]
         options: CheckOptions,
     },
@@ -121,10 +125,17 @@ async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Run(arguments) => print_report(&run::run_workload(*arguments).await?, json),
         Command::Phases(arguments) => require_no_violations(&phases::run_phases(arguments).await?.violations),
         Command::Replay(arguments) => print_report(&run::replay_trace(arguments).await?, json),
-        Command::Check { histories, options } => {
+        Command::Check { histories, clock_offsets_us: offsets, options } => {
+            ensure!(
+                offsets.is_empty() || offsets.len() == histories.len(),
+                "--clock-offsets-us has {} offsets for {} histories",
+                offsets.len(),
+                histories.len()
+            );
             let mut history = Vec::new();
-            for path in histories {
-                history.extend(read_lines(&path)?);
+            for (index, path) in histories.iter().enumerate() {
+                let offset = offsets.get(index).copied().unwrap_or_default();
+                history.extend(read_lines(path)?.into_iter().map(|entry| offset.convert_times(entry)));
             }
             let violations = check_history(&history, options);
             if json {

@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_client::RecordClient;
+use jesper_types::KeyRange;
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::check::{CheckOptions, check_history};
@@ -19,11 +22,14 @@ use crate::presplit::split_key_spaces;
 use crate::report::{Report, TaskCounts};
 use crate::run::{read_back_ranges, run_until_answered};
 use crate::scheduler::{get_time_us, run_open_loop};
+use crate::slowest::sample_slowest_operations;
 use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, Put, Range, write_lines};
 use crate::workload::{SiteStart, Workload};
 
 const RETRY_CONCURRENCY: usize = 256;
+/// Low, because the next phase is running meanwhile.
+const SHARD_COUNT_CONCURRENCY: usize = 4;
 const KEYS_PER_READ_BACK_RANGE: usize = 1000;
 
 #[derive(clap::Args)]
@@ -45,9 +51,12 @@ pub struct Arguments {
     /// The first part and the first lab of each site. A part acts only for the labs of its site
     #[arg(long, value_name = "PART:LAB", value_delimiter = ',')]
     sites: Vec<SiteStart>,
-    /// Write each phase's report to NAME.json in this directory
+    /// Write each phase's report to NAME.json in this directory, and its slowest operations to NAME-slowest.json
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: PathBuf,
+    /// Write the history to this directory. N.jsonl has the owners whose index modulo --parts is N
+    #[arg(long = "history", value_name = "DIRECTORY")]
+    history_directory: Option<PathBuf>,
     #[command(flatten)]
     pool: PoolOptions,
 }
@@ -93,14 +102,20 @@ pub async fn run_phases(arguments: Arguments) -> Result<Report> {
     let longest = runs.max_by_key(|phase| phase.workload.duration).context("the plan has no `run` phase")?;
     let assignment = ThreadAssignment::from_trace(longest.workload.generate_trace(), pool.thread_counts);
     std::fs::create_dir_all(&arguments.output_directory)?;
+    arguments.history_directory.iter().try_for_each(std::fs::create_dir_all)?;
+    // It has its own routes, so that counting the shards does not update those of the measured clients.
+    let observer =
+        (arguments.part + 1 == arguments.parts).then(|| pool.create_cold_client(pool.get_lab_count() - 1));
     let executor = PoolExecutor::new(pool);
     let mut tasks = JoinSet::new();
     for phase in phases {
         let (executor, assignment) = (executor.clone(), assignment.clone());
         let start_us = (u64::from(arguments.start_at) + u64::from(phase.start_seconds)) * 1_000_000;
-        let report_path = arguments.output_directory.join(format!("{}.json", phase.name));
+        let (observer, output_directory) = (observer.clone(), arguments.output_directory.clone());
         tasks.spawn(async move {
-            let result = run_phase(&executor, &assignment, &phase, start_us, &report_path).await;
+            let result =
+                run_phase(&executor, &assignment, observer.as_ref(), &phase, start_us, &output_directory)
+                    .await;
             result.inspect_err(|error| eprintln!("phase {} failed: {error:#}", phase.name))
         });
     }
@@ -112,7 +127,14 @@ pub async fn run_phases(arguments: Arguments) -> Result<Report> {
     report.add_violations(read_back_ranges(&executor, ranges, &mut history).await);
     let options = CheckOptions { partial: arguments.parts > 1, ..CheckOptions::default() };
     report.add_violations(check_history(&history, options));
-    write_lines(File::create(arguments.output_directory.join("check.json"))?, [&report])?;
+    write_result(&arguments.output_directory, "check", &report)?;
+    if let Some(directory) = &arguments.history_directory {
+        for partition in 0..arguments.parts {
+            let entries =
+                history.iter().filter(|entry| entry.trace.get_owner() as u64 % arguments.parts == partition);
+            write_lines(File::create(directory.join(format!("{partition}.jsonl")))?, entries)?;
+        }
+    }
     ensure!(failure_count == 0, "{failure_count} phases failed");
     Ok(report)
 }
@@ -144,9 +166,10 @@ fn parse_plan(arguments: &Arguments, lab_count: usize) -> Result<Vec<Phase>> {
 async fn run_phase(
     executor: &Arc<PoolExecutor>,
     assignment: &ThreadAssignment,
+    observer: Option<&RecordClient>,
     phase: &Phase,
     start_us: u64,
-    report_path: &Path,
+    output_directory: &Path,
 ) -> Result<Vec<HistoryLine>> {
     let (pool, workload) = (&executor.pool, &phase.workload);
     tokio::time::sleep(Duration::from_micros(start_us.saturating_sub(get_time_us()))).await;
@@ -199,9 +222,36 @@ async fn run_phase(
     (report.duration_seconds, report.shard_count) =
         (finish_us.saturating_sub(start_us) as f64 / 1e6, shard_count);
     report.unwritable_shard_count = unwritable_count;
+    if phase.step == Step::Run {
+        let slowest = block_in_place(|| sample_slowest_operations(&history, timeout_us));
+        write_result(output_directory, &format!("{}-slowest", phase.name), &slowest)?;
+    }
     report.tasks = Some(complete_tasks(executor, &mut history).await);
-    write_lines(File::create(report_path)?, [&report])?;
+    write_result(output_directory, &phase.name, &report)?;
+    if let Some(observer) = observer.filter(|_| matches!(phase.step, Step::Preload | Step::Run)) {
+        match count_shards_and_groups(observer).await {
+            Ok(counts) => (report.shard_count, report.group_count) = counts,
+            Err(error) => eprintln!("warning: cannot count the shards after phase {}: {error:#}", phase.name),
+        }
+        write_result(output_directory, &phase.name, &report)?;
+    }
     Ok(history)
+}
+
+/// Replaces `name`.json atomically, because another program may copy it at any time.
+fn write_result(directory: &Path, name: &str, value: &impl serde::Serialize) -> Result<()> {
+    let temporary_path = directory.join(format!("{name}.tmp"));
+    write_lines(File::create(&temporary_path)?, [value])?;
+    Ok(std::fs::rename(temporary_path, directory.join(format!("{name}.json")))?)
+}
+
+async fn count_shards_and_groups(observer: &RecordClient) -> Result<(usize, usize)> {
+    let (membership, range) = (observer.get_membership(), KeyRange::full());
+    let listings = Vec::from_iter(membership.list_labs().map(|lab| observer.list_shards(lab.id, &range)));
+    let shards = stream::iter(listings).buffer_unordered(SHARD_COUNT_CONCURRENCY).try_concat().await?;
+    let groups =
+        BTreeSet::from_iter(shards.iter().map(|shard| (shard.descriptor.owner, shard.descriptor.slot.id)));
+    Ok((shards.len(), groups.len()))
 }
 
 /// Repeats the tasks without an accepted attempt, so that the true count is known, and the resumptions, which

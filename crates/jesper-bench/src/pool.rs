@@ -104,6 +104,13 @@ impl Pool {
         }))
     }
 
+    /// Returns a client of `lab` that shares no connections, routes or caches with any other.
+    pub fn create_cold_client(&self, lab: usize) -> RecordClient {
+        let (observer, config) = (self.get_observer(), &self.configs[lab]);
+        RecordClient::new(Membership::clone(&observer.get_membership()), config.lab, &config.secret_key)
+            .with_timeout(observer.timeout())
+    }
+
     pub fn list_runtimes(&self) -> Vec<Handle> {
         if self.threads.runtimes.is_empty() { vec![Handle::current()] } else { self.threads.runtimes.clone() }
     }

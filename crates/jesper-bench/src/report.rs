@@ -22,6 +22,9 @@ pub struct Report {
     /// From the start until the last operation finished.
     pub duration_seconds: f64,
     pub shard_count: usize,
+    /// For a phase: the distinct pairs of owner and slot id among the shards.
+    #[serde(default)]
+    pub group_count: usize,
     /// For an `outage` phase: the shards without a quorum or without a running node of their owner.
     #[serde(default)]
     pub unwritable_shard_count: usize,
@@ -180,6 +183,7 @@ impl Merge for Report {
     fn merge_part(&mut self, other: Self) {
         self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
         self.shard_count = self.shard_count.max(other.shard_count);
+        self.group_count = self.group_count.max(other.group_count);
         self.unwritable_shard_count = self.unwritable_shard_count.max(other.unwritable_shard_count);
         self.saved_value_bytes += other.saved_value_bytes;
         self.operations.merge_part(other.operations);
@@ -295,7 +299,7 @@ impl fmt::Display for Report {
 }
 
 /// An operation without an answer is a miss: its latency counts as at least `timeout_us`.
-fn compute_latency(entry: &HistoryLine, timeout_us: u64) -> u64 {
+pub fn compute_latency(entry: &HistoryLine, timeout_us: u64) -> u64 {
     let latency_us = entry.finished_us.saturating_sub(entry.trace.at_us);
     if entry.outcome.status.is_answered() { latency_us } else { latency_us.max(timeout_us) }
 }
@@ -319,6 +323,13 @@ mod tests {
             finished_us,
             outcome: Outcome { status, ..Outcome::default() },
         }
+    }
+
+    #[test]
+    fn the_slowest_operations_are_a_bounded_even_sample_of_one_percent() {
+        let history = Vec::from_iter((1..=30_000).map(|latency_us| create_delete(latency_us, Status::Ok)));
+        let samples = crate::slowest::sample_slowest_operations(&history, 0);
+        assert!(samples.iter().map(|entry| compute_latency(entry, 0)).eq((29_701..=30_000).rev().step_by(3)));
     }
 
     #[test]

@@ -9,6 +9,10 @@ use jesper_types::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// Like a new process, a client with such an id starts without connections or routes. It ends when the next one of
+/// its lab starts.
+pub const TRANSIENT_CLIENTS: std::ops::Range<u64> = 1 << 52..1 << 53;
+
 /// One scheduled operation. `lab`, `owner` and `worker` are lab indexes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TraceLine {

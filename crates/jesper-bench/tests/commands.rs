@@ -153,3 +153,50 @@ fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     fs::write(directory.path().join("plan"), format!("{plan}b 1 walk peak")).unwrap();
     assert_fails_with(&directory, &command, "line 5 of the plan is invalid");
 }
+
+#[test]
+fn growth_phases_in_two_sites_count_shards_and_pass_the_joint_check() {
+    let directory = TempDir::new().unwrap();
+    let _pool = start_pool(&directory);
+    let plan = "create 0 preload growth\nload 3 run growth --rate 100 --duration 2s --clients-per-lab 2\n";
+    fs::write(directory.path().join("plan"), plan).unwrap();
+    let start_at = jesper_types::get_system_time() / 1_000_000;
+    let run_part = |part: u64| {
+        let options =
+            format!("--part {part} --parts 2 --sites 0:0,1:2 --output out{part} --history out{part}");
+        let output =
+            run_bench(&directory, &format!("phases plan --dir pool --start-at {start_at} {options}"));
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| run_part(0));
+        run_part(1);
+    });
+    let report = run_for_json(&directory, "merge out0/load.json out1/load.json");
+    assert_eq!((&report["shard_count"], &report["group_count"]), (&json!(6), &json!(6)));
+    assert!(report["operations"]["put"]["counts"]["ok"].as_u64() > Some(0));
+    let slowest = fs::read(directory.path().join("out0/load-slowest.json")).unwrap();
+    assert!((2..10).contains(&serde_json::from_slice::<Vec<Value>>(&slowest).unwrap().len()));
+    for partition in [0, 1] {
+        let command = format!("check out0/{partition}.jsonl out1/{partition}.jsonl --empty-start");
+        assert!(run_for_json(&directory, &command)["operation_count"].as_u64() > Some(50));
+    }
+}
+
+#[test]
+fn the_joint_check_detects_a_stale_read_that_a_clock_offset_hides() {
+    let directory = TempDir::new().unwrap();
+    for (op, status, version, started_us) in [("put", "ok", 1, 1000), ("get", "absent", 0, 900)] {
+        let line = json!({
+            "at_us": 0, "started_us": started_us, "finished_us": started_us + 10, "op": op, "status": status,
+            "version": version, "owner": 0, "namespace": "raw", "key": "k", "size": 1, "seed": 1,
+        });
+        fs::write(directory.path().join(op), line.to_string()).unwrap();
+    }
+    for arguments in ["put", "get", "put get", "put get --clock-offsets-us=0:0,100:300"] {
+        assert_eq!(run_for_json(&directory, &format!("check {arguments}"))["violation_count"], 0);
+    }
+    assert_fails_with(&directory, "check put get --clock-offsets-us=0:0,150:300", "P2 violated on line 2");
+    assert_fails_with(&directory, "check put get --clock-offsets-us=-300:-150,0:0", "P2 violated on line 2");
+    assert_fails_with(&directory, "check put get --clock-offsets-us=0:0", "1 offsets for 2 histories");
+}

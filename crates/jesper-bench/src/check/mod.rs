@@ -1,5 +1,6 @@
 //! Checks a history against the five promises. It uses only the history, and no code of the system under test.
 
+mod clock;
 mod register;
 #[cfg(test)]
 mod tests;
@@ -9,6 +10,7 @@ use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::clock::ClockOffset;
 use self::register::{Content, Interval, Observation, Register};
 use crate::trace::{Action, HistoryLine, Put, Range, Status};
 

@@ -67,7 +67,7 @@ impl Iterator for Generator {
 
 impl Generator {
     pub fn new(workload: Workload) -> Self {
-        let is_skewed = workload.kind == WorkloadKind::Peak;
+        let is_skewed = matches!(workload.kind, WorkloadKind::Peak | WorkloadKind::Growth);
         let mut rng = ChaCha8Rng::seed_from_u64(workload.seed);
         rng.set_stream(workload.phase << 32 | workload.part);
         let key_count = workload.get_preloaded_keys_per_owner().max(MIN_KEYS_PER_OWNER);
@@ -136,7 +136,7 @@ impl Generator {
     fn sample_is_append(&mut self) -> bool {
         match self.workload.kind {
             WorkloadKind::Peak => self.rng.random_bool(APPEND_SHARE),
-            WorkloadKind::Uniform => false,
+            WorkloadKind::Uniform | WorkloadKind::Growth => false,
             WorkloadKind::Bulk => true,
         }
     }
@@ -150,6 +150,7 @@ impl Generator {
     pub fn generate_put(&mut self, key: String) -> Put {
         let (default_mean, sigma, max_size): (u64, f64, u64) = match self.workload.kind {
             WorkloadKind::Peak => (2048, 1.2, 4 << 20),
+            WorkloadKind::Growth => (2048, 1.6, 16 << 20),
             WorkloadKind::Uniform => (2048, 0.0, u64::MAX),
             WorkloadKind::Bulk => (200_000, 2.5, 2 << 30),
         };

@@ -1,6 +1,7 @@
-//! Generates the traces of the `peak`, `uniform` and `bulk` workloads, lazily and from a seed.
+//! Generates the traces of the `peak`, `growth`, `uniform` and `bulk` workloads, lazily and from a seed.
 
 mod generator;
+mod growth;
 mod preload;
 mod sites;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use self::generator::Generator;
+use self::growth::GrowthModel;
 pub use self::sites::SiteStart;
 use crate::trace::TraceLine;
 
@@ -22,6 +24,8 @@ pub enum WorkloadKind {
     Uniform,
     /// New files with a 200 KB mean and up to 2 GiB
     Bulk,
+    /// New objects under long prefixes, contended catalog keys, load surges and transient clients
+    Growth,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -123,7 +127,11 @@ impl Workload {
         generator.schedule_forks();
         generator.schedule_outage();
         generator.advance_clock();
-        generator
+        let mut growth = (self.kind == WorkloadKind::Growth).then(|| GrowthModel::new(self.clone()));
+        generator.filter_map(move |line| match &mut growth {
+            Some(growth) => growth.transform_line(line),
+            None => Some(line),
+        })
     }
 
     /// Returns other operations of the same mix, without forks or faults. Their rate rises linearly during
@@ -154,7 +162,8 @@ impl Workload {
     /// Returns the relative frequencies of updates, reads and tasks.
     fn get_operation_weights(&self) -> [f64; 3] {
         let [reads, tasks] = if self.kind == WorkloadKind::Bulk { [0.0, 0.0] } else { [0.5, 0.04] };
-        [1.0, self.reads_per_update.unwrap_or(reads), self.tasks_per_update.unwrap_or(tasks)]
+        let updates = if self.kind == WorkloadKind::Growth { growth::SURGE_FACTOR } else { 1.0 };
+        [updates, self.reads_per_update.unwrap_or(reads), self.tasks_per_update.unwrap_or(tasks)]
     }
 
     fn get_preloaded_keys_per_owner(&self) -> u64 {

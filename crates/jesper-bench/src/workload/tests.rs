@@ -1,11 +1,11 @@
 //! Tests of the generated traces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::Parser;
 
 use super::*;
-use crate::trace::Action;
+use crate::trace::{Action, TRANSIENT_CLIENTS};
 
 fn parse_workload(arguments: &str) -> Workload {
     Workload::parse_from(format!("generate {arguments}").split(' '))
@@ -101,4 +101,45 @@ fn sites_keep_each_labs_load_and_confine_it_to_the_sites_parts() {
     for sites in ["1:0", "0:0,1:0", "0:0,2:3", "0:0,1:8"] {
         assert!(parse_workload(&format!("peak --parts 2 --sites {sites}")).validate_options().is_err());
     }
+}
+
+#[test]
+fn growth_has_the_mean_rate_with_surges_contended_keys_and_transient_clients() {
+    let generate_part = |part| {
+        let options = "growth --labs 60 --rate 2000 --duration 40s --seed 7 --parts 3 --sites 0:0,2:10";
+        parse_workload(&format!("{options} --part {part}")).generate_trace()
+    };
+    let trace = Vec::from_iter((0..3).flat_map(generate_part));
+    let updates = Vec::from_iter(trace.iter().filter(|line| line.is_update()));
+    assert!(updates.len().abs_diff(80_000) < 1600, "{} updates", updates.len());
+
+    let mut busiest_rates = [0; 40];
+    for line in updates.iter().filter(|line| line.lab == 0) {
+        busiest_rates[line.at_us as usize / 1_000_000] += 1;
+    }
+    busiest_rates.sort_unstable();
+    assert!(
+        busiest_rates[0] > 350 && busiest_rates[20] < 480 && busiest_rates[34] > 670,
+        "{busiest_rates:?}"
+    );
+
+    let sizes = updates
+        .iter()
+        .filter_map(|line| if let Action::Put(put) = &line.action { Some(put.size) } else { None });
+    let sizes = Vec::from_iter(sizes);
+    assert!((sizes.iter().sum::<u64>() / sizes.len() as u64).abs_diff(2048) < 150);
+    assert!(sizes.iter().any(|&size| size > 200_000));
+
+    let mut key_counts = BTreeMap::<_, u64>::new();
+    updates.iter().for_each(|line| *key_counts.entry(line.get_key()).or_default() += 1);
+    assert!(key_counts.len() > 60_000 && key_counts.keys().all(|key| key.unwrap().1.len() > 80));
+    let (&contended_key, _) = key_counts.iter().max_by_key(|&(_, count)| count).unwrap();
+    for name in ["put", "delete", "get", "range"] {
+        assert!(
+            trace.iter().any(|line| line.get_key() == contended_key && line.get_operation_name() == name)
+        );
+    }
+    let clients = updates.iter().filter(|line| line.lab == 20).map(|line| line.client);
+    let transient_count = BTreeSet::from_iter(clients).range(TRANSIENT_CLIENTS).count();
+    assert!((2..=3).contains(&transient_count), "{transient_count} transient clients");
 }
