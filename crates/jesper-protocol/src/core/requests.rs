@@ -74,15 +74,15 @@ impl Core {
                 None
             }
             Request::Freshness { shard, range } => {
-                let (local, context, _) = self.find_shard(&shard, &range)?;
+                let (local, context) = self.find_voting_shard(principal, &shard, &range)?;
                 Some(Response::Freshness(local.get_freshness(context, &range)?))
             }
             Request::PageFreshness { shard, range, limit } => {
-                let (local, context, _) = self.find_shard(&shard, &range)?;
+                let (local, context) = self.find_voting_shard(principal, &shard, &range)?;
                 Some(Response::Freshness(local.get_page_freshness(context, &range, limit)?))
             }
             Request::SavedFreshness { shard, range } => {
-                let (local, context, _) = self.find_shard(&shard, &range)?;
+                let (local, context) = self.find_voting_shard(principal, &shard, &range)?;
                 Some(Response::Freshness(local.get_saved_freshness(context, &range)?))
             }
             Request::LogPath { shard, sequence, later_sequence } => {
@@ -158,6 +158,20 @@ impl Core {
         }
         let successions = self.context.directory.list_descendants(id, range, MAX_REDIRECT_SUCCESSIONS);
         Err(if successions.is_empty() { Refusal::UnknownShard } else { Refusal::Moved(successions) })
+    }
+
+    fn find_voting_shard(
+        &mut self,
+        principal: &Principal,
+        id: &ShardId,
+        range: &KeyRange,
+    ) -> Result<(&LocalShard, &Context), Refusal> {
+        let (local, context, _) = self.find_shard(id, range)?;
+        context
+            .membership
+            .authorize_vote(principal, &local.descriptor().owner, range)
+            .map_err(deny_permission)?;
+        Ok((local, context))
     }
 
     /// Returns a shard of the caller's lab, which must be this node's lab, and opens it if necessary.

@@ -192,17 +192,24 @@ impl Membership {
         if ![NAMESPACES_NAMESPACE, UPLOADS_NAMESPACE].contains(&namespace) {
             user.require_permission(Permission::Read)?;
         }
-        match namespace {
-            _ if *owner != principal.lab() => Ok(()),
-            // These records hold no key name or value of any namespace.
-            NAMESPACES_NAMESPACE | RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE => Ok(()),
-            CHUNKS_NAMESPACE | UPLOADS_NAMESPACE => match find_enclosing_segment(range, 1).unwrap_or("*") {
-                SNAPSHOTS_NAMESPACE if namespace == UPLOADS_NAMESPACE => Ok(()),
-                SNAPSHOTS_NAMESPACE => user.require_snapshot_part(find_enclosing_segment(range, 3)),
-                value_namespace => user.require_namespace(value_namespace),
-            },
-            _ => user.require_namespace(namespace),
-        }
+        if *owner == principal.lab() { user.require_range(range) } else { Ok(()) }
+    }
+
+    /// A freshness vote shows whether `range` has a key. A user that cannot read needs those of single keys to write.
+    pub fn authorize_vote(
+        &self,
+        principal: &Principal,
+        owner: &LabId,
+        range: &KeyRange,
+    ) -> Result<(), AccessError> {
+        self.authorize_read(principal, owner, range).or_else(|error| {
+            match self.find_restrictions(principal)? {
+                Some(user) if *owner == principal.lab() && *range == KeyRange::point(&range.start) => {
+                    user.require_range(range)
+                }
+                _ => Err(error),
+            }
+        })
     }
 
     pub fn authorize_admin(&self, principal: &Principal) -> Result<(), AccessError> {
@@ -263,6 +270,21 @@ impl UserEntry {
             return Ok(());
         }
         Err(AccessError::OutOfScope { user: self.name.clone(), namespace: namespace.into() })
+    }
+
+    /// Checks that `range` of the user's own lab is in its scope.
+    fn require_range(&self, range: &KeyRange) -> Result<(), AccessError> {
+        let namespace = find_enclosing_namespace(range).unwrap_or("*");
+        match namespace {
+            // These records hold no key name or value of any namespace.
+            NAMESPACES_NAMESPACE | RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE => Ok(()),
+            CHUNKS_NAMESPACE | UPLOADS_NAMESPACE => match find_enclosing_segment(range, 1).unwrap_or("*") {
+                SNAPSHOTS_NAMESPACE if namespace == UPLOADS_NAMESPACE => Ok(()),
+                SNAPSHOTS_NAMESPACE => self.require_snapshot_part(find_enclosing_segment(range, 3)),
+                value_namespace => self.require_namespace(value_namespace),
+            },
+            _ => self.require_namespace(namespace),
+        }
     }
 
     /// `part_id` is the hexadecimal path segment of a snapshot's chunk key.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use jesper_client::{CHUNK_BYTES, Client, GetOptions, ObjectError};
-use jesper_types::Key;
+use jesper_types::{Key, KeyRange, wire::Request};
 
 use crate::data::generate_bytes;
 use crate::harness::{Output, TestPool};
@@ -134,4 +134,29 @@ fn a_scoped_user_reads_no_other_namespace_through_reserved_ones() {
     }
     let output = pool.run_as_user("alice", "get lab-00:notes/large --snapshot of-notes");
     assert!(output.assert_success().stdout == value);
+}
+
+#[tokio::test]
+async fn a_vote_reveals_no_key_outside_a_scope() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.add_user("alice", "--namespace notes --allow write")).await.unwrap();
+    let shard = client.put(&Key::new("notes", "a").unwrap(), "").await.unwrap().shard.clone();
+    let (node, shard) = (shard.descriptor.replicas[0].node, shard.id);
+    let build_point = |namespace| KeyRange::point(Key::new(namespace, "a").unwrap().as_bytes());
+    for (range, is_denied) in
+        [(build_point("notes"), false), (build_point("raw"), true), (Key::get_namespace_range("notes"), true)]
+    {
+        for request in [
+            Request::Freshness { shard, range: range.clone() },
+            Request::SavedFreshness { shard, range: range.clone() },
+            Request::PageFreshness { shard, range: range.clone(), limit: 1 },
+        ] {
+            let result = client.records().call_node(node, request).await;
+            assert_eq!(
+                matches!(result, Err(jesper_client::Error::PermissionDenied(_))),
+                is_denied,
+                "{range:?}: {result:?}"
+            );
+        }
+    }
 }
