@@ -81,6 +81,7 @@ impl LabSession<'_> {
     /// Signs and publishes the node list. Prints `summary`, or `fields` with the list's version as JSON.
     pub async fn commit_list(&mut self, mut fields: Value, summary: String) -> Result<()> {
         self.lab.save_list()?;
+        self.warn_of_full_key_ring();
         let path = self.lab.get_lab_file_path();
         let mut text = summary;
         if self.is_online {
@@ -98,6 +99,17 @@ impl LabSession<'_> {
     pub async fn publish_membership(&self) -> Result<()> {
         let membership = self.lab.build_publication()?;
         publish_membership(&membership, self.create_clients(&membership)).await
+    }
+
+    fn warn_of_full_key_ring(&self) {
+        if let Ok(membership) = self.lab.build_publication()
+            && let Some(ring) = membership.get_lab(&self.lab.id()).and_then(|lab| lab.key_rings.iter().next())
+            && let omitted_count @ 1.. = ring.count_omitted_generations()
+        {
+            eprintln!(
+                "warning: the key ring is full, so users with --namespace cannot decrypt the values of its {omitted_count} oldest generations; remove namespaces from scopes to restore that"
+            );
+        }
     }
 
     fn create_clients(&self, membership: &Membership) -> impl Iterator<Item = RecordClient> {

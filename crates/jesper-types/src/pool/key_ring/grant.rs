@@ -12,6 +12,7 @@ use sha2::{Digest, Sha512};
 
 use crate::{DataKey, NodeList, PublicKey, SecretKey, decode, encode};
 
+pub(super) const DATA_KEY_BYTES: usize = 32;
 /// Every key in this module encrypts exactly one message.
 const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
 
@@ -21,16 +22,18 @@ pub(super) struct Grant {
     namespace: Option<String>,
     ephemeral_key: [u8; 32],
     encrypted_grant_keys: BTreeMap<PublicKey, Vec<u8>>,
-    /// One data key for each generation of the ring.
+    /// One data key for each generation of the ring. The grant of a namespace can omit the oldest ones.
     encrypted_data_keys: Vec<u8>,
 }
 
 impl Grant {
     /// Returns the grants that give each unrevoked node and user of `list` exactly the keys of its scope.
+    /// Those of namespaces omit the first `omitted_count` generations.
     pub(super) fn build_all(
         list: &NodeList,
         revoked_keys: &BTreeSet<PublicKey>,
         lab_keys: &[DataKey],
+        omitted_count: usize,
     ) -> Vec<Self> {
         let mut recipients =
             BTreeMap::from([(None, BTreeSet::from_iter(list.nodes.iter().map(|node| node.key)))]);
@@ -40,7 +43,10 @@ impl Grant {
                 recipients.entry(namespace).or_default().insert(user.key);
             }
         }
-        let build_grant = |(namespace, keys)| Self::build(namespace, &(&keys - revoked_keys), lab_keys);
+        let build_grant = |(namespace, keys): (Option<&String>, _)| {
+            let first_index = if namespace.is_some() { omitted_count } else { 0 };
+            Self::build(namespace, &(&keys - revoked_keys), &lab_keys[first_index..])
+        };
         recipients.into_iter().map(build_grant).collect()
     }
 
@@ -48,9 +54,15 @@ impl Grant {
         self.encrypted_grant_keys.contains_key(key)
     }
 
+    pub(super) fn count_generations(&self) -> usize {
+        // The length prefix and the tag together are shorter than a key.
+        self.encrypted_data_keys.len() / DATA_KEY_BYTES
+    }
+
+    /// `reverse_index` is 0 for the last generation.
     pub(super) fn decrypt_namespace_key(
         &self,
-        generation_index: usize,
+        reverse_index: usize,
         namespace: &str,
         recipient: &SecretKey,
     ) -> Option<DataKey> {
@@ -65,7 +77,7 @@ impl Grant {
         let grant_key = decrypt_message(&wrapping_key, encrypted_grant_key)?.try_into().ok()?;
         let data_keys: Vec<DataKey> =
             decode(&decrypt_message(&grant_key, &self.encrypted_data_keys)?).ok()?;
-        let key = data_keys.into_iter().nth(generation_index)?;
+        let key = data_keys.into_iter().nth_back(reverse_index)?;
         Some(if self.namespace.is_some() { key } else { key.derive_namespace_key(namespace) })
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use salt::*;
 
-use self::grant::Grant;
+use self::grant::{DATA_KEY_BYTES, Grant};
 use super::{AccessError, Membership, MembershipError, NodeList};
 use crate::{DataKey, DataKeys, Hash, LabId, PublicKey, SecretKey, Signable, Signed, encode, hash_object};
 
@@ -87,10 +87,26 @@ impl KeyRing {
         };
         let lab_keys: Option<Vec<_>> = generations.iter().map(derive_keys).collect();
         let lab_keys = lab_keys.ok_or(MembershipError::InvalidKeyRing("an earlier root key is missing"))?;
-        let grants = Grant::build_all(list, &revoked_keys, &lab_keys);
+        let grants = Grant::build_all(list, &revoked_keys, &lab_keys, 0);
         let (lab, precedence) = (list.compute_lab_id(), list.get_precedence());
-        let ring = Self { lab, root_key, precedence, revoked_keys, generations, grants };
+        let mut ring = Self { lab, root_key, precedence, revoked_keys, generations, grants };
+
+        // A revocation must succeed, so it can take the oldest generations from scoped users. No other change can.
+        let max_omitted_count =
+            unchanged.map_or(usize::MAX, |ring| ring.count_omitted_generations()).min(lab_keys.len() - 1);
+        let excess_bytes = encode(&ring).len().saturating_sub(MAX_KEY_RING_BYTES);
+        let generation_bytes = (ring.grants.len() - 1) * DATA_KEY_BYTES;
+        if excess_bytes > 0 && generation_bytes > 0 {
+            let omitted_count = excess_bytes.div_ceil(generation_bytes).min(max_omitted_count);
+            ring.grants = Grant::build_all(list, &ring.revoked_keys, &lab_keys, omitted_count);
+        }
         ring.validate().map(|()| Some(ring))
+    }
+
+    /// Returns the number of oldest generations that only nodes and users without a namespace scope can decrypt.
+    pub fn count_omitted_generations(&self) -> usize {
+        let granted_count = self.grants.iter().map(Grant::count_generations).min();
+        granted_count.map_or(0, |count| self.generations.len().saturating_sub(count))
     }
 
     /// Returns whether this ring holds the generations of `other`, and therefore its revoked keys.
@@ -139,7 +155,7 @@ impl KeyRings {
         recipient: &SecretKey,
     ) -> Option<DataKey> {
         self.iter().find_map(|ring| {
-            let index = ring.generations.iter().position(|generation| generation.id == id)?;
+            let index = ring.generations.iter().rev().position(|generation| generation.id == id)?;
             ring.grants.iter().find_map(|grant| grant.decrypt_namespace_key(index, namespace, recipient))
         })
     }

@@ -88,3 +88,35 @@ fn only_the_current_root_key_signs_a_ring() {
     pool.membership.apply_update(&rotation, &verifier).unwrap();
     assert_eq!(apply_rings(&pool, &[&ring]), KeyRings::default());
 }
+
+#[test]
+fn a_full_ring_accepts_a_revocation_and_refuses_a_larger_scope() {
+    let (mut pool, scoped_key) = (create_pool(), SecretKey::from_seed([3; 32]));
+    let create_scope = |count| Scope {
+        namespaces: Some((0..count).map(|index| format!("n{index}")).collect()),
+        ..Scope::new_unrestricted()
+    };
+    let user = UserEntry { name: "scoped".into(), key: scoped_key.public_key(), scope: create_scope(64) };
+    pool.labs[0].list.users.push(user);
+    let GeneratedLab { node_keys, user_key, root_key, list, .. } = &pool.labs[0];
+    let mut previous = sign_ring(&pool, &[user_key], &[]).payload.clone();
+    previous.generations =
+        (0..520_u32).map(|id| super::Generation { id: id.to_le_bytes(), root_index: 0 }).collect();
+    let ring = sign_ring(&pool, &[user_key, &node_keys[1]], &[&previous]);
+    let (rings, omitted_count) = (apply_rings(&pool, &[&ring]), ring.count_omitted_generations());
+    assert!(rings.is_revoked(&node_keys[1].public_key()) && (1..32).contains(&omitted_count));
+    for index in [0, omitted_count - 1, omitted_count, 520] {
+        let decrypt_key =
+            |recipient| rings.decrypt_namespace_key(ring.generations[index].id, "n0", recipient);
+        let expected = decrypt_key(&node_keys[0]).unwrap();
+        assert_eq!(decrypt_key(&scoped_key), (index >= omitted_count).then_some(expected));
+    }
+
+    let mut list = list.clone();
+    let mut build_ring = |namespace_count| {
+        list.users.last_mut().unwrap().scope = create_scope(namespace_count);
+        KeyRing::build(&list, ring.revoked_keys.clone(), &[&ring], std::slice::from_ref(root_key))
+    };
+    assert!(build_ring(65).is_err());
+    assert_eq!(build_ring(32).unwrap().unwrap().count_omitted_generations(), 0);
+}
