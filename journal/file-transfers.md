@@ -39,4 +39,10 @@ on a file system with whole seconds. A change of attributes alone uploads the va
 | Limit the share of deleted keys | Misses a small disk, and refuses a large cleanup |
 | Remember each directory's inode and the mount points (chosen) | An emptied directory keeps its inode, and an unmount reveals another. Without the state, every empty directory is refused |
 
-Another disk that is mounted at the same path and has files still counts as the source.
+At first, another disk with files at the same path still counted as the source. Each mount point now has an identity: its root's inode
+and birth time, and the UUID that udev lists. The device number changes between mounts, and so does `f_fsid` on XFS and FAT. Requiring
+every directory to keep its inode would refuse a source that is deleted and generated again. A run without `--delete` confirms no new disk.
+
+A write to a dirty page of a memory mapping changes no timestamp. Hashing every file twice would double the reads, and an fsync of each
+costs a device flush. A read lease shows in three system calls that a file has no writer. Otherwise `sync_file_range` write-protects
+the pages, so that the next write faults. That has no effect on tmpfs and overlayfs, where the file is hashed before and after. Not timed.

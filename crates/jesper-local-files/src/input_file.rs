@@ -1,5 +1,7 @@
 //! Input files, which are saved only if they did not change while they were read.
 
+mod mappings;
+
 use std::fs::{File, Metadata};
 use std::io::{self, Seek};
 use std::os::unix::fs::MetadataExt;
@@ -20,6 +22,8 @@ pub struct InputFile {
     pub file: File,
     /// The metadata before the first read.
     pub metadata: Metadata,
+    /// The checksum before the first read, if a write may leave the timestamps unchanged.
+    checksum: Option<blake3::Hash>,
 }
 
 impl InputFile {
@@ -41,7 +45,13 @@ impl InputFile {
         {
             std::thread::sleep(resolution.saturating_sub(age));
         }
-        Ok(Self { file, metadata })
+        let needs_checksum = metadata.is_file() && !mappings::ensure_timestamp_updates(&file)?;
+        let checksum = needs_checksum.then(|| compute_checksum(&file)).transpose()?;
+        Ok(Self { file, metadata, checksum })
+    }
+
+    pub fn has_reliable_timestamps(&self) -> bool {
+        self.checksum.is_none()
     }
 
     /// Uploads the rest of the file without making it visible under `key`, and passes each piece to `inspect`.
@@ -73,14 +83,25 @@ impl InputFile {
         // A file system without blocks, such as /proc, reports arbitrary sizes.
         let is_at_end =
             (&self.file).stream_position()? == after.len() || rustix::fs::fstatvfs(&self.file)?.f_blocks == 0;
+        let has_same_checksum =
+            self.checksum.is_none() || self.checksum == Some(compute_checksum(&self.file)?);
         ensure!(
             is_at_end
+                && has_same_checksum
                 && has_same_ctime
                 && (before.len(), before.modified()?) == (after.len(), after.modified()?),
             "the file changed while it was read"
         );
         Ok(())
     }
+}
+
+/// Hashes the whole `file` and restores its position.
+fn compute_checksum(mut file: &File) -> io::Result<blake3::Hash> {
+    let position = file.stream_position()?;
+    file.rewind()?;
+    let checksum = blake3::Hasher::new().update_reader(file)?.finalize();
+    file.seek(io::SeekFrom::Start(position)).map(|_| checksum)
 }
 
 #[cfg(test)]
@@ -113,6 +134,31 @@ mod tests {
             fs::write(path.with_extension("new"), "other").unwrap();
             fs::rename(path.with_extension("new"), path).unwrap();
         }));
+    }
+
+    #[test]
+    fn a_write_to_a_dirty_page_of_a_mapping_is_detected() {
+        for directory in [std::env::temp_dir(), "/dev/shm".into()] {
+            let (file, path) = tempfile::NamedTempFile::new_in(&directory).unwrap().into_parts();
+            file.set_len(1).unwrap();
+            let (protection, descriptor) =
+                (libc::PROT_READ | libc::PROT_WRITE, std::os::fd::AsRawFd::as_raw_fd(&file));
+            // SAFETY: the kernel selects an unused address.
+            let address =
+                unsafe { libc::mmap(std::ptr::null_mut(), 1, protection, libc::MAP_SHARED, descriptor, 0) };
+            assert_ne!(address, libc::MAP_FAILED);
+            // SAFETY: the byte is writable, lies within the file and is never unmapped.
+            let write_byte = |byte: u8| unsafe { address.cast::<u8>().write_volatile(byte) };
+            for is_modified in [false, true] {
+                write_byte(1);
+                let input = InputFile::open(&path).unwrap();
+                io::copy(&mut &input.file, &mut io::sink()).unwrap();
+                if is_modified {
+                    write_byte(2);
+                }
+                assert_eq!(input.require_unmodified().is_err(), is_modified, "{directory:?}");
+            }
+        }
     }
 
     #[test]

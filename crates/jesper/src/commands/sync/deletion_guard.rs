@@ -1,18 +1,21 @@
 //! Decides which keys an upload with `--delete` deletes: only those whose source it has read and found absent.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
-use std::fs::Metadata;
+use std::fs::{self, Metadata};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use jesper_types::{Hash, hash_object};
+
 use super::paths::{Scan, parse_directory_marker};
-use super::state::SyncState;
+use super::state::{MountPoints, SyncState, compute_directory_fingerprint};
 
 const EMPTY_REASON: &str =
     "the directory has no file, as if its disk were not mounted; pass --force to delete them";
 const UNMOUNTED_REASON: &str = "it was a mount point and is not mounted; pass --force to delete them";
+const REPLACED_REASON: &str = "it is another file system than in earlier runs; pass --force to delete them";
 
 pub struct DeletionGuard {
     root: PathBuf,
@@ -22,7 +25,7 @@ pub struct DeletionGuard {
     /// The directories whose contents may be on an unmounted disk, with the reason.
     unavailable: HashMap<PathBuf, &'static str>,
     /// The current mount points in and above the source directory.
-    pub mount_points: BTreeSet<PathBuf>,
+    mount_points: MountPoints,
 }
 
 /// What the scan shows about the source of a key that has no file.
@@ -38,7 +41,7 @@ pub enum SourceState<'a> {
 }
 
 impl DeletionGuard {
-    /// With `is_forced`, an empty or unmounted directory counts as read.
+    /// With `is_forced`, an empty, unmounted or replaced directory counts as read.
     pub fn new(scan: &Scan, state: &SyncState, is_forced: bool) -> Self {
         let mut non_empty = HashSet::new();
         for file in &scan.files {
@@ -58,17 +61,40 @@ impl DeletionGuard {
             }
         }
         let ancestors = scan.root.ancestors().filter_map(|path| Some((path.into(), path.metadata().ok()?)));
-        let mount_points: BTreeSet<_> = (scan.directories.iter().cloned().chain(ancestors))
-            .filter_map(|(path, metadata)| is_mount_point(&path, &metadata).then_some(path))
+        let mount_points: MountPoints = (scan.directories.iter().cloned().chain(ancestors))
+            .filter(|(path, metadata)| is_mount_point(path, metadata))
+            .map(|(path, metadata)| (path.clone(), Some(identify_file_system(&path, &metadata))))
             .collect();
-        let unmounted = state.previous_mount_points.difference(&mount_points);
-        unavailable.extend(unmounted.map(|path| (path.clone(), UNMOUNTED_REASON)));
+        if let Some(previous) = &state.previous_mount_points {
+            let unmounted = previous.keys().filter(|path| !mount_points.contains_key(*path));
+            unavailable.extend(unmounted.map(|path| (path.clone(), UNMOUNTED_REASON)));
+            // A higher file system holds no source file, and can be new after each boot, as /run is.
+            let root_mount_point = scan.root.ancestors().find(|path| mount_points.contains_key(*path));
+            let replaced = mount_points.iter().filter(|&(path, identity)| {
+                path.starts_with(root_mount_point.unwrap_or(&scan.root))
+                    && previous.get(path) != Some(identity)
+            });
+            unavailable.extend(replaced.map(|(path, _)| (path.clone(), REPLACED_REASON)));
+        }
         Self {
             root: scan.root.clone(),
             directories: scan.directories.iter().map(|(path, _)| path.clone()).collect(),
             ignored: scan.ignored.iter().cloned().collect(),
             unavailable: if is_forced { HashMap::new() } else { unavailable },
             mount_points,
+        }
+    }
+
+    /// Returns the mount points for the next run. Until `has_deleted_keys`, the keys of the previous ones can remain.
+    pub fn into_mount_points(self, state: &SyncState, has_deleted_keys: bool) -> MountPoints {
+        match &state.previous_mount_points {
+            Some(previous) if !has_deleted_keys => {
+                let mut mount_points =
+                    MountPoints::from_iter(self.mount_points.into_keys().map(|path| (path, None)));
+                mount_points.extend(previous.clone());
+                mount_points
+            }
+            _ => self.mount_points,
         }
     }
 
@@ -92,4 +118,13 @@ impl DeletionGuard {
 fn is_mount_point(path: &Path, metadata: &Metadata) -> bool {
     let parent = path.parent().and_then(|parent| parent.metadata().ok());
     parent.is_some_and(|parent| parent.dev() != metadata.dev()) && !path.is_symlink()
+}
+
+/// The device number can change with each mount. The UUID distinguishes file systems whose root has no birth time.
+fn identify_file_system(mount_point: &Path, metadata: &Metadata) -> Hash {
+    let mut devices = fs::read_dir("/dev/disk/by-uuid").into_iter().flatten().flatten();
+    let device =
+        devices.find(|entry| entry.path().metadata().is_ok_and(|device| device.rdev() == metadata.dev()));
+    let uuid = device.map(|entry| entry.file_name().into_vec());
+    hash_object("jesper.sync-file-system", &(compute_directory_fingerprint(mount_point, metadata), uuid))
 }

@@ -20,7 +20,7 @@ use super::attributes::{FileStatus, ObjectAttributes};
 use super::key_suffixes::KeySuffixes;
 use super::partial_file::PartialFile;
 use super::paths::{create_directory, find_existing_entry, parse_directory_marker, prepare_destination};
-use super::state::SyncState;
+use super::state::{MountPoints, SyncState};
 use super::{Options, Outcome, TransferQueue, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
@@ -88,7 +88,7 @@ pub async fn download_prefix(
         downloader
             .remove_empty_directories(parents.iter().flat_map(|parent| parent.ancestors()), &key_suffixes);
     }
-    downloader.state.save(&BTreeSet::new())?;
+    downloader.state.save(&MountPoints::new())?;
     Ok(queue)
 }
 

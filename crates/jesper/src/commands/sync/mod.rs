@@ -52,7 +52,7 @@ struct Options {
     /// Also delete what the source does not have, unless a file fails
     #[arg(long)]
     delete: bool,
-    /// With --delete, also delete the keys of an empty or unmounted source directory
+    /// With --delete, also delete the keys of an empty, unmounted or replaced source directory
     #[arg(long, requires = "delete")]
     force: bool,
     /// Print what would change, and change nothing

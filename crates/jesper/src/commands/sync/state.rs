@@ -3,7 +3,7 @@
 //! A fingerprint records one verified fact, such as that an inode with certain timestamps has certain
 //! contents. Without the state, a run computes every checksum and deletes no key below an empty directory.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
@@ -22,10 +22,14 @@ use crate::context::Context;
 use crate::input_file::InputFile;
 
 const STATE_VERSION: u8 = 2;
+/// Replaces the ctime of a file that can change without a new one, so that the next run reads it again.
+pub const UNRELIABLE_CTIME: i128 = i128::MIN;
 
 type Fingerprint = [u8; 16];
-/// The version, the fingerprints and the paths of the mount points.
-type StateFile = (u8, Vec<Fingerprint>, Vec<Vec<u8>>);
+/// Maps each mount point to the identity of its file system, or to `None` if that is not a confirmed source.
+pub type MountPoints = BTreeMap<PathBuf, Option<jesper_types::Hash>>;
+/// The version, the fingerprints and the mount points.
+type StateFile = (u8, Vec<Fingerprint>, Vec<(Vec<u8>, Option<jesper_types::Hash>)>);
 
 pub struct SyncState {
     /// `None` without a state directory.
@@ -33,8 +37,8 @@ pub struct SyncState {
     options: Options,
     previous_fingerprints: HashSet<Fingerprint>,
     fingerprints: Mutex<HashSet<Fingerprint>>,
-    /// The mount points in and above the source directory of earlier uploads.
-    pub previous_mount_points: BTreeSet<PathBuf>,
+    /// The mount points in and above the source directory of earlier uploads; `None` in the first run.
+    pub previous_mount_points: Option<MountPoints>,
 }
 
 impl SyncState {
@@ -53,28 +57,33 @@ impl SyncState {
         let path =
             ClientConfig::load(context.get_config_path()?)?.state_directory.map(|path| path.join(name));
         let stored = path.as_ref().and_then(|path| decode::<StateFile>(&fs::read(path).ok()?).ok());
-        let (_, fingerprints, mount_points) =
-            stored.filter(|(version, ..)| *version == STATE_VERSION).unwrap_or_default();
+        let stored = stored.filter(|(version, ..)| *version == STATE_VERSION);
+        let has_previous_run = stored.is_some();
+        let (_, fingerprints, mount_points) = stored.unwrap_or_default();
+        let mount_points =
+            mount_points.into_iter().map(|(path, identity)| (OsString::from_vec(path).into(), identity));
         Ok(Self {
             path,
             options,
             previous_fingerprints: fingerprints.into_iter().collect(),
             fingerprints: Mutex::default(),
-            previous_mount_points: mount_points
-                .into_iter()
-                .map(|path| OsString::from_vec(path).into())
-                .collect(),
+            previous_mount_points: has_previous_run.then(|| mount_points.collect()),
         })
     }
 
     /// Replaces the stored state with the fingerprints of this run and `mount_points`.
-    pub fn save(&self, mount_points: &BTreeSet<PathBuf>) -> Result<()> {
+    pub fn save(&self, mount_points: &MountPoints) -> Result<()> {
         let Some(path) = self.path.as_ref().filter(|_| !self.options.dry_run) else { return Ok(()) };
         let fingerprints = self.fingerprints.lock();
-        if *fingerprints == self.previous_fingerprints && *mount_points == self.previous_mount_points {
+        if *fingerprints == self.previous_fingerprints
+            && Some(mount_points) == self.previous_mount_points.as_ref()
+        {
             return Ok(());
         }
-        let mount_points = mount_points.iter().map(|path| path.as_os_str().as_bytes().to_vec()).collect();
+        let mount_points = mount_points
+            .iter()
+            .map(|(path, identity)| (path.as_os_str().as_bytes().to_vec(), *identity))
+            .collect();
         let contents: StateFile = (STATE_VERSION, fingerprints.iter().copied().collect(), mount_points);
         Ok(write_file(path, &encode(&contents), FileMode::Secret)?)
     }
@@ -85,7 +94,9 @@ impl SyncState {
 
     /// Returns whether `file` had the contents of `object` in the last run and has not changed since.
     pub fn is_known_copy(&self, file: &FileStatus, object: &ObjectAttributes) -> bool {
-        !self.options.checksum && self.renew_fingerprint(compute_file_fingerprint(file, object.content_hash))
+        !self.options.checksum
+            && file.changed_ns != UNRELIABLE_CTIME
+            && self.renew_fingerprint(compute_file_fingerprint(file, object.content_hash))
     }
 
     /// Returns whether the `file` at `path` has the contents of `object`. It reads the file if that is not known.
@@ -135,7 +146,7 @@ fn compute_file_fingerprint(file: &FileStatus, content_hash: blake3::Hash) -> Fi
     truncate_hash(hash_object("jesper.sync-file", &fields))
 }
 
-fn compute_directory_fingerprint(path: &Path, metadata: &fs::Metadata) -> Fingerprint {
+pub fn compute_directory_fingerprint(path: &Path, metadata: &fs::Metadata) -> Fingerprint {
     let created = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
     let fields = (path.as_os_str().as_bytes(), metadata.ino(), created.map(|time| time.as_nanos()));
     truncate_hash(hash_object("jesper.sync-directory", &fields))

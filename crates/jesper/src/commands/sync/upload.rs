@@ -14,7 +14,7 @@ use jesper_types::{Key, KeyRange};
 use super::attributes::{FileStatus, ObjectAttributes};
 use super::deletion_guard::{DeletionGuard, SourceState};
 use super::paths::{SourceFile, scan_directory};
-use super::state::SyncState;
+use super::state::{SyncState, UNRELIABLE_CTIME};
 use super::{Options, Outcome, TransferQueue, is_small_file, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
@@ -32,7 +32,7 @@ pub async fn upload_directory(
     let scan = scan_directory(directory, options.follow_symlinks)?;
     let address = Address { key: prefix.clone(), ..address.clone() };
     let state = SyncState::load(context, options, "upload", directory, &address)?;
-    let mut guard = DeletionGuard::new(&scan, &state, options.force);
+    let guard = DeletionGuard::new(&scan, &state, options.force);
     let total_bytes = scan.files.iter().map(|file| file.status.size).sum();
     let mut queue = TransferQueue::new(context, options, Some(total_bytes));
     for (path, reason) in &scan.ignored {
@@ -78,11 +78,7 @@ pub async fn upload_directory(
         }
         delete_extra_objects(&mut queue, &client, &guard, &prefix, extra_objects).await?;
     }
-    if !queue.should_delete() {
-        // Keys can remain below a former mount point.
-        guard.mount_points.extend(uploader.state.previous_mount_points.iter().cloned());
-    }
-    uploader.state.save(&guard.mount_points)?;
+    uploader.state.save(&guard.into_mount_points(&uploader.state, queue.should_delete()))?;
     Ok(queue)
 }
 
@@ -196,7 +192,10 @@ impl Uploader {
         existing: Option<ObjectAttributes>,
     ) -> Result<Option<ChangedFile>> {
         let input = InputFile::open(path)?;
-        let status = FileStatus::from(&input.metadata);
+        let mut status = FileStatus::from(&input.metadata);
+        if !input.has_reliable_timestamps() {
+            status.changed_ns = UNRELIABLE_CTIME;
+        }
         let has_equal_contents =
             existing.map_or(Ok(false), |object| self.state.compare_contents(path, &status, &object))?;
         if has_equal_contents && existing.is_some_and(|object| has_attributes(&object, &status)) {

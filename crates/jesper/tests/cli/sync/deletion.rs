@@ -57,6 +57,35 @@ fn an_unmounted_disk_keeps_its_keys_although_its_mount_point_has_files() {
 }
 
 #[test]
+fn another_disk_at_the_same_mount_point_deletes_no_key() {
+    let pool = TestPool::start_with_namespaces();
+    write_file(pool.get_path("source/disk/run/hidden"), "");
+    let disks = ["a", "b"].map(|name| {
+        let disk = tempfile::tempdir_in("/dev/shm").unwrap();
+        write_file(disk.path().join("run").join(name), name);
+        disk
+    });
+    for arguments in ["source lab-00:raw", "source/disk/run lab-00:notes"] {
+        let sync_disk = |disk_index: usize, flags: &str| {
+            let mut command = Command::new("bwrap");
+            command.current_dir(pool.get_path("")).env("JESPER_CONFIG", pool.get_client_config_path(0));
+            command.args(["--dev-bind", "/", "/", "--bind"]).arg(disks[disk_index].path());
+            command.arg(pool.get_path("source/disk")).args([EXECUTABLE, "sync"]);
+            run_command(command.args(format!("{arguments} {flags}").split_whitespace()), &[])
+        };
+        run_sync(&pool, 0, arguments);
+        sync_disk(0, "--delete").assert_failure(1, "another file system");
+        assert_eq!(sync_disk(0, "--delete --force --json").parse_json()["deleted_count"], 1);
+        sync_disk(1, "").assert_success();
+        for _ in 0..2 {
+            sync_disk(1, "--delete").assert_failure(1, "another file system");
+        }
+        let summary = sync_disk(0, "--delete --json").parse_json();
+        assert_eq!([&summary["unchanged_count"], &summary["deleted_count"]], [1, 1]);
+    }
+}
+
+#[test]
 fn ignored_links_and_existing_directories_keep_their_keys() {
     let pool = TestPool::start_with_namespaces();
     for name in ["disk/a", "source/directory/b", "source/link2"] {

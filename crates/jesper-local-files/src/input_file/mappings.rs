@@ -1,0 +1,37 @@
+//! A write through a shared memory mapping updates the file's timestamps only if it causes a page fault.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+/// The `libc` crate lacks this Linux constant.
+const F_SETSIG: libc::c_int = 10;
+
+/// Makes the next write through each mapping of `file` update its timestamps. Returns false if that is impossible.
+pub fn ensure_timestamp_updates(file: &File) -> io::Result<bool> {
+    if !may_have_writer(file) {
+        return Ok(true);
+    }
+    if matches!(
+        rustix::fs::fstatfs(file)?.f_type,
+        libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | libc::OVERLAYFS_SUPER_MAGIC
+    ) {
+        return Ok(false);
+    }
+    // Writeback write-protects the dirty pages. Unlike fsync, it costs no I/O for a clean file.
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the descriptor is open, and the call takes no pointer.
+    Ok(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } == 0)
+}
+
+/// The kernel grants a read lease only to the owner of a file that nobody has open for writing.
+fn may_have_writer(file: &File) -> bool {
+    // SAFETY: the descriptor is open, and these commands take an integer.
+    let call_fcntl =
+        |command, argument: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) == 0 };
+    // A writer that opens the file during the lease raises this signal. The default, SIGIO, would end the process.
+    !(call_fcntl(F_SETSIG, libc::SIGURG)
+        && call_fcntl(libc::F_SETLEASE, libc::F_RDLCK)
+        && call_fcntl(libc::F_SETLEASE, libc::F_UNLCK))
+}
