@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from command_client import CommandError
 from dev_pool import wait_until
 from history import ANSWERED_STATUSES
 from recorder import NAMESPACE, create_writer_fork, resume_forked_shards
@@ -250,8 +251,10 @@ def test_retiring_a_tenth_of_the_nodes_restores_five_copies_and_reports_possible
     key = f"{NAMESPACE}/key-000000"
     losses = [problem for problem in pool.list_problems("possible_loss") if problem["owner"] == "lab-00"]
     assert any(loss["start"] <= key and (loss["end"] is None or key < loss["end"]) for loss in losses)
-    for lab in range(15):
-        pool.get_client(lab).run_command("accept-loss")
+    with pytest.raises(CommandError, match="accept-loss"):
+        pool.get_client(1).run_command("ls", f"lab-00:{key}")
+    for owner in {problem["owner"] for problem in pool.list_problems("possible_loss")}:
+        pool.get_client(int(owner.removeprefix("lab-"))).run_command("accept-loss")
     assert_available(pool, owners=range(15))
     assert_promises_kept(pool)
 

@@ -99,14 +99,17 @@ pub(super) fn list_stored_links(
 /// Returns whether `link` has its value, or needs none because of the key's `latest` header.
 pub(super) fn has_required_value(ledger: &Ledger, link: &StoredRecord, latest: &RecordHeader) -> bool {
     let header = &link.header;
-    !header.is_live
-        || latest.is_removed(header.version)
-        || match ledger.read_value(link) {
-            Err(ReadError::Unfinished { next }) => {
-                ledger.read_record(next).is_ok_and(|older| has_required_value(ledger, &older, latest))
-            }
-            result => result.is_ok_and(|value| header.matches_value(&value)),
+    !header.is_live || latest.is_removed(header.version) || can_read_value(ledger, link, header)
+}
+
+/// Returns whether `link`, or the older link that it amends, has the value of `header`.
+fn can_read_value(ledger: &Ledger, link: &StoredRecord, header: &RecordHeader) -> bool {
+    match ledger.read_value(link) {
+        Err(ReadError::Unfinished { next }) => {
+            ledger.read_record(next).is_ok_and(|older| can_read_value(ledger, &older, header))
         }
+        result => result.is_ok_and(|value| header.matches_value(&value)),
+    }
 }
 
 fn holds_record(ledger: &Ledger, owner: LabId, header: &RecordHeader) -> bool {
