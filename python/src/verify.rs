@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use jesper_client::{
-    ExportReader, ExportSummary, PROOF_FILE_MAGIC, ProofClaim, ProofFile, ProofVerifier, SnapshotInfo,
+    ExportReader, ExportSummary, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, SnapshotInfo,
     compare_value_offline,
 };
 use jesper_types::wire::Record;
@@ -67,8 +67,8 @@ pub fn describe_export(
 /// Reads only the first bytes of any other file, however large it is.
 fn read_proof_file(path: &Path) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (File::open(path)?, Vec::new());
-    file.by_ref().take(PROOF_FILE_MAGIC.len() as u64).read_to_end(&mut bytes)?;
-    if bytes == PROOF_FILE_MAGIC {
+    file.by_ref().take(PROOF_FILE_FORMAT.magic.len() as u64).read_to_end(&mut bytes)?;
+    if bytes == PROOF_FILE_FORMAT.magic {
         file.read_to_end(&mut bytes)?;
     }
     Ok(bytes)

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import random
 import re
+import shutil
 import signal
 import tempfile
 from collections.abc import Iterator
@@ -64,9 +65,20 @@ def start_old_pool(old_binary: Path, new_binary: Path, options: str = "") -> Ite
             for lab in LABS:
                 upgrade.old.run_command("namespace create data", lab)
                 assert all(upgrade.try_put(upgrade.old, lab, f"initial/{index}", 5**index) for index in range(10))
+            upgrade.old = copy_clients(upgrade.old)
             yield upgrade
         finally:
             upgrade.new.run_command("dev down --dir pool")
+
+
+def copy_clients(workspace: Workspace) -> Workspace:
+    """Returns clients with their own state directories, because an old client refuses one that a new client wrote."""
+    copy = Workspace(workspace.binary, workspace.directory, "old-client.toml")
+    for directory in (workspace.directory / "pool" / lab for lab in LABS):
+        shutil.copytree(directory / "state", directory / "old-state")
+        config = (directory / workspace.config_name).read_text()
+        (directory / copy.config_name).write_text(config.replace('"state"', '"old-state"'))
+    return copy
 
 
 def check_stopped_upgrade(upgrade: Upgrade) -> None:

@@ -24,9 +24,10 @@ class Workspace:
 
     binary: Path
     directory: Path
+    config_name: str = "client.toml"
 
     def build_command(self, command_line: str, user: str = "lab-00") -> list[str]:
-        return [str(self.binary), "--config", f"pool/{user}/client.toml", *shlex.split(command_line)]
+        return [str(self.binary), "--config", f"pool/{user}/{self.config_name}", *shlex.split(command_line)]
 
     def try_command(
         self, command_line: str, user: str = "lab-00", stdin: bytes = b""

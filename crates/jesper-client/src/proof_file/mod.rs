@@ -6,16 +6,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{
-    CertifiedHead, Evidence, FORMAT_VERSION, KeyRange, MembershipDigest, MembershipUpdate, PoolId, Proof,
-    Query, SavedRecord, ShardId, Succession, decode, encode, wire::Record,
+    CertifiedHead, Evidence, FileFormat, KeyRange, MembershipDigest, MembershipUpdate, PoolId, Proof, Query,
+    SavedRecord, ShardId, Succession, decode, wire::Record,
 };
 
 pub use verify::{ProofVerifier, ProvedRange};
 
 use crate::{Environment, ProvedPage, RecordClient, SaveProof, SavedWrite, Violation};
 
-/// The first bytes of a proof file.
-pub const PROOF_FILE_MAGIC: [u8; 12] = *b"jesper-proof";
+pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 2 };
 
 /// Unverified contents of a proof file. [`ProofVerifier`] checks them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -72,18 +71,16 @@ pub struct ReceiptProof {
 
 impl ProofFile {
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(PROOF_FILE_MAGIC, FORMAT_VERSION, self))
+        PROOF_FILE_FORMAT.encode_file(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Violation> {
-        let result = match bytes.strip_prefix(&PROOF_FILE_MAGIC) {
-            Some([FORMAT_VERSION, body @ ..]) => {
+        let result = match PROOF_FILE_FORMAT.strip_header(bytes) {
+            Ok(Some(body)) => {
                 decode(body).map_err(|error| format!("the proof file is truncated or corrupt: {error}"))
             }
-            Some([version, ..]) => {
-                Err(format!("the proof file has format version {version}; expected {FORMAT_VERSION}"))
-            }
-            _ => Err("the file is not a Jesper proof file".into()),
+            Err(error) => Err(error.to_string()),
+            Ok(None) => Err("the file is not a Jesper proof file".into()),
         };
         result.map_err(Violation::Malformed)
     }

@@ -13,7 +13,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use jesper_types::{FileMode, Hash, PoolId, ShardId, Succession, decode, encode, hash_object};
+use jesper_types::{FileFormat, FileMode, Hash, PoolId, ShardId, Succession, decode, hash_object};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -21,6 +21,8 @@ use super::watermark::{Comparison, Watermark, compare_heads};
 use crate::{Error, Result};
 
 const CHECKSUM_DOMAIN: &str = "jesper.client-state";
+/// Version 1 has no header.
+const STATE_FORMAT: FileFormat = FileFormat { magic: b"jesper-watermark", version: 2 };
 
 pub(super) struct StateDirectory {
     path: PathBuf,
@@ -156,7 +158,9 @@ fn read_file<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<Option
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         Err(error) => return Err(create_error(path, error)),
     };
-    match decode::<(Hash, T)>(&bytes) {
+    let body =
+        STATE_FORMAT.strip_header(&bytes).map_err(|error| create_error(path, io::Error::other(error)))?;
+    match decode::<(Hash, T)>(body.unwrap_or(&bytes)) {
         Ok((checksum, value)) if checksum == hash_object(CHECKSUM_DOMAIN, &value) => Ok(Some(value)),
         _ => Err(create_error(
             path,
@@ -166,7 +170,7 @@ fn read_file<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<Option
 }
 
 fn write_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
-    let contents = encode(&(hash_object(CHECKSUM_DOMAIN, value), value));
+    let contents = STATE_FORMAT.encode_file(&(hash_object(CHECKSUM_DOMAIN, value), value));
     jesper_types::write_file(path, &contents, FileMode::Public)
         .map_err(|error| create_error(path, io::Error::other(error)))
 }

@@ -1,21 +1,20 @@
 //! Writes a snapshot with its values to one stream that [`super::ExportReader`] verifies offline.
 //!
-//! After [`EXPORT_MAGIC`] come frames, each a little-endian `u32` length and that many bytes: the proof file
+//! After the header come frames, each a little-endian `u32` length and that many bytes: the proof file
 //! of the snapshot's record, the index, and then each block followed by its objects. An object is an
 //! [`Entry`] followed by its chunks as they are stored.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_types::{DataKey, RecordHeader, encode};
+use jesper_types::{DataKey, FileFormat, RecordHeader, encode};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{OpenSnapshot, Snapshot};
 use crate::{Consistency, Object, ObjectError, ObjectResult, ProofClaim};
 
-/// Starts every export; the last byte is the format version.
-pub const EXPORT_MAGIC: [u8; 16] = *b"jesper-snapshot\x01";
+pub const EXPORT_FORMAT: FileFormat = FileFormat { magic: b"jesper-snapshot", version: 2 };
 const MAX_OBJECTS_IN_FLIGHT: usize = 64;
 
 /// Counts the objects of an export.
@@ -50,7 +49,7 @@ impl Snapshot {
     ) -> ObjectResult<ExportSummary> {
         let OpenSnapshot { info, object, index, .. } = &*self.0;
         let mut output = tokio::io::BufWriter::with_capacity(crate::CHUNK_BYTES, output);
-        output.write_all(&EXPORT_MAGIC).await?;
+        output.write_all(&EXPORT_FORMAT.encode_header()).await?;
         write_frame(&mut output, &self.prove_latest(&object.info.header).await?).await?;
         write_frame(&mut output, &object.read_range(info.index_offset..object.info.size).await?).await?;
         let mut summary = ExportSummary {

@@ -11,7 +11,7 @@ mod verify;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-pub use export::{EXPORT_MAGIC, ExportSummary};
+pub use export::{EXPORT_FORMAT, ExportSummary};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use jesper_types::wire::Condition;

@@ -7,7 +7,7 @@ use jesper_types::{Membership, RecordHeader, hash_value};
 
 use super::export::Entry;
 use super::format::{MAX_FRAME_BYTES, SnapshotIndex, create_violation, decode_frame, require};
-use super::{EXPORT_MAGIC, ExportSummary, SnapshotInfo};
+use super::{EXPORT_FORMAT, ExportSummary, SnapshotInfo};
 use crate::objects::{ManifestCursor, ManifestStep, Purpose};
 use crate::{Error, ObjectInfo, ObjectResult, ProofClaim, ProofFile, ProofVerifier};
 
@@ -35,10 +35,10 @@ pub struct ExportedObject {
 impl<R: Read> ExportReader<R> {
     /// Verifies that the owner saved the snapshot in the pool of `membership`, and reads its index.
     pub fn open(mut input: R, membership: Membership) -> ObjectResult<Self> {
-        require(
-            read_bytes(&mut input, EXPORT_MAGIC.len() as u64)? == EXPORT_MAGIC[..],
-            "the file is not a snapshot export",
-        )?;
+        let header = read_bytes(&mut input, EXPORT_FORMAT.encode_header().len() as u64)?;
+        let body =
+            EXPORT_FORMAT.strip_header(&header).map_err(|error| create_violation(&error.to_string()))?;
+        require(body.is_some(), "the file is not a snapshot export")?;
         let record = verify_latest(&read_frame(&mut input)?, &membership)?;
         let info = SnapshotInfo::from_object(&record)?;
         let index = SnapshotIndex::verify(&read_frame(&mut input)?, &info, membership.clone())?;

@@ -7,7 +7,10 @@ use super::{
     ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
     PoolSettings, TierTable, write_file,
 };
-use crate::{Descriptor, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode, encode};
+use crate::{Descriptor, FileFormat, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode};
+
+/// Version 1 has no header.
+const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 2 };
 
 #[derive(Clone, Debug)]
 pub struct Membership {
@@ -49,11 +52,14 @@ impl Membership {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
             result => result.map_err(|error| ConfigError::Read { path: path.into(), error })?,
         };
+        let body = UPDATES_FORMAT
+            .strip_header(&bytes)
+            .map_err(|error| ConfigError::new_invalid(path, error.to_string()))?;
         let create_error = |reason: String| {
             ConfigError::new_invalid(path, format!("{reason}; it is a cache and can be deleted"))
         };
         let updates: Vec<MembershipUpdate> =
-            decode(&bytes).map_err(|error| create_error(error.to_string()))?;
+            decode(body.unwrap_or(&bytes)).map_err(|error| create_error(error.to_string()))?;
         if !updates.is_empty() {
             self.apply_updates(&updates, &Verifier::new(self.pool_id))
                 .map_err(|error| create_error(error.to_string()))?;
@@ -63,7 +69,8 @@ impl Membership {
 
     /// Writes every update since the founding to `path`.
     pub fn save_updates(&self, path: &Path) -> Result<(), ConfigError> {
-        write_file(path, &encode(&self.list_missing_updates(&MembershipDigest::default())), FileMode::Public)
+        let updates = self.list_missing_updates(&MembershipDigest::default());
+        write_file(path, &UPDATES_FORMAT.encode_file(&updates), FileMode::Public)
     }
 
     pub fn pool_id(&self) -> PoolId {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_client::{
-    EXPORT_MAGIC, PROOF_FILE_MAGIC, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange,
+    EXPORT_FORMAT, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange,
     SavedWrite, Violation, compare_value_offline,
 };
 use jesper_types::{ClientConfig, LabId, Membership, RecordHeader, wire::Record};
@@ -44,14 +44,14 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let describe_read_error = || format!("cannot read {path}");
     let mut file = BufReader::new(File::open(&arguments.file).with_context(describe_read_error)?);
     let mut bytes = file.fill_buf().with_context(describe_read_error)?.to_vec();
-    if bytes.starts_with(&EXPORT_MAGIC[..]) {
+    if bytes.starts_with(EXPORT_FORMAT.magic) {
         if arguments.value.is_some() {
             return Err(create_claim_kind_error());
         }
         return super::snapshot::verify_export(context, &arguments.file, membership, None, None);
     }
     // Any other file is rejected from its first bytes, however large it is.
-    if bytes.starts_with(&PROOF_FILE_MAGIC) {
+    if bytes.starts_with(PROOF_FILE_FORMAT.magic) {
         bytes.clear();
         file.read_to_end(&mut bytes).with_context(describe_read_error)?;
     }

@@ -176,3 +176,39 @@ async fn resume_covers_all_successors_of_a_forked_ancestor() {
     assert_eq!(result["resumed_shard_count"], 2);
     assert_eq!(put_in_both_halves(), [Some(0); 2]);
 }
+
+#[test]
+fn files_have_format_version_2_and_a_later_version_is_refused() {
+    let pool = TestPool::start_with_namespaces();
+    pool.put_value("raw/a", "value");
+    for command in
+        ["get lab-00:raw/a --proof proof", "snapshot create s", "snapshot export s -o export", "pool labs"]
+    {
+        pool.run_line(0, command).assert_success();
+    }
+    let pool_id = jesper_types::Membership::load(&pool.get_pool_path()).unwrap().pool_id();
+    let state_directory = pool.get_lab_directory(0).join("state");
+    let entries = std::fs::read_dir(state_directory.join(format!("watermarks-{pool_id}"))).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let watermark_path = paths.find(|path| path.extension() == Some("head".as_ref())).unwrap();
+    pool.add_user("alice", "");
+    for (path, magic, command, exit_code) in [
+        (pool.get_path("proof"), "jesper-proof", "verify proof", 6),
+        (pool.get_path("export"), "jesper-snapshot", "verify export", 6),
+        (watermark_path, "jesper-watermark", "get lab-00:raw/a", 1),
+        (
+            pool.get_lab_directory(0).join("pool.updates"),
+            "jesper-updates",
+            "user list --lab-dir pool/lab-00",
+            1,
+        ),
+    ] {
+        let original = std::fs::read(&path).unwrap();
+        let body = original.strip_prefix(format!("{magic}\x02").as_bytes()).expect(magic);
+        std::fs::write(&path, [magic.as_bytes(), &[3], body].concat()).unwrap();
+        pool.run_line(0, command)
+            .assert_failure(exit_code, "format version 3, but this build reads versions 1 to 2");
+        std::fs::write(&path, original).unwrap();
+        pool.run_line(0, command).assert_success();
+    }
+}
