@@ -157,9 +157,8 @@ impl LocalShard {
 
     /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
     pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
-        let tail_length = self.get_state(context).next_sequence() - self.get_settled_length(context);
         self.writer.as_ref().is_some_and(|writer| writer.is_stalled(context))
-            && (self.list_tail_commits(context).len() as u64) < tail_length
+            && self.list_tail_heads(context).any(|head| self.read_tail_commit(context, head).is_none())
     }
 
     fn send_pages(&mut self, context: &mut Context, to: NodeId) {
@@ -195,24 +194,34 @@ impl LocalShard {
         }
     }
 
+    /// Reads only the commits that the reply holds, because a tail can be 24 times as large.
     fn build_tail_reply(&self, context: &Context, start: u64) -> FetchReply {
-        let tail = self.list_tail_commits(context);
-        let anchor = tail.iter().rev().find(|commit| opens_term(commit)).cloned();
+        let read_opening = |head: &Signed<Head>| {
+            let commit = (head.kind != HeadKind::Write).then(|| self.read_tail_commit(context, head))?;
+            commit.filter(|commit| opens_term(commit))
+        };
+        let anchor = self.list_tail_heads(context).rev().find_map(read_opening);
         let log_size = anchor.as_ref().map_or(0, |anchor| anchor.head.counter.sequence);
         let (mut commits, mut omitted) = (Vec::new(), Vec::new());
         let mut byte_count = 0;
         // A forced seal can start before the requester's settled head.
-        let is_needed = |commit: &Commit| {
-            commit.head.counter.sequence >= start || commit.body.get_forced_start().is_some()
+        let is_needed = |head: &&Signed<Head>| {
+            head.counter.sequence >= start || head.kind == HeadKind::Seal && read_opening(head).is_some()
         };
-        for commit in tail.into_iter().filter(|commit| is_needed(commit)) {
-            let sequence = commit.head.counter.sequence;
-            if byte_count > MAX_TAIL_REPLY_BYTES {
+        for head in self.list_tail_heads(context).filter(is_needed) {
+            let (sequence, has_room) =
+                (head.counter.sequence, byte_count <= MAX_TAIL_REPLY_BYTES && omitted.is_empty());
+            let Some(commit) = has_room.then(|| self.read_tail_commit(context, head)).flatten() else {
+                if sequence >= log_size || byte_count > 3 * MAX_TAIL_REPLY_BYTES {
+                    break;
+                }
                 let body =
-                    if opens_term(&commit) { commit.body.clone() } else { CommitBody::Write(Vec::new()) };
-                omitted.extend((sequence < log_size).then(|| Commit { head: commit.head.clone(), body }));
+                    read_opening(head).map_or(CommitBody::Write(Vec::new()), |commit| commit.body.clone());
+                let commit = Commit { head: head.clone(), body };
+                byte_count += commit.count_bytes();
+                omitted.push(commit);
                 continue;
-            }
+            };
             let path = if sequence < log_size {
                 context.ledger.prove_head(&self.shard.id, sequence, log_size)
             } else {

@@ -105,7 +105,7 @@ impl LocalShard {
         // Replicas reject a forced seal if they have since copied a later state, or the placement has changed.
         let promised = promises.iter().filter_map(|promise| promise.get_last_counter()).max();
         let rejected = self
-            .list_tail_commits(context)
+            .list_tail_seals(context)
             .into_iter()
             .find(|commit| commit.body.get_forced_start().is_some() && promised < Some(commit.head.counter));
         rejected.inspect(|seal| self.truncate_tail(context, seal.head.counter.sequence)).is_some()
@@ -156,7 +156,7 @@ impl LocalShard {
         let certifies_earlier_seal =
             |body: &CommitBody| matches!(body, CommitBody::Seal(seal) if seal.successors.is_empty());
         self.list_remaining_replicas(context).count() < QUORUM_SIZE
-            && self.list_tail_commits(context).iter().any(|commit| certifies_earlier_seal(&commit.body))
+            && self.list_tail_seals(context).iter().any(|commit| certifies_earlier_seal(&commit.body))
     }
 
     /// Returns a forced seal if all remaining members have promised, and their promises permit one.

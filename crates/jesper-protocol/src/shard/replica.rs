@@ -286,7 +286,7 @@ impl LocalShard {
             return context.ledger.settle(&self.shard.id, certified);
         }
         for commit in
-            self.list_tail_commits(context).iter().filter(|commit| commit.head.counter.sequence <= sequence)
+            self.list_tail_seals(context).iter().filter(|commit| commit.head.counter.sequence <= sequence)
         {
             if let CommitBody::Seal(seal) = &commit.body {
                 let certificate = self.build_certificate(context, &certified, &commit.head);
@@ -370,8 +370,21 @@ impl LocalShard {
         self.get_state(context).settled().map_or(0, |settled| settled.head.counter.sequence + 1)
     }
 
-    pub(super) fn list_tail_commits(&self, context: &Context) -> Vec<Arc<Commit>> {
-        let sequences = self.get_settled_length(context)..self.get_state(context).next_sequence();
-        sequences.map_while(|sequence| context.ledger.read_commit(&self.shard.id, sequence)).collect()
+    pub(super) fn list_tail_heads<'a>(
+        &self,
+        context: &'a Context,
+    ) -> impl DoubleEndedIterator<Item = &'a Signed<Head>> {
+        let state = self.get_state(context);
+        (self.get_settled_length(context)..state.next_sequence())
+            .filter_map(|sequence| state.get_tail_head(sequence))
+    }
+
+    pub(super) fn read_tail_commit(&self, context: &Context, head: &Head) -> Option<Arc<Commit>> {
+        context.ledger.read_commit(&self.shard.id, head.counter.sequence)
+    }
+
+    pub(super) fn list_tail_seals(&self, context: &Context) -> Vec<Arc<Commit>> {
+        let heads = self.list_tail_heads(context).filter(|head| head.kind == HeadKind::Seal);
+        heads.filter_map(|head| self.read_tail_commit(context, head)).collect()
     }
 }

@@ -150,7 +150,7 @@ impl LocalShard {
         };
         self.is_sealed(context)
             && self
-                .list_tail_commits(context)
+                .list_tail_seals(context)
                 .iter()
                 .filter_map(|commit| commit.body.get_forced_start())
                 .any(is_disjoint)

@@ -10,6 +10,8 @@ use crate::context::Context;
 
 /// The replicas that must support a term start or approve a seal.
 pub(super) const REPLICA_MAJORITY: usize = 3;
+/// Exceeds five promises of the largest size. Every directory node keeps a seal for ever.
+const MAX_CONTROL_COMMIT_BYTES: usize = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Rejection {
@@ -43,6 +45,9 @@ impl LocalShard {
         let follows_seal = self.is_sealed(context);
         if previous.is_some_and(|previous| previous.timestamp > head.timestamp) {
             return Err(VerifyError::InvalidRecord("the head's timestamp decreases").into());
+        }
+        if commit.body.kind() != HeadKind::Write && commit.count_bytes() > MAX_CONTROL_COMMIT_BYTES {
+            return Err(VerifyError::InvalidRecord("the term start or seal is larger than 2 MiB").into());
         }
         self.validate_term(context, previous, commit)?;
         if !opens_term(commit) && follows_seal {

@@ -121,8 +121,15 @@ pub fn certify_only_oldest_commits(simulation: &mut Simulation, roles: Roles) ->
 
 pub fn pad_uncertified_term_starts(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let mut writer = LyingWriter::new(simulation, roles);
-    for _ in 0..14 {
-        let body = writer.create_term_start(simulation, PADDING_BYTES)?;
+    let body = writer.create_term_start(simulation, PADDING_BYTES)?;
+    ensure!(
+        !writer.send_commit(simulation, body, 1)?,
+        Isolation,
+        "a replica accepted a term start of 16 MiB"
+    );
+    writer.adopt_replica_head(simulation);
+    for _ in 0..14 * 16 {
+        let body = writer.create_term_start(simulation, PADDING_BYTES / 16)?;
         if !writer.send_commit(simulation, body, 1)? {
             return Ok(());
         }
