@@ -186,6 +186,8 @@ def measure_repair(arguments: argparse.Namespace) -> None:
             pool.wait_for_five_copies()
             seconds = round(time.time() - destroyed_at, 1)
         losses = pool.list_problems("possible_loss")
+        for lab in range(pool.lab_count):
+            pool.get_client(lab).run_command("accept-loss")
         print_result(
             five_copies_seconds=seconds, shards=pool.get_status()["copy_counts"], reported_range_count=len(losses)
         )

@@ -58,6 +58,8 @@ fn retired_replicas_that_restart_stop_serving_their_old_state() {
     for node in &replicas {
         run_line(&pool, 0, &format!("node retire {} --force --lab-dir pool/{}", node.name, node.lab_name))
             .assert_success();
+        // The command cannot write this file to a node on another machine.
+        std::fs::remove_file(node.directory.join("pool.updates")).unwrap();
     }
     delete_owner_state(&pool);
     let is_absent_for_new_client = || {
