@@ -79,6 +79,11 @@ impl Endpoint {
             .unwrap_or_else(PendingResponse::from_error)
     }
 
+    /// Starts a dial unless there is a link. A later frame reports its failure.
+    pub fn prepare_link(&self, target: Target<impl Display>, lane: Lane) {
+        drop(self.get_or_dial_link(target, lane));
+    }
+
     /// Accepts connections until the future is dropped, which closes them.
     pub fn accept_connections(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
         let shared = self.shared.clone();

@@ -70,6 +70,20 @@ impl RecordClient {
             None => Ok(client),
         }
     }
+
+    /// Starts to connect to the likely writer of chunks, so that the handshakes overlap the reads before an upload.
+    pub fn prepare_upload(&self) {
+        let route = self.view().find_route(&self.lab(), CHUNKS_NAMESPACE.as_bytes());
+        let membership = self.get_membership();
+        let writer =
+            route.and_then(|route| membership.list_writers(&route.shard.descriptor).first().copied());
+        if let Backend::Network(endpoint) = &self.environment().backend
+            && let Some(target) = writer.and_then(|writer| find_target(&membership, writer))
+        {
+            endpoint.prepare_link(target, Lane::Control);
+            endpoint.prepare_link(target, Lane::Bulk);
+        }
+    }
 }
 
 impl NetEnvironment {
@@ -120,8 +134,7 @@ impl Environment for NetEnvironment {
         if let Some(environment) = self.as_manual() {
             return Either::Right(environment.send_request(membership, node, request));
         }
-        let peer = PeerId { lab: node.lab.0, key: node.key.0 };
-        let target = membership.get_node_address(&node).map(|address| Target { peer, address });
+        let target = find_target(membership, node);
         let clock = self.endpoint().transfer_clock();
         let upload = match &request {
             Request::Write(WriteRequest { operation: Operation::Put { value, .. }, .. }) => {
@@ -180,6 +193,11 @@ impl Future for NetReply {
             Err(error) => Err(LinkError { cause: error.to_string(), is_unsent: error.is_unsent() }),
         })
     }
+}
+
+fn find_target(membership: &Membership, node: NodeId) -> Option<Target<&str>> {
+    let peer = PeerId { lab: node.lab.0, key: node.key.0 };
+    membership.get_node_address(&node).map(|address| Target { peer, address })
 }
 
 fn select_lane(request: &Request) -> Lane {

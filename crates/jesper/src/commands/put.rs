@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use jesper_client::{Address, Metadata, PutOptions};
+use jesper_client::{Address, CHUNK_BYTES, Metadata, PutOptions};
 use jesper_types::Key;
 use jesper_types::wire::Condition;
 
@@ -57,6 +57,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         let input = open_input(path).with_context(|| format!("cannot open {}", file.display()))?;
         ensure!(!input.metadata.is_dir(), "{} is a directory; use `jesper sync`", file.display());
         let key = destination.resolve_key(path, &input)?;
+        if input.metadata.len() >= CHUNK_BYTES as u64 {
+            client.records().prepare_upload();
+        }
         let progress = create_byte_progress(input.metadata.is_file().then_some(input.metadata.len()));
         let staged =
             input.stage_value(&client, &key, &options, move |bytes| progress.inc(bytes.len() as u64));

@@ -27,6 +27,7 @@ pub async fn upload_directory(
     address: &Address,
 ) -> Result<TransferQueue> {
     let client = context.connect_as_owner(address).await?;
+    client.records().prepare_upload();
     let prefix = build_directory_prefix(&address.key)?;
     client.get_visibility(prefix.namespace()).await?;
     let scan = scan_directory(directory, options.follow_symlinks)?;
