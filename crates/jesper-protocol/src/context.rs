@@ -76,8 +76,8 @@ pub(crate) struct Context {
     pub failed_audits: BTreeMap<NodeId, Suspicion>,
     /// Labs under audit, which get no state transfer of a shard until the given time.
     pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
-    /// When this node, as a writer, last accepted a lab's request to move its replica of a slot.
-    pub move_request_times: BTreeMap<(u64, LabId), Timestamp>,
+    /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
+    pub move_request_times: BTreeMap<(Vec<u8>, LabId), Timestamp>,
     tiers: BTreeMap<LabId, usize>,
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: std::collections::BTreeSet<LabId>,
@@ -207,8 +207,11 @@ impl Context {
     }
 
     pub fn is_on_same_host(&self, node: &NodeId) -> bool {
-        let get_host = |node| Some(self.membership.get_node_address(node)?.rsplit_once(':')?.0);
-        get_host(node) == get_host(&self.me.node)
+        self.get_host(node) == self.get_host(&self.me.node)
+    }
+
+    pub fn get_host(&self, node: &NodeId) -> Option<&str> {
+        Some(self.membership.get_node_address(node)?.rsplit_once(':')?.0)
     }
 
     /// Checks whether `node` answers, unless it just did.

@@ -48,6 +48,7 @@ pub enum Fault {
     DrainedNode,
     AddedNode,
     Split,
+    GroupChange,
     ForgedCommit,
 }
 
@@ -135,6 +136,7 @@ impl Simulation {
             Fault::RetiredNode => self.replace_node(index, NodeState::Retired)?,
             Fault::DrainedNode => self.replace_node(index, NodeState::Draining)?,
             Fault::AddedNode => self.grow_lab(self.nodes[index].lab)?,
+            Fault::GroupChange => self.change_random_group()?,
             Fault::Split => self.request_random_split(),
             Fault::ForgedCommit => self.inject_forged_commit()?,
         }

@@ -10,7 +10,11 @@ pub const QUORUM_SIZE: usize = 4;
 /// The member index of the head's signer. Replicas have the indexes below it.
 pub const WRITER_INDEX: u8 = REPLICA_COUNT as u8;
 
-/// A shard's position in its owner's tree of splits. Placement hashes `id` only.
+/// The ids of replica groups are below this.
+pub const MAX_GROUP_COUNT: u64 = 1 << 16;
+
+/// A shard's replica group: an owner's shards with one `id` have the same placement and preferred writer.
+/// `depth` is 0, except after a split of format version 1, which gave each shard an `id` of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Slot {
     pub id: u64,
@@ -37,8 +41,15 @@ pub struct Descriptor {
 }
 
 impl Slot {
-    /// Returns the slots of both halves. One keeps the placement, alternating by depth so that
-    /// sequential appends neither stay on the same nodes nor move at every split.
+    pub fn from_group(id: u64) -> Self {
+        Self { id, depth: 0 }
+    }
+
+    pub fn is_group(self) -> bool {
+        self.depth == 0 && self.id < MAX_GROUP_COUNT
+    }
+
+    /// Returns the slots of both halves of a split of format version 1.
     pub fn split(self) -> [Slot; 2] {
         let hash = hash_object("jesper.slot", &self);
         let mut ids = [self.id, u64::from_le_bytes(std::array::from_fn(|index| hash[index]))];

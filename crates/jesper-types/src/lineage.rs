@@ -39,15 +39,19 @@ impl Succession {
 }
 
 impl Seal {
-    /// Verifies that the successors start at `head` and tile the range of `parent` with the derived slots.
+    /// Verifies that the successors start at `head` and tile the range of `parent` with valid slots.
     pub fn verify_successors(&self, parent: &Descriptor, head: &Head) -> Result<(), VerifyError> {
         let tiles_parent = match self.successors.as_slice() {
-            [only] => only.range == parent.range && only.slot == parent.slot,
+            [only] => {
+                let is_group_change =
+                    only.slot.is_group() && only.replicas == parent.replicas && self.forced.is_none();
+                only.range == parent.range && (only.slot == parent.slot || is_group_change)
+            }
             [left, right] => {
                 left.range.start == parent.range.start
                     && left.range.end.as_ref() == Some(&right.range.start)
                     && right.range.end == parent.range.end
-                    && [left.slot, right.slot] == parent.slot.split()
+                    && [[parent.slot; 2], parent.slot.split()].contains(&[left.slot, right.slot])
                     && [left, right]
                         .iter()
                         .all(|half| !half.range.is_empty() && half.replicas == parent.replicas)

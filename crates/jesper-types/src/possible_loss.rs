@@ -63,13 +63,16 @@ impl PossibleLoss {
 
 impl Succession {
     /// Returns whether this seal is the owner's acceptance of all earlier losses in its range: an ordinary seal that
-    /// changes neither the range nor the replicas. `previous` created the sealed shard.
+    /// keeps the range, the slot and the replicas. `previous` created the sealed shard.
     pub fn is_acceptance(&self, previous: Option<&Self>) -> bool {
-        let has_same_replicas = |successor: &Descriptor| {
-            previous.is_some_and(|previous| previous.seal.successors[0].replicas == successor.replicas)
+        let is_unchanged = |successor: &Descriptor| {
+            previous.iter().flat_map(|previous| &previous.seal.successors).any(|parent| {
+                (&parent.range, parent.slot, &parent.replicas)
+                    == (&successor.range, successor.slot, &successor.replicas)
+            })
         };
         self.seal.forced.is_none()
-            && matches!(self.seal.successors.as_slice(), [only] if has_same_replicas(only))
+            && matches!(self.seal.successors.as_slice(), [only] if is_unchanged(only))
             && !self.is_certified_by_forced_seal()
     }
 

@@ -69,6 +69,13 @@ impl Core {
         });
     }
 
+    /// Makes `shard` join another replica group, if this node is its writer.
+    pub fn request_group_change(&mut self, shard: &ShardId, group: Slot) {
+        if let Some(local) = self.shards.get_mut(shard) {
+            local.request_group_change(group);
+        }
+    }
+
     pub(super) fn open_stored_shards(&mut self) {
         for id in self.context.ledger.list_shards() {
             if let Some(shard) = self.context.directory.get_shard(&id) {

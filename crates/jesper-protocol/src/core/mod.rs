@@ -317,7 +317,7 @@ impl Core {
         self.rollback.handle_tick(context);
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
-        self.balancer.handle_tick(context, &self.shards);
+        self.balancer.handle_tick(context, &mut self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());

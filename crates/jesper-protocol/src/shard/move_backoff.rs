@@ -1,5 +1,5 @@
-//! Slows down repeated moves of a slot to one lab. Every node that routes to a shard keeps its whole lineage, and
-//! both a replica's lab and the owner can find new reasons for a move: an incarnation, or the lab's other node.
+//! Slows down repeated seals of one range. Every node that routes to a shard keeps its whole lineage, and both a
+//! replica's lab and the owner can find new reasons for a seal: an incarnation, the lab's other node, or another group.
 //!
 //! The delay follows from the lineage, so all members agree on it. Each counts it from when it opened the shard.
 
@@ -31,7 +31,25 @@ impl LocalShard {
                 usize::from(member.is_some_and(|member| !parent.descriptor.replicas.contains(member)));
             shard = parent;
         }
-        let doubling_count = move_count.checked_sub(UNDELAYED_MOVE_COUNT);
-        doubling_count.map_or(0, |count| MIN_MOVE_DELAY << count.min(MAX_DOUBLING_COUNT))
+        compute_delay(move_count)
     }
+
+    /// Returns whether this shard is old enough for a seal that keeps its range and replicas. A lab's first shard
+    /// has neither a loss to accept nor a group to divide.
+    pub(super) fn is_reseal_due(&self, context: &Context) -> bool {
+        let (mut shard, mut seal_count) = (self.shard.clone(), 0);
+        while let Some(parent) =
+            shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
+            && parent.descriptor.range == shard.descriptor.range
+        {
+            seal_count += usize::from(parent.descriptor.replicas == shard.descriptor.replicas);
+            shard = parent;
+        }
+        self.shard.creation.is_some() && context.has_elapsed(self.opened_at, compute_delay(seal_count))
+    }
+}
+
+fn compute_delay(seal_count: usize) -> u64 {
+    let doubling_count = seal_count.checked_sub(UNDELAYED_MOVE_COUNT);
+    doubling_count.map_or(0, |count| MIN_MOVE_DELAY << count.min(MAX_DOUBLING_COUNT))
 }

@@ -46,7 +46,7 @@ impl LocalShard {
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
         } else if plan.replicas == *current {
-            is_supported &= self.permits_acceptance(context);
+            is_supported &= self.is_reseal_due(context);
         } else {
             let placed =
                 self.place_members(context, &plan.excluded, &plan.replicas.map(|member| member.node));
@@ -69,7 +69,7 @@ impl LocalShard {
         }
     }
 
-    /// Returns whether an acceptance may end this shard. One never follows another, which bounds their number.
+    /// Returns whether an acceptance may end this shard. One never follows another.
     /// This node's lineage need not show a loss: a client may hold a forced certificate of a seal that also has a quorum.
     pub(super) fn permits_acceptance(&self, context: &Context) -> bool {
         self.shard.creation.as_ref().is_some_and(|creation| {

@@ -1,4 +1,4 @@
-//! The writer's side of splits, replica changes and acceptances of a loss. Only a move changes the replicas, and
+//! The writer's side of splits, moves, group changes and acceptances of a loss. Only a move changes the replicas, and
 //! first has learners copy the shard. All need three replicas' approvals before the seal.
 
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -14,7 +14,7 @@ use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
 
 const REVIEW_INTERVAL: u64 = SECOND;
 const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
-/// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per slot.
+/// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per range.
 const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
 const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
 /// After this long, learners that are ready join without waiting for the others.
@@ -35,6 +35,8 @@ pub(super) struct Reconfiguration {
     reviewed_at: Timestamp,
     split_key: Option<Vec<u8>>,
     is_acceptance_requested: bool,
+    /// The replica group that the shard is to join. An ordinary move then brings it to that group's replicas.
+    next_group: Option<Slot>,
     proposal: Option<(SealPlan, Vec<Receipt>)>,
     /// The number of reviews that have proposed a move. An approved one ends the shard.
     move_proposal_count: usize,
@@ -71,6 +73,19 @@ impl LocalShard {
         let state = &mut self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration;
         (state.is_acceptance_requested, state.reviewed_at) = (true, 0);
         Ok(())
+    }
+
+    pub fn request_group_change(&mut self, group: Slot) {
+        if let Some(writer) = self.writer.as_mut().filter(|_| group != self.shard.descriptor.slot) {
+            (writer.reconfiguration.next_group, writer.reconfiguration.reviewed_at) = (Some(group), 0);
+        }
+    }
+
+    /// Returns whether this node, as the writer, is bringing the shard to other replicas.
+    pub fn is_moving(&self, context: &Context) -> bool {
+        self.writer.iter().map(|writer| &writer.reconfiguration).any(|state| {
+            state.next_group.is_some() || state.learners.iter().any(|learner| !context.is_down(&learner.node))
+        })
     }
 
     pub(super) fn list_learners(&self) -> Vec<NodeId> {
@@ -119,7 +134,7 @@ impl LocalShard {
             && self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
             && let Entry::Vacant(entry) =
-                context.move_request_times.entry((self.shard.descriptor.slot.id, from.lab))
+                context.move_request_times.entry((self.shard.descriptor.range.start.clone(), from.lab))
         {
             entry.insert(context.now);
             writer.reconfiguration.requested_node = Some(node);
@@ -147,7 +162,10 @@ impl LocalShard {
             state.proposal.take_if(|(_, approvals)| approvals.len() >= REPLICA_MAJORITY)
         {
             let split_key = state.split_key.take().filter(|_| plan.is_split);
-            let successors = self.build_successors(context, term, &plan, split_key);
+            let is_reseal = !plan.is_split && plan.replicas == self.shard.descriptor.replicas;
+            let group = state.next_group.filter(|_| is_reseal && !state.is_acceptance_requested);
+            let mut successors = self.build_successors(context, term, &plan, split_key);
+            successors[0].slot = group.unwrap_or(successors[0].slot);
             return Some(Seal { successors, excluded: plan.excluded, approvals, forced: None });
         }
         let interval = if state.learners.is_empty() && state.proposal.is_none() {
@@ -179,17 +197,14 @@ impl LocalShard {
     ) -> Vec<Descriptor> {
         let Descriptor { owner, range, slot, .. } = self.descriptor().clone();
         let counter = Counter { term, sequence: self.get_state(context).next_sequence() };
-        let parts = match split_key {
-            Some(key) => [
+        let ranges = match split_key {
+            Some(key) => vec![
                 KeyRange { start: range.start, end: Some(key.clone()) },
                 KeyRange { start: key, end: range.end },
-            ]
-            .into_iter()
-            .zip(slot.split())
-            .collect(),
-            None => vec![(range, slot)],
+            ],
+            None => vec![range],
         };
-        let build_descriptor = |(range, slot)| {
+        let build_descriptor = |range| {
             let origin = Origin {
                 parent: self.shard.id,
                 counter,
@@ -197,7 +212,7 @@ impl LocalShard {
             };
             Descriptor { owner, range, slot, replicas: plan.replicas, origin: Some(origin) }
         };
-        parts.into_iter().map(build_descriptor).collect()
+        ranges.into_iter().map(build_descriptor).collect()
     }
 
     fn select_plan(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
@@ -215,7 +230,8 @@ impl LocalShard {
             return Some(self.plan_with_same_replicas(false));
         }
         // Restarted replicas approve a delayed move later, and a split must not wait for that.
-        self.plan_split(context, state).or(move_plan)
+        let group_plan = state.next_group.map(|_| self.plan_with_same_replicas(false));
+        self.plan_split(context, state).or(move_plan).or(group_plan)
     }
 
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {

@@ -38,7 +38,7 @@ pub fn find_second_seal_after_partition(
     let is_split = simulation
         .require_put()?
         .get_saved_write()
-        .is_some_and(|saved| saved.shard.descriptor.slot.depth == 1);
+        .is_some_and(|saved| saved.shard.descriptor.range != KeyRange::full());
     ensure!(is_split, Convergence, "the members did not split the shard");
     simulation.heal_faults()?;
     simulation.run_for(20 * SECOND)?;

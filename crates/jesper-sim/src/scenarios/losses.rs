@@ -110,7 +110,11 @@ pub fn refuse_after_loss_through_split_and_move(
     let successor_counts = Vec::from_iter(
         directory.get_lineage(&current).iter().map(|succession| succession.seal.successors.len()),
     );
-    ensure!(successor_counts.ends_with(&[2, 1]), Convergence, "successor_counts is {successor_counts:?}");
+    ensure!(
+        successor_counts.contains(&2) && successor_counts.ends_with(&[1]),
+        Convergence,
+        "successor_counts is {successor_counts:?}"
+    );
     simulation.require_forced_seal()
 }
 

@@ -1,11 +1,13 @@
 //! Balances load among the nodes of one lab, which trust each other. A node on a busy machine delegates one of its
-//! writers, and a node with too many replicated bytes moves some replicas to their other candidate node. Loads arrive
+//! writers, and a node with too many replicated bytes moves a group to its other candidate node. Loads arrive
 //! in the answers to pings. Nothing here is durable, and safety does not depend on it.
+
+mod groups;
 
 use std::collections::BTreeMap;
 
 use jesper_types::{NodeId, ShardId, Timestamp};
-use rand::{Rng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 
 use crate::{
     SECOND,
@@ -23,8 +25,6 @@ const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 /// Fewer updates per second are a small part of a busy machine's load, so a handover would only delay them.
 const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
-/// Every directory node verifies a move, so a node that lacks CPU time offers replicas in only one of this many rounds.
-const CONTENDED_ROUNDS_PER_MOVE: u32 = 8;
 const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
@@ -45,24 +45,22 @@ pub(crate) struct Balancer {
     /// The size of each shard of which this node was a replica or learner when the round started.
     shard_bytes: BTreeMap<ShardId, u64>,
     reported_bytes: u64,
-    /// The shards that this node would move in this round, by target node.
-    offers: BTreeMap<NodeId, ShardId>,
+    /// The shards of the groups that this node would move in this round, by target node.
+    offers: BTreeMap<NodeId, Vec<ShardId>>,
     /// The bytes of the replicas that this node has held for two rounds and has not asked to move in this one.
     kept_bytes: f64,
     max_kept_bytes: f64,
 }
 
 impl Balancer {
-    pub fn handle_tick(&mut self, context: &mut Context, shards: &Shards) {
+    pub fn handle_tick(&mut self, context: &mut Context, shards: &mut Shards) {
         self.mean_cpu_percent +=
             (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
         if !context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL) {
             return;
         }
+        groups::assign_groups(context, shards);
         self.select_offers(context, shards);
-        if context.epochs.duration > 0 && !context.rng.random_ratio(1, CONTENDED_ROUNDS_PER_MOVE) {
-            self.offers.clear();
-        }
         self.may_delegate_writer = self.select_delegated_shard(context, shards, 0).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
         if self.may_delegate_writer {
@@ -86,12 +84,13 @@ impl Balancer {
         let scale = get_weight(&context.me.node) / get_weight(&from);
         let remote_bytes = load.replica_bytes as f64 * scale;
         self.peer_bytes.insert(from, remote_bytes);
-        if let Some(local) = self.offers.remove(&from).and_then(|id| shards.get(&id))
-            && let moved_bytes = self.shard_bytes[&local.shard.id] as f64
-            && self.kept_bytes > self.max_kept_bytes.max(remote_bytes + moved_bytes * (scale + 1.0))
+        if let Some(ids) = self.offers.remove(&from)
+            && let moved_bytes = ids.iter().map(|id| self.shard_bytes[id] as f64).sum::<f64>()
+            && self.kept_bytes
+                > self.max_kept_bytes.max((remote_bytes + moved_bytes * scale) * REPLICA_BYTES_TOLERANCE)
         {
             self.kept_bytes -= moved_bytes;
-            local.request_move(context, from);
+            ids.iter().filter_map(|id| shards.get(id)).for_each(|local| local.request_move(context, from));
         }
         if self.may_delegate_writer
             && !context.is_on_same_host(&from)
@@ -109,7 +108,7 @@ impl Balancer {
         let sizes = held.map(|(id, _)| (*id, context.ledger.get_summary(id).byte_count.max(min_bytes)));
         let previous = std::mem::replace(&mut self.shard_bytes, sizes.collect());
         self.reported_bytes = self.shard_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes));
-        // The half of a split that is about to move to its own slot's replicas does not count.
+        // A shard that has just changed its group is about to move, and does not count.
         let is_stable =
             |id: &&ShardId| previous.contains_key(id) && shards[id].get_replica_index(context).is_some();
         let stable_shards = Vec::from_iter(self.shard_bytes.keys().filter(is_stable));
@@ -122,8 +121,16 @@ impl Balancer {
             median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * compute_median(sizes);
         self.offers.clear();
         if self.kept_bytes > self.max_kept_bytes {
-            let ids = stable_shards.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_ROUND);
-            self.offers.extend(ids.filter_map(|&id| Some((shards[id].find_move_target(context)?, *id))));
+            let mut groups = BTreeMap::<_, Vec<ShardId>>::new();
+            for id in stable_shards {
+                let descriptor = shards[id].descriptor();
+                groups.entry((descriptor.owner, descriptor.slot.id)).or_default().push(*id);
+            }
+            let groups = Vec::from_iter(groups.into_values());
+            let offered = groups.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_ROUND);
+            self.offers.extend(
+                offered.filter_map(|ids| Some((shards[&ids[0]].find_move_target(context)?, ids.clone()))),
+            );
         }
     }
 

@@ -1,0 +1,173 @@
+//! Assigns an owner's shards to replica groups. Message rates and peer counts follow the number of groups, so a
+//! split keeps both halves in theirs. A writer divides a group only if it exceeds its capacity, or if a node of the lab
+//! writes none. It reads all that from the lab's descriptors, so nodes need no agreement.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, ShardId, Slot};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::Shards;
+use crate::{context::Context, shard::LocalShard};
+
+/// A group holds this many times the bytes or records at which a shard splits.
+const FULL_SHARDS_PER_GROUP: f64 = 8.0;
+/// Beyond this many groups per node, dividing one for its update rate only adds commits.
+const MAX_BUSY_GROUPS_PER_NODE: usize = 4;
+/// A new group gets the one of this many ids whose replicas hold the fewest of the owner's other groups.
+const CANDIDATE_ID_COUNT: usize = 8;
+
+/// A group as the lab's descriptors show it.
+struct Group {
+    writer: Option<NodeId>,
+    replicas: Vec<NodeId>,
+    shard_count: usize,
+}
+
+/// Starts the group changes that the shards of this writer need.
+pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards) {
+    let (mut written, mut ungrouped) = (BTreeMap::<u64, Vec<&LocalShard>>::new(), Vec::new());
+    for local in shards.values().filter(|local| local.get_writer_term().is_some()) {
+        match local.descriptor().slot {
+            slot if slot.is_group() => written.entry(slot.id).or_default().push(local),
+            _ => ungrouped.push(local.shard.id),
+        }
+    }
+    let is_indivisible = ungrouped.is_empty() && written.values().all(|members| members.len() == 1);
+    if is_indivisible || !context.membership.is_active(&context.me.node) {
+        return;
+    }
+    let (me, mut groups) = (context.me.node, list_groups(context));
+    let mut changes: Vec<(ShardId, u64)> = Vec::new();
+    // Shards of format version 1 join a group of their writer, one at a time.
+    if let Some(&id) = ungrouped.first().filter(|_| !shards.values().any(|local| local.is_moving(context))) {
+        let own_groups = groups.iter().filter(|(_, group)| group.writer == Some(me));
+        let smallest = own_groups.min_by_key(|(_, group)| group.shard_count).map(|(id, _)| *id);
+        changes.extend(smallest.or_else(|| create_group(context, &mut groups, me)).map(|group| (id, group)));
+    }
+    let idle_writers = assign_idle_writers(context, &groups);
+    for (group_id, members) in written {
+        let is_own = groups.get(&group_id).is_some_and(|group| group.writer == Some(me));
+        if !is_own || members.len() == 1 || members.iter().any(|local| local.is_moving(context)) {
+            continue;
+        }
+        let counts_rate = groups.len() < MAX_BUSY_GROUPS_PER_NODE * list_usable_nodes(context).len();
+        let loads = Vec::from_iter(
+            members.iter().map(|local| (compute_load(context, local, counts_rate), local.shard.id)),
+        );
+        let (moved_ids, moved_load, total_load) = select_half(loads);
+        // Moving cold shards away from a single hot one would relieve nobody.
+        let is_overloaded = total_load > 1.0 && moved_load > 0.25;
+        let writer = idle_writers.get(&group_id).copied();
+        if let Some(writer) = writer.or_else(|| is_overloaded.then(|| select_writer(context, &groups))?)
+            && let Some(group) = create_group(context, &mut groups, writer)
+        {
+            changes.extend(moved_ids.into_iter().map(|id| (id, group)));
+        }
+    }
+    for (id, group) in changes {
+        shards.get_mut(&id).expect("the shard was just listed").request_group_change(Slot::from_group(group));
+    }
+}
+
+fn list_groups(context: &Context) -> BTreeMap<u64, Group> {
+    let mut groups = BTreeMap::new();
+    let shards = context.directory.list_shards(&context.me.node.lab, &KeyRange::full());
+    for descriptor in
+        shards.iter().map(|shard| &shard.descriptor).filter(|descriptor| descriptor.slot.is_group())
+    {
+        let create_group = || Group {
+            // A node that is down keeps its groups, because a failover moves no data.
+            writer: context.membership.list_writers(descriptor).first().copied(),
+            replicas: descriptor.replicas.map(|replica| replica.node).into(),
+            shard_count: 0,
+        };
+        groups.entry(descriptor.slot.id).or_insert_with(create_group).shard_count += 1;
+    }
+    groups
+}
+
+fn list_usable_nodes(context: &Context) -> Vec<NodeId> {
+    let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
+    nodes.retain(|node| context.membership.is_active(node) && context.is_available(node));
+    nodes
+}
+
+/// Pairs the groups that have the most shards with the nodes that write no group. All nodes find the same pairs.
+fn assign_idle_writers(context: &Context, groups: &BTreeMap<u64, Group>) -> BTreeMap<u64, NodeId> {
+    let mut nodes = list_usable_nodes(context);
+    nodes.retain(|node| groups.values().all(|group| group.writer != Some(*node)));
+    nodes.sort_by_cached_key(|node| count_host_groups(context, groups, node));
+    let mut ids = Vec::from_iter(groups.keys().copied());
+    ids.sort_by_key(|id| Reverse(groups[id].shard_count));
+    ids.into_iter().zip(nodes).collect()
+}
+
+/// Returns a random one of the nodes whose machine, and then whose own process, writes the fewest groups.
+fn select_writer(context: &mut Context, groups: &BTreeMap<u64, Group>) -> Option<NodeId> {
+    let mut nodes_by_count = BTreeMap::<_, Vec<NodeId>>::new();
+    for node in list_usable_nodes(context) {
+        let own_count = groups.values().filter(|group| group.writer == Some(node)).count();
+        nodes_by_count.entry((count_host_groups(context, groups, &node), own_count)).or_default().push(node);
+    }
+    nodes_by_count.pop_first()?.1.choose(&mut context.rng).copied()
+}
+
+fn count_host_groups(context: &Context, groups: &BTreeMap<u64, Group>, node: &NodeId) -> usize {
+    let host = context.get_host(node);
+    groups.values().filter_map(|group| group.writer).filter(|writer| context.get_host(writer) == host).count()
+}
+
+/// Adds a group whose preferred writer is `writer`, and returns its id.
+fn create_group(context: &mut Context, groups: &mut BTreeMap<u64, Group>, writer: NodeId) -> Option<u64> {
+    let (first_id, membership) = (context.rng.random_range(0..MAX_GROUP_COUNT), &context.membership);
+    let count_shared = |replicas: &[NodeId]| {
+        groups.values().flat_map(|group| &group.replicas).filter(|node| replicas.contains(node)).count()
+    };
+    let (id, replicas) = (first_id..MAX_GROUP_COUNT)
+        .chain(0..first_id)
+        .filter(|id| {
+            !groups.contains_key(id) && membership.rank_lab_nodes(&writer.lab, *id).first() == Some(&writer)
+        })
+        .map(|id| (id, membership.place_replicas(&writer.lab, Slot::from_group(id), &|_| false)))
+        .take(CANDIDATE_ID_COUNT)
+        .min_by_key(|(_, replicas)| count_shared(replicas))?;
+    groups.insert(id, Group { writer: Some(writer), replicas, shard_count: 0 });
+    Some(id)
+}
+
+/// Returns the fraction of a group's capacity that the shard uses. It is never 0, so that empty shards divide evenly.
+fn compute_load(context: &Context, local: &LocalShard, counts_rate: bool) -> f64 {
+    let (limits, summary) = (context.membership.limits(), context.ledger.get_summary(&local.shard.id));
+    let record_share = summary.live_count.max(1) as f64 / limits.split_record_count as f64;
+    let size_share = record_share.max(summary.byte_count as f64 / limits.split_byte_count as f64);
+    let update_rate = if counts_rate { local.get_update_rate() } else { 0 };
+    size_share / FULL_SHARDS_PER_GROUP + update_rate as f64 / limits.split_updates_per_second as f64
+}
+
+/// Divides the shards into two parts of similar load. Returns the part without the busiest shard, its load, and the total.
+fn select_half<T>(mut loads: Vec<(f64, T)>) -> (Vec<T>, f64, f64) {
+    loads.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let (mut moved, mut moved_load, mut kept_load) = (Vec::new(), 0.0, 0.0);
+    for (load, id) in loads {
+        if moved_load < kept_load {
+            moved_load += load;
+            moved.push(id);
+        } else {
+            kept_load += load;
+        }
+    }
+    (moved, moved_load, moved_load + kept_load)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busiest_shard_stays_and_the_parts_have_similar_loads() {
+        let loads = vec![(1.0, 'a'), (4.0, 'b'), (2.0, 'c'), (3.0, 'd')];
+        assert_eq!(select_half(loads), (vec!['d', 'c'], 5.0, 10.0));
+        assert_eq!(select_half(vec![(9.0, 'a'), (1.0, 'b'), (1.0, 'c')]), (vec!['b', 'c'], 2.0, 11.0));
+    }
+}

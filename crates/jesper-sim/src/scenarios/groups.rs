@@ -1,0 +1,105 @@
+//! Scenarios in which shards share replica groups and change them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jesper_types::{KeyRange, Shard, Slot};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::{Roles, balancing::split_at_every_key};
+use crate::{
+    checkers::{CheckResult, ensure},
+    config::Config,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::Simulation,
+};
+
+/// Sixteen shards end in one group per node of their owner, each on one set of labs.
+pub fn share_one_group_per_node(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    simulation.run_for(30 * SECOND)?;
+    let groups = list_groups(simulation)?;
+    let mut group_writers = Vec::from_iter(
+        groups.values().map(|shards| simulation.membership.list_writers(&shards[0].descriptor)[0]),
+    );
+    group_writers.sort();
+    group_writers.dedup();
+    ensure!(
+        groups.len() == 3 && group_writers.len() == 3,
+        Convergence,
+        "{} groups have {} writers",
+        groups.len(),
+        group_writers.len()
+    );
+    for shard in groups.values().flatten() {
+        let placed =
+            simulation.membership.place_replicas(&shard.descriptor.owner, shard.descriptor.slot, &|_| false);
+        ensure!(
+            placed.iter().all(|node| shard.descriptor.has_replica_node(node)),
+            Convergence,
+            "a shard is not on its group's replicas"
+        );
+    }
+    simulation.finish_run()
+}
+
+pub fn set_low_split_rate(config: &mut Config) {
+    config.limits.split_updates_per_second = 50;
+}
+
+/// About 250 updates a second need more groups than the owner has nodes.
+pub fn divide_busy_groups(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    split_at_every_key(simulation, &writers)?;
+    for index in 0..8000 {
+        let action =
+            simulation.create_put_action(crate::workload::create_key(index % simulation.config.key_count));
+        simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+        simulation.run_for(4 * MILLISECOND)?;
+    }
+    let refused_count = simulation.history.iter().filter(|call| call.get_error().is_some()).count();
+    let group_count = list_groups(simulation)?.len();
+    ensure!(
+        (5..=9).contains(&group_count) && refused_count == 0,
+        Convergence,
+        "group_count is {group_count}, and refused_count is {refused_count}"
+    );
+    simulation.finish_run()
+}
+
+/// An owner that keeps changing a shard's group cannot make the lineage grow quickly.
+pub fn change_group_repeatedly(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    super::seals::split_first_shard(simulation, writers[0])?;
+    for _ in 0..600 {
+        simulation.change_random_group()?;
+        simulation.run_for(SECOND / 2)?;
+    }
+    let directory = simulation.merge_directories()?;
+    for shard in list_groups(simulation)?.values().flatten() {
+        let mut slots = Vec::from_iter(
+            directory.get_lineage(&shard.id).iter().map(|succession| succession.seal.successors[0].slot),
+        );
+        slots.dedup();
+        ensure!((9..=18).contains(&slots.len()), Robustness, "a shard had {} groups in 300 s", slots.len());
+    }
+    simulation.finish_run()
+}
+
+impl Simulation {
+    /// Asks the writer of one of lab 0's shards to change its group.
+    pub fn change_random_group(&mut self) -> CheckResult {
+        let shards = Vec::from_iter(list_groups(self)?.into_values().flatten());
+        let id = shards.choose(&mut self.rng).expect("lab 0 has a shard").id;
+        let group = Slot::from_group(self.rng.random_range(0..8));
+        for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
+            process.core.request_group_change(&id, group);
+        }
+        Ok(())
+    }
+}
+
+fn list_groups(simulation: &mut Simulation) -> CheckResult<BTreeMap<u64, Vec<Arc<Shard>>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for shard in simulation.merge_directories()?.list_shards(&simulation.pool.labs[0].id, &KeyRange::full()) {
+        groups.entry(shard.descriptor.slot.id).or_default().push(shard);
+    }
+    Ok(groups)
+}
