@@ -34,7 +34,7 @@ impl<E: Environment> RecordClient<E> {
             let candidates = match exchange.wait_for_event(deadline).await {
                 Event::Reply(_, Ok(Response::Evidence(candidates))) => candidates,
                 Event::Reply(_, Err(Answer::Refused(Refusal::Forked(candidate)))) => vec![candidate],
-                Event::Deadline => break,
+                Event::Deadline | Event::Sealed => break,
                 _ => continue,
             };
             let is_valid = |candidate: &Evidence| {
