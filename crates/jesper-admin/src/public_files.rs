@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    ConfigError, FileMode, Hash, KeyRing, Lab, MembershipUpdate, NO_POOL, NodeList, PoolConfig, PoolId,
-    PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier, read_toml, write_toml,
+    ConfigError, FileMode, Hash, KeyRing, Lab, LabSites, MembershipUpdate, NO_POOL, NodeList, PoolConfig,
+    PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier, read_toml, write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -47,9 +47,13 @@ pub struct CertificateFile {
 }
 
 /// Founds a pool from the `lab.toml` files at `lab_paths`.
-pub fn found_pool(lab_paths: &[PathBuf], settings: PoolSettings) -> Result<PoolConfig, AdminError> {
+pub fn found_pool(
+    lab_paths: &[PathBuf],
+    lab_sites: LabSites,
+    settings: PoolSettings,
+) -> Result<PoolConfig, AdminError> {
     let lists: Result<_, _> = lab_paths.iter().map(|path| LabFile::load(path).map(|file| file.lab)).collect();
-    Ok(PoolConfig::found(lists?, settings)?)
+    Ok(PoolConfig::found(lists?, lab_sites, settings)?)
 }
 
 impl PublicFile {

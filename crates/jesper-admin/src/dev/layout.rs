@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use jesper_types::work::WorkerSettings;
 use jesper_types::{
-    MAX_NODES_PER_LAB, MIN_LAB_COUNT, Membership, MembershipError, PoolSettings, SecretKey, hash_object,
-    parse_address,
+    LabSites, MAX_NODES_PER_LAB, MIN_LAB_COUNT, Membership, MembershipError, PoolSettings, SecretKey,
+    hash_object, parse_address,
 };
 
 use crate::{AdminError, LabDirectory, NodeOptions, POOL_FILE_NAME, found_pool};
@@ -24,6 +24,8 @@ const MAX_PORT_ATTEMPTS: usize = 32;
 pub struct DevLayout {
     /// The number of nodes of each lab.
     pub node_counts: Vec<usize>,
+    /// The index of the first lab of `site-0`, `site-1`, ... If it is empty, no lab has a site.
+    pub site_starts: Vec<usize>,
     pub settings: PoolSettings,
     pub node_options: NodeOptions,
     /// `None` puts all nodes on free loopback ports.
@@ -54,6 +56,7 @@ impl DevLayout {
         let jobs = WorkerSettings { slots: Some(2), ..WorkerSettings::default() };
         Self {
             node_counts: vec![nodes_per_lab; lab_count],
+            site_starts: Vec::new(),
             settings: PoolSettings::default(),
             node_options: NodeOptions { jobs, ..NodeOptions::default() },
             hosts: None,
@@ -78,7 +81,7 @@ impl DevLayout {
             self.create_lab(directory, index, &addresses)
         })?;
         let lab_paths: Vec<_> = labs.iter().map(LabDirectory::get_lab_file_path).collect();
-        let config = found_pool(&lab_paths, self.settings.clone())?;
+        let config = found_pool(&lab_paths, self.assign_sites(), self.settings.clone())?;
         let membership = Membership::new(&config);
         map_in_parallel(labs.into_iter(), |mut lab| lab.join_parent_pool(&membership))?;
         Ok(config.save(&pool_path)?)
@@ -95,7 +98,25 @@ impl DevLayout {
                 "the limits are {MAX_LAB_COUNT} labs, 1 to {MAX_NODES_PER_LAB} nodes per lab and {MAX_NODE_COUNT} nodes in total"
             )));
         }
+        let site_bounds = [&self.site_starts[..], &[lab_count]].concat();
+        if self.site_starts.first().is_some_and(|&start| start != 0)
+            || !site_bounds.is_sorted_by(|left, right| left < right)
+        {
+            return Err(AdminError::InvalidLayout(format!(
+                "the sites start at labs {:?}; expected increasing indexes from 0 to at most {}",
+                self.site_starts,
+                lab_count - 1
+            )));
+        }
         Ok(self.settings.validate(lab_count)?)
+    }
+
+    fn assign_sites(&self) -> LabSites {
+        let assign_site = |lab_index| {
+            let site_index = self.site_starts.iter().rposition(|&start| start <= lab_index)?;
+            Some((format_lab_name(lab_index), format!("site-{site_index}")))
+        };
+        (0..self.node_counts.len()).filter_map(assign_site).collect()
     }
 
     fn count_nodes(&self) -> usize {

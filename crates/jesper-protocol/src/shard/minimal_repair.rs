@@ -1,8 +1,9 @@
 //! Replaces one failed replica when the members disagree about the placement, as they do if a lab has shown them
 //! conflicting node lists.
 //!
-//! Views that differ in one lab rank all other labs alike, so five of a view's first six labs are among the first six
-//! of every view. Replicas approve any of those six in place of a failed replica, and the writer tries each in turn.
+//! Views that differ in one lab have the same site caps and rank all other labs alike. The five labs that placement
+//! selects without that lab are therefore repair candidates in every view. Replicas approve any repair candidate as the
+//! replacement of a failed replica, and the writer tries each in turn.
 
 use jesper_types::{status::SuspicionReason, *};
 
@@ -23,13 +24,11 @@ impl LocalShard {
                 && excluded.iter().all(|(node, _)| *node != member.node)
         };
         let mut additions = self.place_members(context, excluded, &[]);
-        let is_skipped = |node: &NodeId| {
-            additions.iter().any(|member| member.node.lab == node.lab)
-                || excluded.iter().any(|(other, _)| other == node)
-        };
+        let is_excluded = |node: &NodeId| excluded.iter().any(|(other, _)| other == node);
         let Descriptor { owner, slot, .. } = self.descriptor();
-        let spare_nodes = context.membership.place_replicas(owner, *slot, &is_skipped);
-        additions.extend(spare_nodes.first().map(|node| context.membership.get_member(node)));
+        let labs = context.membership.list_repair_candidates(owner, *slot, &is_excluded);
+        additions
+            .extend(labs.iter().skip(REPLICA_COUNT).map(|nodes| context.membership.get_member(&nodes[0])));
         additions.retain(|member| {
             is_usable(member) && !current.contains(member) && self.is_move_due(context, &member.node.lab)
         });

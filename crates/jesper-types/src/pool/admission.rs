@@ -27,6 +27,12 @@ pub enum Decision {
     Admit(Box<Admission>),
     /// Retires all nodes of the lab and revokes all its keys. This is irreversible.
     Remove(LabId),
+    /// As `Admit`, for a lab that has a site.
+    #[serde(rename = "admit_in_site")]
+    AdmitInSite {
+        site: String,
+        admission: Box<Admission>,
+    },
 }
 
 /// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
@@ -40,6 +46,16 @@ pub struct SponsorCertificate {
 
 impl Signable for Decision {
     const DOMAIN: &'static str = "jesper.decision";
+}
+
+impl Decision {
+    /// Returns the site of the lab that this decision admits.
+    pub fn get_site(&self) -> Option<&str> {
+        match self {
+            Self::AdmitInSite { site, .. } => Some(site),
+            Self::Admit(_) | Self::Remove(_) => None,
+        }
+    }
 }
 
 impl Admission {

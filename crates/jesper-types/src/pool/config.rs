@@ -10,13 +10,16 @@ use super::files::{parse_toml, read_text};
 use super::lab::sum_active_weights;
 use super::placement::{Candidate, select_replicas};
 use super::{
-    Admission, ConfigError, FileMode, Limits, MembershipError, NodeList, TierTable,
-    compute_default_weight_cap, write_toml,
+    Admission, ConfigError, FileMode, FounderSites, LabSites, Limits, MembershipError, NodeList, SiteCaps,
+    TierTable, compute_default_weight_cap, write_toml,
 };
-use crate::{FORMAT_VERSION, PoolId, REPLICA_COUNT, Slot, hash_object};
+use crate::{PoolId, REPLICA_COUNT, Slot, hash_object};
 
 /// A shard needs its owner and five other labs.
 pub const MIN_LAB_COUNT: usize = REPLICA_COUNT + 1;
+
+/// The version of a pool config with sites. One without sites has version 1.
+const SITES_FORMAT_VERSION: u8 = 2;
 
 /// The choices that the founders make.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -37,35 +40,56 @@ pub struct PoolConfig {
     pub format_version: u8,
     pub id: PoolId,
     pub settings: PoolSettings,
+    #[serde(default, skip_serializing_if = "FounderSites::is_empty")]
+    pub sites: FounderSites,
     /// Sorted by name.
     pub founders: Vec<Admission>,
 }
 
 impl PoolConfig {
     /// Founds a pool. The result does not depend on the order of `labs`, so each founder can reproduce it.
-    pub fn found(mut labs: Vec<NodeList>, settings: PoolSettings) -> Result<Self, MembershipError> {
+    pub fn found(
+        labs: Vec<NodeList>,
+        lab_sites: LabSites,
+        settings: PoolSettings,
+    ) -> Result<Self, MembershipError> {
+        let relaxed_caps =
+            SiteCaps::from_labs(labs.iter().map(|list| settings.create_candidate(list, &lab_sites)));
+        Self::from_founders(labs, FounderSites { labs: lab_sites, relaxed_caps }, settings)
+    }
+
+    fn from_founders(
+        mut labs: Vec<NodeList>,
+        sites: FounderSites,
+        settings: PoolSettings,
+    ) -> Result<Self, MembershipError> {
         labs.sort_by(|first, second| first.name.cmp(&second.name));
         validate_founders(&labs)?;
+        sites.validate(&labs)?;
         settings.validate(labs.len())?;
-        let id = PoolId(hash_object("jesper.pool", &(&settings, &labs)));
-        let get_weight_cap = |list| settings.weight_cap.unwrap_or_else(|| compute_default_weight_cap(list));
-        let candidates: Vec<_> = (labs.iter())
-            .map(|list| {
-                let weight = sum_active_weights(&list.nodes).min(get_weight_cap(list));
-                Candidate { lab: list.compute_lab_id(), weight, nodes: &list.nodes }
-            })
-            .collect();
+        let (format_version, id) = if sites.is_empty() {
+            (1, PoolId(hash_object("jesper.pool", &(&settings, &labs))))
+        } else {
+            (SITES_FORMAT_VERSION, PoolId(hash_object("jesper.pool-with-sites", &(&settings, &labs, &sites))))
+        };
+        let candidates = Vec::from_iter(labs.iter().map(|list| settings.create_candidate(list, &sites.labs)));
         let founders = (labs.iter().zip(&candidates))
             .map(|(list, owner)| {
-                let replicas =
-                    select_replicas(&id, candidates.iter().copied(), &owner.lab, Slot::default(), &|_| false);
+                let replicas = select_replicas(
+                    &id,
+                    candidates.iter().copied(),
+                    &sites.relaxed_caps,
+                    (&owner.lab, owner.site),
+                    Slot::default(),
+                    &|_| false,
+                );
                 let first_replicas = Vec::from_iter(replicas.iter().map(|nodes| nodes[0]))
                     .try_into()
                     .expect("five other founders have an active node");
-                Admission { weight_cap: get_weight_cap(list), first_replicas, lab: list.clone() }
+                Admission { weight_cap: settings.get_weight_cap(list), first_replicas, lab: list.clone() }
             })
             .collect();
-        Ok(Self { format_version: FORMAT_VERSION, id, settings, founders })
+        Ok(Self { format_version, id, settings, sites, founders })
     }
 
     /// Reads `path` and checks that its id and first replicas follow from its contents.
@@ -75,13 +99,15 @@ impl PoolConfig {
 
     pub(super) fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
         let config: Self = parse_toml(text, path)?;
-        if config.format_version != FORMAT_VERSION {
-            let reason =
-                format!("format_version is {}, but this build reads {FORMAT_VERSION}", config.format_version);
+        if !(1..=SITES_FORMAT_VERSION).contains(&config.format_version) {
+            let reason = format!(
+                "format_version is {}, but this build reads versions 1 to {SITES_FORMAT_VERSION}",
+                config.format_version
+            );
             return Err(ConfigError::new_invalid(path, reason));
         }
         let labs = config.founders.iter().map(|founder| founder.lab.clone()).collect();
-        if Self::found(labs, config.settings.clone())
+        if Self::from_founders(labs, config.sites.clone(), config.settings.clone())
             .map_err(|error| ConfigError::new_invalid(path, error))?
             != config
         {
@@ -106,6 +132,19 @@ impl PoolConfig {
 impl PoolSettings {
     pub fn validate(&self, founder_count: usize) -> Result<(), MembershipError> {
         self.check_ranges(founder_count).map_err(MembershipError::InvalidSettings)
+    }
+
+    fn get_weight_cap(&self, founder: &NodeList) -> u64 {
+        self.weight_cap.unwrap_or_else(|| compute_default_weight_cap(founder))
+    }
+
+    fn create_candidate<'a>(&self, founder: &'a NodeList, lab_sites: &'a LabSites) -> Candidate<'a> {
+        Candidate {
+            lab: founder.compute_lab_id(),
+            site: lab_sites.get(&founder.name).map(String::as_str),
+            weight: sum_active_weights(&founder.nodes).min(self.get_weight_cap(founder)),
+            nodes: &founder.nodes,
+        }
     }
 
     fn check_ranges(&self, founder_count: usize) -> Result<(), String> {

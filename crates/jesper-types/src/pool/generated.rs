@@ -28,13 +28,28 @@ pub struct GeneratedLab {
 impl GeneratedPool {
     /// Founds a pool with one lab per element of `node_counts`. Panics if that pool would be invalid.
     pub fn new(seed: u64, node_counts: &[usize], settings: PoolSettings) -> Self {
+        Self::with_sites(seed, node_counts, &[], settings)
+    }
+
+    /// As [`Self::new`], with lab `i` in the site named `site-{site_indexes[i]}`. Further labs have no site.
+    pub fn with_sites(
+        seed: u64,
+        node_counts: &[usize],
+        site_indexes: &[usize],
+        settings: PoolSettings,
+    ) -> Self {
         let labs: Vec<_> = node_counts
             .iter()
             .enumerate()
             .map(|(index, &count)| GeneratedLab::new(seed, index, count))
             .collect();
         let lists = labs.iter().map(|lab| lab.list.clone()).collect();
-        let config = PoolConfig::found(lists, settings).expect("node_counts and settings are valid");
+        let lab_sites = labs
+            .iter()
+            .zip(site_indexes)
+            .map(|(lab, index)| (lab.list.name.clone(), format!("site-{index}")));
+        let config = PoolConfig::found(lists, lab_sites.collect(), settings)
+            .expect("node_counts and settings are valid");
         Self { membership: Membership::new(&config), config, labs }
     }
 

@@ -23,6 +23,7 @@ const MAX_RETAINED_LISTS: usize = 8;
 pub struct Lab {
     pub id: LabId,
     pub name: String,
+    pub site: Option<String>,
     pub weight_cap: u64,
     pub first_descriptor: Descriptor,
     /// Every node that the lab ever listed. One that its newest list omits is draining.
@@ -80,10 +81,20 @@ impl Lab {
         self.list_nodes().take(DIRECTORY_NODE_COUNT)
     }
 
-    pub(super) fn new(admission: &Admission, certificate: Option<Arc<SponsorCertificate>>) -> Self {
+    /// Returns the weight with which the lab entered the pool.
+    pub(super) fn get_first_weight(&self) -> u64 {
+        sum_active_weights(&self.first_list.nodes).min(self.weight_cap)
+    }
+
+    pub(super) fn new(
+        admission: &Admission,
+        site: Option<&str>,
+        certificate: Option<Arc<SponsorCertificate>>,
+    ) -> Self {
         let mut lab = Self {
             id: admission.lab.compute_lab_id(),
             name: admission.lab.name.clone(),
+            site: site.map(String::from),
             weight_cap: admission.weight_cap,
             first_descriptor: admission.build_first_descriptor(),
             nodes: Vec::new(),

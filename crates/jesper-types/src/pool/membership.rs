@@ -1,11 +1,11 @@
 //! The verified view of a pool's labs and nodes. Cloning it copies one pointer per lab.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::{
     ConfigError, FileMode, Lab, Limits, MembershipDigest, MembershipUpdate, NodeEntry, PoolConfig,
-    PoolSettings, TierTable, write_file,
+    PoolSettings, SiteCaps, TierTable, placement::Candidate, write_file,
 };
 use crate::{Descriptor, FileFormat, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode};
 
@@ -20,6 +20,8 @@ pub struct Membership {
     /// The founders by name, then the other labs in the order in which their admissions were applied.
     labs: Vec<Arc<Lab>>,
     lab_indexes: foldhash::HashMap<LabId, usize>,
+    /// Computed on first use, and again after an admission or removal.
+    site_caps: Arc<OnceLock<SiteCaps>>,
     generation: u64,
 }
 
@@ -33,9 +35,13 @@ impl Membership {
             sponsor_count: config.settings.sponsor_count.map_or(majority, |count| count as usize),
             labs: Vec::new(),
             lab_indexes: foldhash::HashMap::default(),
+            site_caps: Arc::default(),
             generation: 0,
         };
-        config.founders.iter().for_each(|founder| membership.store_lab(Lab::new(founder, None)));
+        for founder in &config.founders {
+            let site = config.sites.labs.get(&founder.lab.name).map(String::as_str);
+            membership.store_lab(Lab::new(founder, site, None));
+        }
         membership
     }
 
@@ -111,6 +117,15 @@ impl Membership {
 
     pub fn get_lab(&self, id: &LabId) -> Option<&Lab> {
         self.lab_indexes.get(id).map(|&index| &*self.labs[index])
+    }
+
+    pub fn get_site(&self, lab: &LabId) -> Option<&str> {
+        self.get_lab(lab)?.site.as_deref()
+    }
+
+    pub fn get_site_caps(&self) -> &SiteCaps {
+        let create_candidate = |lab| Candidate { weight: Lab::get_first_weight(lab), ..Candidate::from(lab) };
+        self.site_caps.get_or_init(|| SiteCaps::from_labs(self.list_labs().map(create_candidate)))
     }
 
     /// Finds a lab by its hexadecimal id or its name. A name that two labs have matches only a founder.
@@ -194,6 +209,9 @@ impl Membership {
 
     pub(super) fn store_lab(&mut self, lab: Lab) {
         self.generation += 1;
+        if self.get_lab(&lab.id).is_none_or(|stored| stored.is_removed() != lab.is_removed()) {
+            self.site_caps = Arc::default();
+        }
         let index = *self.lab_indexes.entry(lab.id).or_insert(self.labs.len());
         match self.labs.get_mut(index) {
             Some(stored) => *stored = Arc::new(lab),

@@ -16,6 +16,7 @@ mod namespace_settings;
 mod node_list;
 mod node_proof;
 mod placement;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod updates;
@@ -33,4 +34,5 @@ pub use membership::*;
 pub use namespace_settings::*;
 pub use node_list::*;
 pub use node_proof::*;
+pub use sites::*;
 pub use updates::*;

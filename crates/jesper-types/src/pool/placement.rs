@@ -3,7 +3,7 @@
 //! A candidate's score is `-ln(u) / weight` for a hash `u` in (0, 1), and the lowest score wins. The logarithm
 //! is libm's software implementation, so every platform computes the same order.
 
-use super::{Membership, NodeEntry};
+use super::{Lab, Membership, NodeEntry, SiteCaps, sites::SiteCounter};
 use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, Slot, hash_object};
 
 /// A lab may hold a replica on any of this many nodes, which lets it balance them.
@@ -11,7 +11,7 @@ const CANDIDATES_PER_LAB: usize = 2;
 
 impl Membership {
     /// Returns one active node in each of the first five labs other than `owner` that have one for which
-    /// `is_excluded` is false. The result is shorter if there are fewer such labs.
+    /// `is_excluded` is false. Labs beyond their site's cap come last. The result is shorter if there are fewer such labs.
     pub fn place_replicas(
         &self,
         owner: &LabId,
@@ -28,9 +28,35 @@ impl Membership {
         slot: Slot,
         is_excluded: &dyn Fn(&NodeId) -> bool,
     ) -> Vec<Vec<NodeId>> {
-        let candidates =
-            self.list_labs().map(|lab| Candidate { lab: lab.id, weight: lab.weight, nodes: &lab.nodes });
-        select_replicas(&self.pool_id(), candidates, owner, slot, is_excluded)
+        self.select_replicas((owner, self.get_site(owner)), slot, is_excluded)
+    }
+
+    /// Returns [`Self::list_replica_candidates`], and then the candidates of each lab that would replace one of those
+    /// labs. That is one more lab, and another one for each site at its cap.
+    pub fn list_repair_candidates(
+        &self,
+        owner: &LabId,
+        slot: Slot,
+        is_excluded: &dyn Fn(&NodeId) -> bool,
+    ) -> Vec<Vec<NodeId>> {
+        let mut labs = self.list_replica_candidates(owner, slot, is_excluded);
+        for replaced in Vec::from_iter(labs.iter().map(|nodes| nodes[0].lab)) {
+            let is_skipped = |node: &NodeId| node.lab == replaced || is_excluded(node);
+            let mut replacements = self.list_replica_candidates(owner, slot, &is_skipped);
+            replacements.retain(|nodes| !labs.contains(nodes));
+            labs.append(&mut replacements);
+        }
+        labs
+    }
+
+    pub(super) fn select_replicas(
+        &self,
+        owner_with_site: (&LabId, Option<&str>),
+        slot: Slot,
+        is_excluded: &dyn Fn(&NodeId) -> bool,
+    ) -> Vec<Vec<NodeId>> {
+        let candidates = self.list_labs().map(Candidate::from);
+        select_replicas(&self.pool_id(), candidates, self.get_site_caps(), owner_with_site, slot, is_excluded)
     }
 
     /// Returns about the fraction of another lab's slots that placement assigns to `node`.
@@ -66,14 +92,22 @@ impl Membership {
 #[derive(Clone, Copy)]
 pub(super) struct Candidate<'a> {
     pub lab: LabId,
+    pub site: Option<&'a str>,
     pub weight: u64,
     pub nodes: &'a [NodeEntry],
+}
+
+impl<'a> From<&'a Lab> for Candidate<'a> {
+    fn from(lab: &'a Lab) -> Self {
+        Self { lab: lab.id, site: lab.site.as_deref(), weight: lab.weight, nodes: &lab.nodes }
+    }
 }
 
 pub(super) fn select_replicas<'a>(
     pool: &PoolId,
     candidates: impl Iterator<Item = Candidate<'a>>,
-    owner: &LabId,
+    site_caps: &SiteCaps,
+    (owner, owner_site): (&LabId, Option<&str>),
     slot: Slot,
     is_excluded: &dyn Fn(&NodeId) -> bool,
 ) -> Vec<Vec<NodeId>> {
@@ -91,7 +125,21 @@ pub(super) fn select_replicas<'a>(
         let selected = scored.iter().take(CANDIDATES_PER_LAB).map(|&(_, key)| NodeId { lab, key });
         (!scored.is_empty()).then(|| selected.collect())
     };
-    ranked.into_iter().filter_map(select_nodes).take(REPLICA_COUNT).collect()
+    let mut site_counter = SiteCounter::new(site_caps);
+    site_counter.try_add_member(owner_site);
+    let (mut selected, mut beyond_cap) = (Vec::new(), Vec::new());
+    for candidate in ranked {
+        let Some(nodes) = select_nodes(candidate) else { continue };
+        if site_counter.try_add_member(candidate.site) {
+            selected.push(nodes);
+        } else {
+            beyond_cap.push(nodes);
+        }
+        if selected.len() == REPLICA_COUNT {
+            break;
+        }
+    }
+    selected.into_iter().chain(beyond_cap).take(REPLICA_COUNT).collect()
 }
 
 fn compute_seed(pool: &PoolId, owner: &LabId, slot_id: u64) -> Hash {
@@ -105,7 +153,11 @@ fn score_node(seed: &Hash, node: &NodeEntry) -> u64 {
 /// Returns the bits of the positive score, which order like the score itself.
 fn compute_score(seed: &Hash, candidate: &[u8], weight: u64) -> u64 {
     let hash = blake3::keyed_hash(seed, candidate);
-    let mantissa = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])) >> 12;
+    convert_to_score(std::array::from_fn(|index| hash.as_bytes()[index]), weight).to_bits()
+}
+
+pub(super) fn convert_to_score(random_bytes: [u8; 8], weight: u64) -> f64 {
+    let mantissa = u64::from_le_bytes(random_bytes) >> 12;
     let uniform = (mantissa as f64 + 0.5) / (1u64 << 52) as f64;
-    (-libm::log(uniform) / weight as f64).to_bits()
+    -libm::log(uniform) / weight as f64
 }

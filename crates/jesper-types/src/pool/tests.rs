@@ -27,7 +27,7 @@ fn create_update(certificate: SponsorCertificate) -> MembershipUpdate {
 }
 
 fn propose_admission(pool: &GeneratedPool, lab: &GeneratedLab) -> Decision {
-    Decision::Admit(pool.membership.propose_admission(lab.list.clone(), None).unwrap().into())
+    pool.membership.propose_admission(lab.list.clone(), None, None).unwrap()
 }
 
 fn add_node(list: &mut NodeList, name: &str, key: PublicKey) {

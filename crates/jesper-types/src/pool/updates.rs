@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     Admission, Decision, KeyRing, Lab, MAX_NAME_BYTES, MIN_LAB_COUNT, Membership, NodeList,
-    SponsorCertificate, compute_default_weight_cap,
+    SponsorCertificate, compute_default_weight_cap, validate_name,
 };
 use crate::{Hash, Incarnation, LabId, Signed, Slot, Verifier, VerifyError, hash_object};
 
@@ -139,12 +139,14 @@ impl Membership {
         membership
     }
 
-    /// Returns the terms for admitting the lab of `list`, with its first shard placed on the current nodes.
+    /// Returns the decision that admits the lab of `list`, with its first shard placed on the current nodes.
     pub fn propose_admission(
         &self,
         list: NodeList,
         weight_cap: Option<u64>,
-    ) -> Result<Admission, MembershipError> {
+        site: Option<&str>,
+    ) -> Result<Decision, MembershipError> {
+        site.map_or(Ok(()), |site| validate_name("site", site))?;
         list.validate()?;
         let id = list.compute_lab_id();
         if self.list_all_labs().any(|lab| lab.id == id || lab.name == list.name) {
@@ -153,13 +155,18 @@ impl Membership {
         if !list.nodes.iter().any(|node| node.is_active()) {
             return Err(MembershipError::NoActiveNode(list.name));
         }
-        let replicas = self.place_replicas(&id, Slot::default(), &|_| false);
+        let labs = self.select_replicas((&id, site), Slot::default(), &|_| false);
+        let replicas = Vec::from_iter(labs.iter().map(|nodes| nodes[0]));
         let first_replicas =
             replicas.try_into().map_err(|found: Vec<_>| MembershipError::TooFewLabs(found.len() + 1))?;
-        Ok(Admission {
+        let admission = Box::new(Admission {
             weight_cap: weight_cap.unwrap_or_else(|| compute_default_weight_cap(&list)),
             first_replicas,
             lab: list,
+        });
+        Ok(match site {
+            Some(site) => Decision::AdmitInSite { site: site.into(), admission },
+            None => Decision::Admit(admission),
         })
     }
 
@@ -191,9 +198,11 @@ impl Membership {
         }
         self.verify_sponsors(certificate, verifier)?;
         match &certificate.decision {
-            Decision::Admit(admission) => {
+            Decision::Admit(admission) | Decision::AdmitInSite { admission, .. } => {
+                let site = certificate.decision.get_site();
+                site.map_or(Ok(()), |site| validate_name("site", site))?;
                 admission.lab.validate()?;
-                let lab = Lab::new(admission, Some(certificate.clone()));
+                let lab = Lab::new(admission, site, Some(certificate.clone()));
                 match self.get_lab(&lab.id).map(|known| &known.admission) {
                     Some(Some(known)) if known.decision == certificate.decision => Ok(None),
                     Some(_) => Err(MembershipError::AlreadyAdmitted(lab.name)),

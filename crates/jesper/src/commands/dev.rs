@@ -68,6 +68,9 @@ struct LayoutArguments {
     /// Nodes in lab-00, if it differs from the others
     #[arg(long, value_name = "N")]
     first_lab_nodes: Option<usize>,
+    /// Divide the labs into sites that start at these lab indexes, such as 0,3,6
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    lab_sites: Vec<usize>,
     /// Let the nodes run native commands in bubblewrap
     #[arg(long)]
     allow_native: bool,
@@ -153,6 +156,7 @@ impl LayoutArguments {
         if let Some((count, first_count)) = layout.node_counts.first_mut().zip(self.first_lab_nodes) {
             *count = first_count;
         }
+        layout.site_starts.clone_from(&self.lab_sites);
         layout.settings = self.settings.build_settings()?;
         layout.node_options.jobs.allow_native = self.allow_native;
         layout.node_options.jobs.slots = self.job_slots.or(layout.node_options.jobs.slots);

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
 use jesper_types::{
-    Decision, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate, Verifier,
+    Decision, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate,
+    Verifier,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -14,6 +15,7 @@ use serde_json::json;
 use super::lab_session::{LabArguments, LabSession, publish_membership};
 use super::pool_settings::SettingsArguments;
 use crate::context::{Context, block_on};
+use crate::exit::ExitCode;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,6 +33,9 @@ enum PoolCommand {
         /// Where to write the pool config
         #[arg(short, long, value_name = "FILE", default_value = "pool.toml")]
         output: PathBuf,
+        /// Founders that can fail together, such as north=ada,bohr; repeat it for each site
+        #[arg(long = "site", value_name = "SITE=LAB,...")]
+        sites: Vec<String>,
         #[command(flatten)]
         settings: SettingsArguments,
     },
@@ -42,6 +47,9 @@ enum PoolCommand {
         /// The highest total weight of the lab's nodes [default: twice the present one]
         #[arg(long, value_name = "WEIGHT", value_parser = clap::value_parser!(u64).range(1..1 << 48))]
         weight_cap: Option<u64>,
+        /// The site of the labs with which the applicant can fail together [default: none]
+        #[arg(long)]
+        site: Option<String>,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -80,9 +88,9 @@ struct ProposalArguments {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         match arguments.command {
-            PoolCommand::Found { lab_files, output, settings } => {
+            PoolCommand::Found { lab_files, output, sites, settings } => {
                 AdminError::require_absent(&output)?;
-                let config = found_pool(&lab_files, settings.build_settings()?)?;
+                let config = found_pool(&lab_files, parse_lab_sites(&sites)?, settings.build_settings()?)?;
                 config.save(&output)?;
                 let text = format!(
                     "Founded pool {}.\nSend {} to each founder, for `jesper lab join`.",
@@ -91,11 +99,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 );
                 context.print_result(&json!({ "pool": config.id, "file": output }), text)
             }
-            PoolCommand::Admit { lab_file, weight_cap, proposal } => {
+            PoolCommand::Admit { lab_file, weight_cap, site, proposal } => {
                 let applicant = LabFile::load(&lab_file)?.lab;
                 proposal
                     .propose_decision(context, |pool| {
-                        Ok(Decision::Admit(pool.propose_admission(applicant, weight_cap)?.into()))
+                        Ok(pool.propose_admission(applicant, weight_cap, site.as_deref())?)
                     })
                     .await
             }
@@ -116,6 +124,21 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             PoolCommand::Labs => list_labs(context).await,
         }
     })
+}
+
+fn parse_lab_sites(arguments: &[String]) -> Result<LabSites> {
+    let mut lab_sites = LabSites::new();
+    for argument in arguments {
+        let create_error =
+            |reason: &str| ExitCode::Usage.with_message(format!("invalid --site {argument:?}: {reason}"));
+        let (site, labs) = argument.split_once('=').ok_or_else(|| create_error("expected SITE=LAB,..."))?;
+        for lab in labs.split(',') {
+            if let Some(previous) = lab_sites.insert(lab.into(), site.into()) {
+                return Err(create_error(&format!("lab {lab} is already in site {previous}")));
+            }
+        }
+    }
+    Ok(lab_sites)
 }
 
 impl ProposalArguments {
@@ -168,13 +191,20 @@ async fn sign_certificate(
 /// Checks that a sponsor should sign `decision` in the present pool, and returns its description.
 fn check_decision(decision: &Decision, membership: &Membership) -> Result<String> {
     match decision {
-        Decision::Admit(admission) => {
-            let expected = membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap))?;
+        Decision::Admit(admission) | Decision::AdmitInSite { admission, .. } => {
+            let site = decision.get_site();
+            let expected =
+                membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap), site)?;
             ensure!(
-                expected == **admission,
+                expected == *decision,
                 "the first replicas differ from the pool's present placement; start again with `jesper pool admit`"
             );
-            Ok(format!("admission of lab {} (id {})", admission.lab.name, admission.lab.compute_lab_id()))
+            let site_suffix = site.map_or(String::new(), |site| format!(" in site {site}"));
+            Ok(format!(
+                "admission of lab {} (id {}){site_suffix}",
+                admission.lab.name,
+                admission.lab.compute_lab_id()
+            ))
         }
         Decision::Remove(id) => {
             let lab = membership
@@ -221,11 +251,14 @@ struct LabRow {
     node_count: usize,
     weight: u64,
     weight_cap: u64,
+    site: Option<String>,
+    site_cap: Option<usize>,
 }
 
 async fn list_labs(context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
     client.refresh_membership().await?;
+    let membership = client.get_membership();
     let create_row = |lab: &jesper_types::Lab| LabRow {
         lab: lab.name.clone(),
         id: lab.id.to_string(),
@@ -237,15 +270,19 @@ async fn list_labs(context: &Context) -> Result<()> {
         node_count: lab.list_nodes().count(),
         weight: lab.weight,
         weight_cap: lab.weight_cap,
+        site: lab.site.clone(),
+        site_cap: lab.site.as_ref().map(|site| membership.get_site_caps().get_cap(site)),
     };
-    let rows: Vec<_> = client.get_membership().list_all_labs().map(create_row).collect();
-    context.print_list(&rows, ["LAB", "STATE", "NODES", "WEIGHT", "ID"], |row| {
+    let rows: Vec<_> = membership.list_all_labs().map(create_row).collect();
+    context.print_list(&rows, ["LAB", "STATE", "NODES", "WEIGHT", "ID", "SITE", "SITE CAP"], |row| {
         [
             row.lab.clone(),
             row.state.into(),
             row.node_count.to_string(),
             format!("{}/{}", row.weight, row.weight_cap),
             row.id.clone(),
+            row.site.clone().unwrap_or("-".into()),
+            row.site_cap.map_or("-".into(), |cap| cap.to_string()),
         ]
     })
 }

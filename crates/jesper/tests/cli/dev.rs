@@ -88,6 +88,9 @@ fn invalid_layouts_are_refused_and_create_nothing() {
         ("--limit=split_records=9", 2, "split_record_count"),
         ("--limit=audit_interval_ms=0", 1, "audit_interval_ms is 0"),
         ("--tier=5,1GB,10", 1, "must start at 0"),
+        ("--lab-sites=1,4", 1, "increasing indexes from 0 to at most 7"),
+        ("--lab-sites=0,4,4", 1, "increasing indexes"),
+        ("--lab-sites=0,8", 1, "increasing indexes"),
         ("--hosts=a b", 1, "HOST:PORT"),
     ];
     for (flag, exit_code, message) in cases {

@@ -149,6 +149,33 @@ fn six_labs_found_a_pool_then_admit_a_seventh_drain_a_node_and_remove_the_sevent
 }
 
 #[test]
+fn founders_and_sponsors_assign_sites() {
+    let mut workspace = Workspace::new();
+    FOUNDERS.into_iter().chain(["gauss"]).for_each(|lab| workspace.create_lab(lab));
+    workspace.found_pool(&FOUNDERS, "--site north").assert_failure(2, "expected SITE=LAB");
+    workspace
+        .found_pool(&FOUNDERS, "--site north=ada --site south=ada")
+        .assert_failure(2, "already in site north");
+    workspace.found_pool(&FOUNDERS, "--site north=gauss").assert_failure(1, "not a founder");
+    workspace.found_pool(&FOUNDERS, "--site north=ada,bohr --site south=curie,dirac").assert_success();
+    for lab in FOUNDERS {
+        workspace.run(&format!("lab join --pool pool.toml --lab-dir {lab}")).assert_success();
+        workspace.deploy_node(lab, "n1");
+    }
+    workspace
+        .run("pool admit gauss/lab.toml --site North -o admission.toml --lab-dir ada")
+        .assert_failure(1, "site name");
+    workspace.run("pool admit gauss/lab.toml --site north -o admission.toml --lab-dir ada").assert_success();
+    assert_eq!(workspace.sign_certificate("admission.toml", &FOUNDERS[1..4])["published"], true);
+    workspace.run("lab join --pool pool.toml --lab-dir gauss").assert_success();
+    workspace.deploy_node("gauss", "n1");
+    workspace.put_value("gauss");
+    let labs = workspace.run("--config gauss/client.toml pool labs --json").parse_json_lines();
+    let sites = Vec::from_iter(labs.iter().map(|lab| lab["site"].as_str().unwrap_or("none")));
+    assert_eq!(sites, ["north", "north", "south", "south", "none", "none", "north"]);
+}
+
+#[test]
 fn founding_checks_its_inputs_and_keeps_secrets_private() {
     let mut workspace = Workspace::new();
     FOUNDERS.into_iter().for_each(|lab| workspace.create_lab(lab));
