@@ -26,8 +26,6 @@ pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(12);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
 /// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
 const WAIT_SHARE_EXPONENT: i32 = 3;
-/// Applies from [`CONTENDED_ROUND_INTERVAL`] on. A write waits for up to one epoch and takes most of another.
-const MAX_EPOCH_DURATION: Duration = Duration::from_millis(120);
 /// The allowed interval rises from zero to its maximum between these event rates per second.
 const EVENT_RATES: [f64; 2] = [300.0, 1920.0];
 /// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
@@ -108,15 +106,6 @@ impl BatchPacer {
     }
 }
 
-/// Returns the length of a commit epoch. Each length divides the longer ones, so nodes that differ stay in step.
-pub fn compute_epoch_duration(round_interval: Duration) -> Duration {
-    let is_reached = |divisor: &u32| round_interval >= CONTENDED_ROUND_INTERVAL / *divisor;
-    [1, 2, 4, 8, 16]
-        .into_iter()
-        .find(is_reached)
-        .map_or(Duration::ZERO, |divisor| MAX_EPOCH_DURATION / divisor)
-}
-
 /// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
 pub fn read_cpu_wait() -> Duration {
     let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
@@ -160,11 +149,5 @@ mod tests {
         }
         assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 16);
         assert_eq!(run_windows(1000, 50, 100, 25, 65).as_millis(), 1);
-    }
-
-    #[test]
-    fn epochs_double_with_the_round_interval() {
-        let compute_ms = |interval_us| compute_epoch_duration(Duration::from_micros(interval_us)).as_millis();
-        assert_eq!([0, 700, 1500, 11_999, 12_000, 20_000].map(compute_ms), [0, 0, 15, 60, 120, 120]);
     }
 }

@@ -12,7 +12,7 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
-use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_epoch_duration, read_cpu_wait};
+use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, read_cpu_wait};
 use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
@@ -98,9 +98,6 @@ impl<I: Interceptor> Driver<I> {
             let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
-            let epoch_duration = compute_epoch_duration(round_interval);
-            self.core.set_epoch_duration(epoch_duration);
-            self.metrics.commit_epoch_seconds.set(epoch_duration.as_secs_f64());
             self.admission.set_contention(round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).min(1.0));
             // The receipts then leave with this round's other messages, and not a whole interval later.
             if !round_interval.is_zero()
@@ -151,13 +148,11 @@ impl<I: Interceptor> Driver<I> {
         if self.clone_detector.record_incarnation(self.core.member().incarnation) {
             self.endpoint.close_links();
         }
-        if !self.core.is_gathering_commits() {
-            self.disk_threads.submit_batches(self.core.ledger_mut());
-            // A full disk has no write to wait for, and the core rejects the commits.
-            let ledger = self.core.ledger();
-            let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
-            self.admission.record_log_positions(ledger.appended_position(), durable_position);
-        }
+        self.disk_threads.submit_batches(self.core.ledger_mut());
+        // A full disk has no write to wait for, and the core rejects the commits.
+        let ledger = self.core.ledger();
+        let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
+        self.admission.record_log_positions(ledger.appended_position(), durable_position);
         if self.core.take_possible_loss() {
             self.services.handle_possible_loss();
         }

@@ -33,7 +33,6 @@ pub struct Metrics {
     pub dropped_messages: Counter,
     pub admission_rejections: Counter,
     pub admission_queue_length: Gauge,
-    pub commit_epoch_seconds: Gauge<f64, AtomicU64>,
     save_seconds: Histogram,
     read_seconds: Histogram,
     rounds: Counter,
@@ -48,7 +47,6 @@ impl Metrics {
             dropped_messages: Counter::default(),
             admission_rejections: Counter::default(),
             admission_queue_length: Gauge::default(),
-            commit_epoch_seconds: Gauge::default(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
             rounds: Counter::default(),
@@ -97,11 +95,6 @@ impl Metrics {
             "admission_queue_length",
             "Requests and messages that wait for their lab's share",
             own.admission_queue_length,
-        );
-        registry.register(
-            "commit_epoch_seconds",
-            "The longest time that a write waits to be committed",
-            own.commit_epoch_seconds,
         );
         registry.register("core_rounds", "Rounds of the event loop", own.rounds);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
@@ -164,7 +157,6 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("saved_updates", "Updates certified as a writer", counters.saved_updates),
         ("signed_commits", "Commits signed as a writer", counters.signed_commits),
         ("replayed_commits", "Commits accepted as a replica", counters.replayed_commits),
-        ("forwarded_commits", "Commits forwarded for busy writers", counters.forwarded_commits),
         ("rejected_commits", "Commits rejected as a replica", counters.rejected_commits),
         ("served_reads", "Pages served", counters.served_reads),
         ("refused_requests", "Requests refused or redirected", counters.refused_requests),

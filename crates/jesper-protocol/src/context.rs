@@ -17,20 +17,19 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     clocks::PeerClocks,
+    commit_clock::CommitClock,
     divergence::Divergences,
-    epochs::Epochs,
     liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
     receipt_cache::ReceiptCache,
-    shard::{ForwardingBudget, ImportCredit},
+    shard::ImportCredit,
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
     work_shares::WorkShares,
 };
 
 const TIERS_KEY: &[u8] = b"tiers";
-const EPOCHS_PER_TIMEOUT: u64 = 8;
 
 /// An effect that the driver performs.
 #[derive(Debug)]
@@ -67,7 +66,6 @@ pub(crate) struct Context {
     pub compared_peers: foldhash::HashSet<NodeId>,
     pub counters: Counters,
     pub import_credit: ImportCredit,
-    pub forwarding_budget: ForwardingBudget,
     pub outputs: VecDeque<Output>,
     /// Statements with the ledger position that each one waits for.
     pub statements: VecDeque<(u64, Statement)>,
@@ -92,7 +90,8 @@ pub(crate) struct Context {
     pub pending_write_bytes: usize,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
-    pub epochs: Epochs,
+    /// By the id of this lab's replica group.
+    pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
     pub is_stopping: bool,
 }
 
@@ -125,7 +124,6 @@ impl Context {
             compared_peers: Default::default(),
             counters: Counters::default(),
             import_credit: ImportCredit::default(),
-            forwarding_budget: ForwardingBudget::default(),
             outputs: VecDeque::new(),
             statements: VecDeque::new(),
             new_successions: Vec::new(),
@@ -140,7 +138,7 @@ impl Context {
             exported_item_count: 0,
             pending_write_bytes: 0,
             cpu_percent: 0,
-            epochs: Epochs::default(),
+            commit_clocks: Default::default(),
             is_stopping: false,
         }
     }
@@ -159,10 +157,8 @@ impl Context {
         is_due
     }
 
-    /// Lengthens a timeout for a peer's answer while the machine is busy. Answers are then late, not lost, and the
-    /// probes that follow a timeout would add to the load.
-    pub fn extend_timeout(&self, timeout: u64) -> u64 {
-        timeout + EPOCHS_PER_TIMEOUT * self.epochs.duration
+    pub fn get_commit_clock(&mut self, descriptor: &Descriptor) -> &mut CommitClock {
+        self.commit_clocks.entry(descriptor.slot.id).or_default()
     }
 
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {

@@ -84,13 +84,6 @@ pub enum ShardMessage {
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
     Witness(Box<Signed<Witness>>),
-    /// A writer at `cpu_percent` asks a replica to send its commit to the others, and to collect their receipts.
-    Forward {
-        counter: Counter,
-        cpu_percent: u8,
-    },
-    /// Three replicas' receipts for a forwarded commit, or none if the sender refuses to forward it.
-    Forwarded(CertificateNotice),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -226,12 +219,8 @@ impl PeerMessage {
     pub fn may_overtake_commits(&self) -> bool {
         matches!(
             self,
-            Self::Shard(
-                _,
-                ShardMessage::Receipt { .. }
-                    | ShardMessage::Forwarded(_)
-                    | ShardMessage::RequestCertificate { .. }
-            ) | Self::Gossip(_)
+            Self::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::RequestCertificate { .. })
+                | Self::Gossip(_)
                 | Self::Ping
                 | Self::Pong(_)
                 | Self::Leaving

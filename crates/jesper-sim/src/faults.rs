@@ -3,7 +3,7 @@
 //! Crashes, pauses and network faults are unlimited. Faults that destroy synced data stay within the
 //! trust model: together with the lying lab they affect at most [`MAX_FAULTY_LABS`] labs, except with mass loss.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_store::MemoryDisk;
@@ -239,16 +239,11 @@ impl Simulation {
         Ok(())
     }
 
-    /// Makes a node of lab 0 busy or idle. A busy one delays its commits and delegates its writers.
-    /// A node of another lab starts or stops gathering commits.
+    /// Makes a node of lab 0 busy or idle. A busy one delegates its writers.
     fn vary_node_load(&mut self) {
         let index = self.choose_node(|lab| lab == 0);
         let Some(process) = &mut self.nodes[index].process else { return };
         process.core.set_cpu_percent(choose_value(&mut self.rng, [0, 0, 100]));
-        process.core.set_epoch_duration(Duration::from_millis(choose_value(&mut self.rng, [0, 0, 10, 100])));
-        let index = self.choose_node(|lab| lab != 0);
-        let Some(process) = &mut self.nodes[index].process else { return };
-        process.core.set_epoch_duration(Duration::from_millis(choose_value(&mut self.rng, [0, 15, 120])));
     }
 
     fn restart_node(&mut self, index: usize, is_power_loss: bool, max_delay: u64) {

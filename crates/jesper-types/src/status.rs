@@ -84,7 +84,6 @@ pub struct Counters {
     pub saved_updates: u64,
     pub signed_commits: u64,
     pub replayed_commits: u64,
-    pub forwarded_commits: u64,
     pub rejected_commits: u64,
     pub served_reads: u64,
     pub refused_requests: u64,

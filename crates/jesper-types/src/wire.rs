@@ -206,8 +206,6 @@ pub struct Freshness {
     pub promised_term: Term,
     /// A hint that the member's machine has little spare CPU time.
     pub is_busy: bool,
-    /// A hint: the length of the member's commit epochs, or 0 if it gets a CPU whenever it needs one.
-    pub epoch_ms: u8,
 }
 
 /// Why a node did not serve a request. Of the refusals of a write, only `OutcomeUnknown` allows

@@ -19,10 +19,6 @@ const SECOND_US: u64 = 1_000_000;
 const CHUNK_TRANSFER_US: u64 = 20_000;
 /// A busy node ranks as if it were slower by this many quorum latencies: after ordinary nodes, but before a slow one.
 const BUSY_PENALTY_FACTOR: u64 = 2;
-/// A batched read prefers the nodes that its batch has already asked, unless they are this many times slower.
-const NEW_PACKET_PENALTY_FACTOR: u64 = 3;
-/// All reads of a batch start within this time.
-const BATCH_DURATION_US: u64 = 2000;
 /// One extra request is allowed per this many operations.
 const OPERATIONS_PER_EXTRA_REQUEST: u64 = 10;
 const MAX_EXTRA_REQUEST_BURST: u64 = 1000;
@@ -64,7 +60,6 @@ pub(super) struct RequestBudget {
 pub(super) fn order_replicas(
     replicas: &[Arc<NodeHealth>; REPLICA_COUNT],
     is_chunk: bool,
-    is_batched: bool,
     now: Timestamp,
     random: u64,
 ) -> [usize; REPLICA_COUNT] {
@@ -80,9 +75,6 @@ pub(super) fn order_replicas(
         }
         if costs[index].1 > 0 && replicas[index].is_busy.load(Relaxed) {
             latency += BUSY_PENALTY_FACTOR * quorum_latency;
-        }
-        if is_batched && replicas[index].get_idle_time(now) > BATCH_DURATION_US {
-            latency *= NEW_PACKET_PENALTY_FACTOR;
         }
         (failure_count, (latency + 1) * (256 + u64::from(random.to_le_bytes()[index])), index)
     });
@@ -229,13 +221,7 @@ mod tests {
             let replicas = latencies.map(create_health);
             let mut counts = [0; REPLICA_COUNT];
             for seed in 0..1000u64 {
-                counts[order_replicas(
-                    &replicas,
-                    true,
-                    false,
-                    0,
-                    seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
-                )[0]] += 1;
+                counts[order_replicas(&replicas, true, 0, seed.wrapping_mul(0x9e37_79b9_7f4a_7c15))[0]] += 1;
             }
             counts.map(|count| count > 100)
         };

@@ -24,7 +24,6 @@ mod pool_window;
 mod possible_loss;
 mod quorum;
 mod read;
-mod read_batching;
 mod state_directory;
 mod submit;
 mod transfer_time;

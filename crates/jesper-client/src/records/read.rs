@@ -52,12 +52,6 @@ pub(super) struct Read {
 impl<E: Environment> RecordClient<E> {
     /// Reads the latest record of `key`: see [`ProvedPage::get_latest`] and [`ProvedPage::get_live`].
     pub async fn get(&self, owner: LabId, key: &Key, options: ReadOptions) -> Result<Verified<ProvedPage>> {
-        if options.consistency == Consistency::Fresh {
-            let view = self.view();
-            view.read_batcher
-                .wait_for_batch(self.environment(), self.lab().0[0], || view.count_used_nodes())
-                .await;
-        }
         self.read_query(owner, Query::point(key.as_bytes()), options).await
     }
 

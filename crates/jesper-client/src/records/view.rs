@@ -20,7 +20,6 @@ use super::{
     heads::{HeadCache, PendingClaims},
     health::{LatencyEstimate, NodeHealth, RequestBudget},
     pool_window::PoolWindow,
-    read_batching::ReadBatcher,
     write_window::WriteWindow,
 };
 
@@ -32,7 +31,6 @@ pub(super) struct PoolView {
     pub pending_claims: PendingClaims,
     pub hedge_budget: RequestBudget,
     pub pool_window: PoolWindow,
-    pub read_batcher: ReadBatcher,
     /// How much longer than a vote a page takes: for point reads, ranges and chunks.
     pub page_delays: [LatencyEstimate; 3],
     topology: Arc<Topology>,
@@ -123,11 +121,6 @@ impl PoolView {
         known.unwrap_or_else(|| self.routes.write().health.entry(node).or_default().clone())
     }
 
-    /// Returns the number of nodes that are members of the shards in use.
-    pub fn count_used_nodes(&self) -> usize {
-        self.routes.read().health.len()
-    }
-
     pub fn is_sealed(&self, shard: &ShardId) -> bool {
         self.read_directory(|directory| directory.is_sealed(shard))
     }
@@ -157,18 +150,8 @@ impl PoolView {
     }
 
     fn from_topology(topology: Arc<Topology>, verifier: Arc<Verifier>) -> Self {
-        let (pending_claims, hedge_budget, pool_window, read_batcher, page_delays, routes) =
-            Default::default();
-        Self {
-            verifier,
-            pending_claims,
-            hedge_budget,
-            pool_window,
-            read_batcher,
-            page_delays,
-            topology,
-            routes,
-        }
+        let (pending_claims, hedge_budget, pool_window, page_delays, routes) = Default::default();
+        Self { verifier, pending_claims, hedge_budget, pool_window, page_delays, topology, routes }
     }
 }
 

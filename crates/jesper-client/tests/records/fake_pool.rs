@@ -295,7 +295,6 @@ impl FakeShard {
         let links = self.chains.values().flatten().filter(|link| range.contains(link.header.key.as_bytes()));
         Freshness {
             is_busy: false,
-            epoch_ms: 0,
             incarnation: 0,
             counter: links.map(|link| link.header.counter.commit).max().unwrap_or_default(),
             promised_term,

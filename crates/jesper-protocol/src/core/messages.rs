@@ -13,10 +13,7 @@ use crate::{
 impl Core {
     pub(super) fn process_inbox(&mut self) {
         self.process_deferred_input();
-        let mut inbox = match self.is_gathering_commits() {
-            true => self.inbox.extract_if(.., |(_, message)| message.may_overtake_commits()).collect(),
-            false => std::mem::take(&mut self.inbox),
-        };
+        let mut inbox = std::mem::take(&mut self.inbox);
         let verifier = &self.context.verifier;
         let mut claims = Vec::with_capacity(inbox.len());
         for (_, message) in &inbox {
@@ -28,9 +25,7 @@ impl Core {
         for (from, message) in inbox.drain(..) {
             self.schedule_message(from, message);
         }
-        if self.inbox.is_empty() {
-            self.inbox = inbox;
-        }
+        self.inbox = inbox;
     }
 
     pub(super) fn process_message(&mut self, from: NodeId, message: PeerMessage) {

@@ -38,8 +38,6 @@ const TICK_INTERVAL: u64 = 100 * MILLISECOND;
 /// After this long without a write or message for any shard, the shards' timers run only once per [`IDLE_TICK_INTERVAL`].
 const IDLE_TIMEOUT: u64 = 10 * SECOND;
 const IDLE_TICK_INTERVAL: u64 = SECOND;
-/// On a contended machine, the shards' timers run at most once per this many commit epochs.
-const EPOCHS_PER_SHARD_TICK: u64 = 2;
 /// An idle node frees its caches and buffers this often.
 const MEMORY_RELEASE_INTERVAL: u64 = 20 * SECOND;
 /// The tails that become due within this time share one batch verification.
@@ -129,7 +127,6 @@ impl Core {
     /// Processes all input, timers and finished writes. Call it before polling for output.
     pub fn flush(&mut self, now: Timestamp) {
         (self.context.now, self.context.exported_item_count) = (now, 0);
-        self.context.epochs.start_flush(now);
         self.process_inbox();
         if !self.dirty.is_empty() {
             self.active_at = now;
@@ -184,7 +181,6 @@ impl Core {
             .then_some(self.context.now + CONTINUATION_DELAY)
             .into_iter()
             .chain(self.shard_deadline)
-            .chain(self.context.epochs.get_gathering_end())
             .chain(self.get_forwarding_deadline())
             .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
@@ -227,7 +223,7 @@ impl Core {
         self.ages.set_monotonic_time(time.as_micros() as u64);
     }
 
-    /// Sets the machine's CPU utilization. A busy node makes fewer, larger commits and delegates writers.
+    /// Sets the machine's CPU utilization. A busy node delegates writers.
     pub fn set_cpu_percent(&mut self, cpu_percent: u8) {
         self.context.cpu_percent = cpu_percent;
     }
@@ -235,16 +231,6 @@ impl Core {
     /// Sets whether the status reports another process with this node's key.
     pub fn set_has_clone(&mut self, has_clone: bool) {
         self.has_clone = has_clone;
-    }
-
-    /// Sets the length of a commit epoch, at whose start all queued writes are committed. A long queue does not wait.
-    pub fn set_epoch_duration(&mut self, duration: std::time::Duration) {
-        self.context.epochs.duration = duration.as_micros() as u64;
-    }
-
-    /// Returns whether more commits are about to be appended, so that a sync should wait for them.
-    pub fn is_gathering_commits(&self) -> bool {
-        self.context.epochs.get_gathering_end().is_some()
     }
 
     /// Redirects new writes and asks the lab's other nodes to take over this node's shards.
@@ -329,10 +315,7 @@ impl Core {
             context.verifier.clear_caches();
             context.ledger.shrink_write_buffers();
         }
-        let interval = match is_idle {
-            true => IDLE_TICK_INTERVAL,
-            false => EPOCHS_PER_SHARD_TICK * context.epochs.duration,
-        };
+        let interval = if is_idle { IDLE_TICK_INTERVAL } else { 0 };
         if !context.poll_interval(&mut self.shards_ticked_at, interval) {
             return self.review_shards();
         }
@@ -401,12 +384,19 @@ impl Core {
                 self.dirty.insert(shard);
             }
         }
+        let (mut certified_shards, now) = (Vec::new(), self.context.now);
         for (commit, signature) in commits.into_iter().zip(signatures) {
             let local = self
                 .shards
                 .get_mut(&commit.staged.head.shard)
                 .expect("no shard closes while statements are signed");
             local.publish_commit(&mut self.context, commit, signature);
+            certified_shards.extend(self.context.get_commit_clock(local.descriptor()).record_tick(now));
+        }
+        for id in certified_shards {
+            if let Some(local) = self.shards.get_mut(&id) {
+                local.send_unsent_certificate(&mut self.context);
+            }
         }
     }
 

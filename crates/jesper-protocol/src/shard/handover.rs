@@ -28,7 +28,8 @@ impl LocalShard {
             && writer.has_commits_in_flight()
             && !writer.is_stalled(context)
         {
-            let (received_at, timeout) = (context.now, writer.latency.mean);
+            let (received_at, timeout) =
+                (context.now, context.get_commit_clock(&self.shard.descriptor).latency());
             writer.deferred_prepare = Some(DeferredPrepare { candidate, term, received_at, timeout });
         } else {
             self.handle_prepare(context, candidate, term);

@@ -16,13 +16,11 @@ mod handover;
 mod leadership;
 mod minimal_repair;
 mod move_backoff;
-mod pacing;
 mod page_records;
 mod placement;
 mod quota;
 mod reads;
 mod reconfiguration;
-mod relay;
 mod replica;
 mod replica_certificate;
 mod resumption;
@@ -52,8 +50,7 @@ use self::{
     writer::Writer,
 };
 pub(crate) use self::{
-    forks::compare_with_unlogged_heads, relay::ForwardingBudget, sources::ImportCredit,
-    write_queue::MAX_COMMIT_MUTATIONS,
+    forks::compare_with_unlogged_heads, sources::ImportCredit, write_queue::MAX_COMMIT_MUTATIONS,
 };
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
@@ -64,7 +61,6 @@ pub(crate) struct LocalShard {
     opened_at: Timestamp,
     vote: Vote,
     tail: Tail,
-    relaying: relay::Relaying,
     comparison: Comparison,
     catch_up: CatchUp,
     disk_space: full_disk::DiskSpace,
@@ -96,7 +92,6 @@ impl LocalShard {
             opened_at: context.now,
             vote: Vote::load(context, &shard),
             tail: Tail::default(),
-            relaying: Default::default(),
             comparison: Comparison::new(context.now),
             catch_up: CatchUp::default(),
             disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
@@ -127,10 +122,7 @@ impl LocalShard {
     ) {
         let is_from_owner = from.lab == self.descriptor().owner;
         match message {
-            ShardMessage::Append { commit, certificate }
-                if is_from_owner || self.descriptor().has_replica_node(&from) =>
-            {
-                let counter = commit.head.counter;
+            ShardMessage::Append { commit, certificate } if is_from_owner => {
                 if let Some(notice) = certificate {
                     self.handle_certificate_notice(context, from, notice);
                 }
@@ -138,19 +130,12 @@ impl LocalShard {
                     tracing::debug!(shard = ?self.shard.id, %error, "rejected a commit");
                     context.counters.rejected_commits += 1;
                     self.send_report(context, from);
-                } else if !is_from_owner {
-                    self.add_return_path(context, counter, from);
                 }
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, notice),
             ShardMessage::Receipt { counter, receipt } => {
-                self.observe_receipt(context, from, counter, &receipt);
                 self.handle_receipt(from, counter, receipt);
             }
-            ShardMessage::Forward { counter, cpu_percent } if is_from_owner => {
-                self.handle_forward(context, from, counter, cpu_percent);
-            }
-            ShardMessage::Forwarded(notice) => self.handle_forwarded(context, from, &notice),
             ShardMessage::RequestCertificate { sequence } => {
                 self.handle_certificate_request(context, from, sequence)
             }
@@ -201,7 +186,6 @@ impl LocalShard {
         self.tick_resume_requests(context);
         self.tick_candidate(context);
         self.tick_writer(context);
-        self.tick_relay(context);
         self.tick_write_load(context);
         self.tick_delegation(context);
     }

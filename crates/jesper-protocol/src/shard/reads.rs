@@ -128,7 +128,6 @@ impl LocalShard {
             counter,
             promised_term: self.vote.term(),
             is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
-            epoch_ms: (context.epochs.duration / MILLISECOND).try_into().unwrap_or(u8::MAX),
         })
     }
 
@@ -193,22 +192,22 @@ impl LocalShard {
 
     pub(super) fn tick_reads(&mut self, context: &mut Context) {
         let certified_counter = self.get_certified_counter(context);
-        let (mut is_late, timeout) = (false, context.extend_timeout(CERTIFICATE_TIMEOUT));
+        let mut is_late = false;
         for read in self.waiting_reads.reads.iter_mut().filter(|read| {
-            context.has_elapsed(read.active_at, timeout)
+            context.has_elapsed(read.active_at, CERTIFICATE_TIMEOUT)
                 && Some(read.get_awaited_counter()) > certified_counter
         }) {
             // The pending commit may never be certified, and four other members may not hold it.
             read.request.waits_for_pending = false;
             is_late = true;
         }
-        if is_late && !self.has_probed_within(context, timeout) {
+        if is_late && !self.has_probed_within(context, CERTIFICATE_TIMEOUT) {
             self.probe_members(context);
         }
         for read in self
             .waiting_reads
             .reads
-            .extract_if(.., |read| context.has_elapsed(read.active_at, context.extend_timeout(READ_TIMEOUT)))
+            .extract_if(.., |read| context.has_elapsed(read.active_at, READ_TIMEOUT))
             .collect::<Vec<_>>()
         {
             let sequence = read.request.min_counter.sequence;

@@ -16,7 +16,7 @@ use crate::{
     SECOND,
     context::{Context, Statement},
     gossip::Gossip,
-    message::CertificateNotice,
+    message::{CertificateNotice, ShardMessage},
     unlogged_heads::HeadSource,
 };
 
@@ -124,7 +124,9 @@ impl LocalShard {
             return writer.add_receipt(counter, receipt);
         }
         self.tail.last_receipt = Some((counter, receipt.clone()));
-        self.send_receipt(context, counter, receipt);
+        if let Some(signer) = self.get_state(context).last_head().map(|head| head.signer.node) {
+            self.send(context, signer, ShardMessage::Receipt { counter, receipt });
+        }
         // The request then shares the receipt's packet.
         if std::mem::take(&mut self.tail.has_hot_reads) {
             self.request_certificate(context, counter.sequence);
@@ -243,16 +245,15 @@ impl LocalShard {
             self.note_gap(context, notice.counter);
         }
         let Some(head) = self.get_state(context).get_tail_head(notice.counter.sequence) else { return };
-        let is_forwarded = head.signer.node != from;
         if head.counter != notice.counter
-            || (is_forwarded && (self.is_owner(context) || !self.descriptor().has_replica_node(&from)))
+            || head.signer.node != from
             || Some(head.counter) <= self.get_certified_counter(context)
         {
             return;
         }
         let certified =
             Arc::new(CertifiedHead { head: head.clone(), receipts: Arc::unwrap_or_clone(notice.receipts) });
-        if head.is_sealed() || is_forwarded {
+        if head.is_sealed() {
             return self.accept_certificate(context, &certified);
         }
         self.tail.certified = Some(certified);

@@ -71,10 +71,9 @@ impl Sources {
     /// Returns whether the current source has used up its allowance, and if so raises the next one's.
     pub fn poll_timeout(&mut self, context: &Context, is_index: bool) -> bool {
         let credit = context.import_credit.get_total(is_index).wrapping_sub(self.turn_start.1);
-        let allowance = context
-            .extend_timeout(if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE })
+        let allowance = if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE }
             .saturating_add(credit)
-            .max(context.extend_timeout(MIN_ALLOWANCE))
+            .max(MIN_ALLOWANCE)
             .saturating_mul(ALLOWANCE_FACTOR.saturating_pow(self.timeout_count));
         let is_exhausted = context.has_elapsed(self.turn_start.0, allowance);
         self.timeout_count += u32::from(is_exhausted);

@@ -50,10 +50,6 @@ impl WriteQueue {
         self.0.is_empty()
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     /// Returns whether the oldest write arrived at least `duration` ago.
     pub fn has_waited(&self, context: &Context, duration: u64) -> bool {
         self.0.front().is_some_and(|write| context.has_elapsed(write.received_at, duration))

@@ -7,11 +7,7 @@ use jesper_store::{AppliedBatch, CommitError, ExpiryWalks, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
-    LocalShard,
-    handover::DeferredPrepare,
-    pacing::{CertificationLatency, compute_commit_deadline},
-    reconfiguration::Reconfiguration,
-    retries::RecentRequests,
+    LocalShard, handover::DeferredPrepare, reconfiguration::Reconfiguration, retries::RecentRequests,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -32,7 +28,6 @@ pub(super) struct Writer {
     pub reconfiguration: Reconfiguration,
     /// Updates since this writer started.
     pub update_count: u64,
-    pub latency: CertificationLatency,
     pub deferred_prepare: Option<DeferredPrepare>,
     pipeline: VecDeque<PendingCommit>,
     /// The next commit with its tokens, while its expiries need further steps.
@@ -84,9 +79,9 @@ impl Writer {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        self.pipeline.front().is_some_and(|pending| {
-            context.has_elapsed(pending.signed_at, context.extend_timeout(RETRANSMIT_INTERVAL))
-        })
+        self.pipeline
+            .front()
+            .is_some_and(|pending| context.has_elapsed(pending.signed_at, RETRANSMIT_INTERVAL))
     }
 
     /// Returns the index of the last commit that has enough receipts.
@@ -124,7 +119,6 @@ impl LocalShard {
             unfinished_commit: None,
             unsent_certificate: None,
             awaited_sequences: [None; REPLICA_COUNT],
-            latency: CertificationLatency::default(),
             deferred_prepare: None,
             retransmitted_at: context.now,
         }));
@@ -150,12 +144,19 @@ impl LocalShard {
         if self.writer.as_ref()?.unfinished_commit.is_some() {
             return Some(context.now + CONTINUATION_DELAY);
         }
-        let writer = self.writer.as_ref().filter(|_| !self.queue.is_empty() && self.can_commit(context))?;
-        if self.queue.has_full_commit() {
-            return Some(context.now);
+        if self.queue.is_empty() || !self.can_commit(context) {
+            return None;
         }
-        let previous = writer.pipeline.back().map(|pending| pending.signed_at);
-        Some(compute_commit_deadline(context, previous, writer.latency, self.queue.len()))
+        let clock =
+            context.commit_clocks.get(&self.descriptor().slot.id).filter(|_| !self.queue.has_full_commit());
+        Some(clock.map_or(context.now, |clock| clock.get_tick_time(context.now)))
+    }
+
+    /// Sends the latest certificate, unless a commit has carried it.
+    pub fn send_unsent_certificate(&mut self, context: &mut Context) {
+        if let Some((notice, _)) = self.writer.as_mut().and_then(|writer| writer.unsent_certificate.take()) {
+            self.send_to_peers(context, &ShardMessage::Certificate(notice));
+        }
     }
 
     /// Returns the next commit of this node as candidate or writer, if one is due.
@@ -195,7 +196,7 @@ impl LocalShard {
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
         writer.pipeline.push_back(PendingCommit {
-            commit: commit.clone(),
+            commit,
             head_hash,
             batch,
             tokens,
@@ -206,7 +207,7 @@ impl LocalShard {
         });
         context.pending_write_bytes += byte_count;
         context.counters.signed_commits += 1;
-        self.send_commit(context, commit, &message);
+        self.send_to_peers(context, &message);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
             self.send(context, learner, message.clone());
         }
@@ -296,12 +297,11 @@ impl LocalShard {
         let timeout = self.writer.is_some().then(|| self.get_write_timeout(context));
         let Some((writer, timeout)) = self.writer.as_mut().zip(timeout) else { return };
         writer.recent_requests.handle_tick(context);
-        let unsent = writer.unsent_certificate.take_if(|(_, certified_at)| {
+        let is_certificate_due = writer.unsent_certificate.as_ref().is_some_and(|(_, certified_at)| {
             context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
         });
         if writer.is_stalled(context)
-            && context
-                .poll_interval(&mut writer.retransmitted_at, context.extend_timeout(RETRANSMIT_INTERVAL))
+            && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
         {
             let expired =
                 writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, timeout));
@@ -312,8 +312,8 @@ impl LocalShard {
             self.probe_members(context);
             self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
         }
-        if let Some((notice, _)) = unsent {
-            self.send_to_peers(context, &ShardMessage::Certificate(notice));
+        if is_certificate_due {
+            self.send_unsent_certificate(context);
         }
         self.check_writer_term(context);
     }
@@ -395,9 +395,11 @@ impl LocalShard {
         writer.update_count += update_count;
         context.counters.saved_updates += update_count;
         if let Some(last) = completed.last() {
-            writer.latency.record_sample(
-                context.now.saturating_sub(last.signed_at),
-                context.epochs.get_gathering_time(),
+            let now = context.now;
+            context.get_commit_clock(&self.shard.descriptor).record_certificate(
+                self.shard.id,
+                last.signed_at,
+                now,
             );
         }
         for PendingCommit { commit, batch, tokens, byte_count, .. } in completed {

@@ -85,10 +85,9 @@ impl Generator<'_> {
                 let head = self.generate_head();
                 (*counter, *receipt) = (head.counter, self.sign_receipt(&head));
             }
-            ShardMessage::Certificate(notice) | ShardMessage::Forwarded(notice) => {
+            ShardMessage::Certificate(notice) => {
                 *notice = self.generate_certified_head().as_ref().into();
             }
-            ShardMessage::Forward { counter, .. } => *counter = self.generate_head().counter,
             ShardMessage::Probe(report) | ShardMessage::Report(report) => {
                 let (report, head) = (Arc::make_mut(report), self.generate_head());
                 report.incarnation = self.get_member().incarnation;

@@ -1,7 +1,5 @@
 //! Scenarios in which a handover, a probe or a wait would cost more than it gains.
 
-use std::time::Duration;
-
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{NodeState, REPLICA_COUNT};
 
@@ -49,29 +47,6 @@ pub fn keep_writer_with_late_pongs(simulation: &mut Simulation, Roles { writers,
         simulation.heal_network();
         simulation.run_for(SECOND)?;
     }
-    simulation.finish_run()
-}
-
-/// A shard waits for the node's next commit only if its replicas are near.
-pub fn align_commits_of_near_shards(
-    simulation: &mut Simulation,
-    Roles { writers, .. }: Roles,
-) -> CheckResult {
-    for (latency_ms, is_aligned) in [(1, true), (70, false)] {
-        simulation.config.network_latency = latency_ms * MILLISECOND;
-        simulation.restart_immediately(writers[0])?;
-        simulation.run_for(5 * SECOND)?;
-        let core = &mut simulation.nodes[writers[0]].process.as_mut().expect("the writer runs").core;
-        core.set_epoch_duration(Duration::from_secs(2));
-        simulation.require_put()?;
-        let duration = simulation.measure_put()?;
-        ensure!(
-            (duration > SECOND) == is_aligned,
-            Robustness,
-            "at {latency_ms} ms, a put took {duration} µs"
-        );
-    }
-    simulation.restart_immediately(writers[0])?;
     simulation.finish_run()
 }
 

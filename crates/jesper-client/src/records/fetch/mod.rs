@@ -47,10 +47,6 @@ impl<E: Environment> RecordClient<E> {
         if request.needs_quorum {
             route.read_breaker.record_result(&result);
         }
-        if request.needs_quorum && result.is_ok() {
-            let votes = fetch.voters.iter().filter_map(|voter| voter.vote);
-            self.view().read_batcher.record_epochs(votes.map(|vote| vote.epoch_ms));
-        }
         fetch.record_unanswered_calls(result.iter().flatten().next().map(|page| page.head.head.counter));
         if let Some((served, watermark)) = fetch.divergent_head.take().zip(request.watermark) {
             Box::pin(self.check_for_fork(route, [watermark, &served.certified.head])).await?;
@@ -119,9 +115,7 @@ impl<'a, E: Environment> Fetch<'a, E> {
             Some(_) => !(0xff << (8 * (usize::from(route.shard.id.0[8]) % REPLICA_COUNT))),
             None => exchange.client.environment().generate_random(),
         };
-        let is_batched = exchange.client.view().read_batcher.is_batching();
-        let order =
-            order_replicas(&route.replica_health, request.is_chunk(), is_batched, exchange.now, random);
+        let order = order_replicas(&route.replica_health, request.is_chunk(), exchange.now, random);
         let (page_delay, min_page_delay) = request.get_page_delay(exchange.client.view());
         let min_page_delay = min_page_delay.max(request.get_download_delay(exchange.client.environment()));
         // A client that never asks for votes measures whole page latencies.
