@@ -39,6 +39,15 @@ pub struct PendingResponse {
 }
 
 impl PendingResponse {
+    /// Removes a large request that is still queued. If it returns true, the request is never sent or answered.
+    pub fn try_cancel(&self) -> bool {
+        self.has_own_segment
+            && self
+                .registration
+                .as_ref()
+                .is_some_and(|(link, request_id)| link.remove_queued_request(*request_id))
+    }
+
     pub(crate) fn from_error(error: NetError) -> Self {
         let (sender, receiver) = oneshot::channel();
         let _ = sender.send(Err(error));
@@ -64,9 +73,7 @@ impl Drop for PendingResponse {
     fn drop(&mut self) {
         if let Some((link, request_id)) = &self.registration {
             link.state.lock().pending_requests.remove(request_id);
-            if self.has_own_segment {
-                link.remove_queued_request(*request_id);
-            }
+            self.try_cancel();
         }
     }
 }
@@ -221,7 +228,7 @@ impl Link {
     }
 
     /// Removes a request that has a segment of its own, unless the connection's task has taken that.
-    fn remove_queued_request(&self, request_id: u32) {
+    fn remove_queued_request(&self, request_id: u32) -> bool {
         let state = &mut *self.state.lock();
         let is_request = |segment: &Vec<u8>| {
             <(u32, Kind, u32)>::deserialize(&mut &**segment)
@@ -234,6 +241,7 @@ impl Link {
         let byte_count = segment.map_or(0, |segment| segment.len());
         state.queued_bytes -= byte_count;
         self.counters.queued_bytes.fetch_sub(byte_count as u64, Relaxed);
+        byte_count > 0
     }
 
     fn enqueue_frame(

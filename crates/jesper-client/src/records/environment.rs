@@ -32,6 +32,11 @@ pub trait Environment: Send + Sync + 'static {
         0
     }
 
+    /// Returns true if the request of `reply` was still queued, and is now never sent.
+    fn try_cancel_request(&self, _reply: &Self::Reply) -> bool {
+        false
+    }
+
     /// Returns `None` if a transfer's duration does not depend on its size.
     fn transfer_clock(&self) -> Option<&Arc<TransferClock>> {
         None

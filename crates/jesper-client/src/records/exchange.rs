@@ -53,6 +53,7 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     timer: Option<(Timestamp, E::Timer)>,
     min_wake_at: Timestamp,
     call_count: u64,
+    is_read: bool,
     /// The key for which discovery asks for routes.
     key: &'a [u8],
 }
@@ -111,11 +112,13 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             timer: None,
             min_wake_at: 0,
             call_count: 0,
+            is_read: false,
             key,
         }
     }
 
     pub fn send_request(&mut self, node: NodeId, request: Request, purpose: P) {
+        self.is_read |= matches!(request, Request::Read(_));
         self.replies.push(self.client.environment().send_request(&self.membership, node, request));
         self.call_count += 1;
         let extends_deadline = self.call_count <= MAX_EXTENDING_CALLS;
@@ -125,6 +128,16 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     /// Returns whether the next event is [`Event::Sealed`], unless the deadline has passed.
     pub fn is_sealed(&self) -> bool {
         self.may_be_sealed && self.client.view().is_sealed(&self.route.shard.id)
+    }
+
+    /// Cancels the oldest open request if it is still queued.
+    pub fn try_cancel_first_call(&mut self) -> bool {
+        let is_cancelled =
+            self.replies.first().is_some_and(|reply| self.client.environment().try_cancel_request(reply));
+        if is_cancelled {
+            drop((self.calls.remove(0), self.replies.remove(0)));
+        }
+        is_cancelled
     }
 
     pub fn abandon_calls(&mut self) {
@@ -144,10 +157,9 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         let input = self.wait_for_input(wake_at.max(self.min_wake_at).min(self.deadline)).await;
         self.now = self.client.environment().get_time();
         let is_reply = matches!(input, Input::Reply(..));
-        self.may_be_sealed = !is_reply;
-        if !is_reply {
-            self.exclude_transfer_time();
-        }
+        let is_transferring = !is_reply && self.exclude_transfer_time();
+        // A read finishes its transfer when another operation learns of a seal, because the page arrives anyway.
+        self.may_be_sealed = !(is_reply || is_transferring && self.is_read);
         match input {
             Input::Timer => Event::Wake,
             Input::Discovery(index, result) => {
@@ -241,7 +253,8 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         .await
     }
 
-    fn exclude_transfer_time(&mut self) {
+    /// Returns whether transfers have delayed a request since the previous call.
+    fn exclude_transfer_time(&mut self) -> bool {
         let (mut max_delay, mut extension) = (0, 0);
         for (call, reply) in self.calls.iter_mut().zip(&mut self.replies) {
             let delay = self.client.environment().take_transfer_time(reply);
@@ -253,6 +266,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         }
         self.deadline = self.deadline.saturating_add(extension);
         self.min_wake_at = self.now + MAX_TRANSFER_POLL_INTERVAL_US.min(2 * max_delay);
+        max_delay > 0
     }
 
     fn complete_call(&mut self, index: usize, result: Result<Response, LinkError>) -> Event<P> {

@@ -152,6 +152,10 @@ impl Environment for NetEnvironment {
         self.endpoint().transfer_clock().take_response_delay(timer, pending)
     }
 
+    fn try_cancel_request(&self, reply: &Self::Reply) -> bool {
+        matches!(reply, Either::Left(NetReply { pending: Some(pending), .. }) if pending.try_cancel())
+    }
+
     fn transfer_clock(&self) -> Option<&Arc<TransferClock>> {
         self.as_manual().is_none().then(|| self.endpoint().transfer_clock())
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use jesper_admin::LabDirectory;
+use jesper_admin::{DevLayout, LabDirectory};
 use jesper_types::{ClientConfig, MembershipUpdate, Verifier};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -13,7 +13,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::Instant;
 
-use crate::harness::TestPool;
+use crate::harness::{TestPool, wait_until};
 
 const MIB: usize = 1 << 20;
 const TEN_MBIT: u64 = 1_250_000;
@@ -86,6 +86,28 @@ fn transfers_that_outlast_the_timeout_succeed_without_duplicates() {
 }
 
 #[test]
+fn queued_chunks_follow_a_change_of_the_writer() {
+    let pool =
+        TestPool::start_with(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
+    pool.run(0, &["namespace", "create", "data"]).assert_success();
+    let location = pool.run(0, &["--json", "locate", "lab-00:data/large"]).parse_json();
+    let preferred = pool.find_node(location["writer"].as_str().unwrap()).unwrap();
+    preferred.stop().unwrap();
+    pool.run(0, &["--timeout", "60s", "put", "-", "lab-00:data/empty"]).assert_success();
+    let (upload, value) = (RateLimit::new(TEN_MBIT), build_value(16 * MIB));
+    let _proxies = start_proxies(&pool, |_| (upload.clone(), RateLimit::new(UNLIMITED)));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("a chunk is sent", || upload.byte_count.load(Relaxed) > MIB as u64);
+            pool.start_nodes([preferred]).unwrap();
+        });
+        pool.run_with_stdin(0, &["put", "-", "lab-00:data/large"], &value).assert_success();
+    });
+    let sent_mib = upload.byte_count.load(Relaxed) as usize / MIB;
+    assert!(sent_mib < 24, "sent {sent_mib} MiB for a value of 16 MiB");
+}
+
+#[test]
 fn replicas_that_trickle_bytes_are_hedged_or_time_out() {
     let pool = TestPool::start();
     pool.run(0, &["namespace", "create", "data"]).assert_success();
@@ -115,11 +137,11 @@ fn start_proxies(
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
     let mut membership = config.load_membership().unwrap();
-    for (lab_index, node) in pool.nodes().iter().enumerate() {
-        let lab = LabDirectory::open(&pool.get_lab_directory(lab_index)).unwrap();
+    for node in pool.nodes() {
+        let lab = LabDirectory::open(&pool.directory().join(&node.lab_name)).unwrap();
         let mut list = membership.get_lab(&lab.id()).unwrap().get_current_list().clone();
         let (upload, download) = select_limits(node.listen_address);
-        list.nodes[0].address =
+        list.nodes.iter_mut().find(|entry| entry.key == node.id.key).unwrap().address =
             runtime.block_on(start_proxy(node.listen_address, upload, download)).to_string();
         list.version += 1;
         // Only this client learns of the list, so the nodes still connect to each other directly.
@@ -146,7 +168,8 @@ async fn start_proxy(
         while let Ok((client, _)) = listener.accept().await {
             client.set_nodelay(true).unwrap();
             let (client_reader, client_writer) = client.into_split();
-            let (node_reader, node_writer) = TcpStream::connect(node_address).await.unwrap().into_split();
+            let Ok(node) = TcpStream::connect(node_address).await else { continue };
+            let (node_reader, node_writer) = node.into_split();
             tokio::spawn(upload.clone().forward_bytes(client_reader, node_writer));
             tokio::spawn(download.clone().forward_bytes(node_reader, client_writer));
         }

@@ -1,19 +1,13 @@
 //! Passes a write through its shard's circuit breaker and the congestion windows, and reports its outcome to them.
 
-use jesper_net::Direction;
-use jesper_types::{
-    Operation, Timestamp,
-    wire::{Condition, WriteRequest},
-};
+use jesper_types::Timestamp;
 
 use super::Submission;
 use crate::records::{Environment, SavedWrite, exchange::Exchange, window::WaitError};
 use crate::{Answer, Result};
 
 /// Values of this size also count against their writer's window.
-const LARGE_VALUE_BYTES: u64 = 32 << 10;
-/// With this many bytes to upload, a redirect would cost more than a preflight's round trip.
-const MIN_PREFLIGHT_BYTES: u64 = 1 << 20;
+pub(super) const LARGE_VALUE_BYTES: u64 = 32 << 10;
 
 impl<E: Environment> Submission<'_, E> {
     /// Returns the saved write, or `None` if it must be routed again. Transfers postpone `deadline`.
@@ -70,28 +64,5 @@ impl<E: Environment> Submission<'_, E> {
             }
         }
         result
-    }
-
-    /// Returns the request of the next attempt. A preflight has no value and never applies, so the writer answers it
-    /// with a conflict, and every other node with the refusal that the write would get.
-    pub(super) fn build_attempt(&self) -> WriteRequest {
-        let mut request =
-            WriteRequest { searched_counter: self.attempts.searched_counter, ..self.request.clone() };
-        if self.is_preflight {
-            request.operation = Operation::Put { value: Default::default(), metadata: Vec::new() };
-            request.condition = Condition::NEVER;
-            request.request_id = self.exchange.client.create_request_id();
-        }
-        request
-    }
-
-    fn needs_preflight(&self) -> bool {
-        let (value_size, clock) =
-            (self.get_value_size(), self.exchange.client.environment().transfer_clock());
-        value_size >= LARGE_VALUE_BYTES
-            && self.exchange.route.last_writer.lock().is_none()
-            && clock.is_some_and(|clock| {
-                clock.get_expected_bytes(Direction::Upload) + value_size >= MIN_PREFLIGHT_BYTES
-            })
     }
 }

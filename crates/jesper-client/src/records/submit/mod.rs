@@ -3,6 +3,7 @@
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
 mod admission;
+mod large_values;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -132,7 +133,8 @@ impl<'a, E: Environment> Submission<'a, E> {
             // A shard without a quorum must not block its writer's other shards.
             writer_permit.take_if(|_| self.outage.is_some());
             let wake_at = if self.exchange.is_sealed() { self.exchange.now } else { self.send_attempt() };
-            let event = self.exchange.wait_for_event(wake_at).await;
+            let waiting_since = self.exchange.now;
+            let event = self.exchange.wait_for_event(self.limit_wake_time(wake_at)).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
                 let health = self.exchange.client.view().get_health(call.node);
                 health.replied_at.store(self.exchange.now, Relaxed);
@@ -145,7 +147,10 @@ impl<'a, E: Environment> Submission<'a, E> {
                     }
                     continue;
                 }
-                Event::Wake => continue,
+                Event::Wake => {
+                    self.follow_published_redirect(waiting_since);
+                    continue;
+                }
                 Event::Deadline => {
                     if self.outage.is_some() && self.attempts.failures.len() > 1 {
                         *self.exchange.route.untested_writer.lock() = self.target;
@@ -309,6 +314,7 @@ impl<'a, E: Environment> Submission<'a, E> {
         };
         if hint.is_some() && self.target == Some(node) && self.redirect_count < MAX_IMMEDIATE_REDIRECTS {
             (self.target, self.redirect_count) = (hint, self.redirect_count + 1);
+            self.publish_redirect(hint);
             return Ok(());
         }
         let retry_at = self.exchange.compute_retry_time(count, &answer);
