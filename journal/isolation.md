@@ -50,5 +50,5 @@ One generator per message type would miss every type that is added later. The la
 that selects bytes by the size of each read, and then signs what it can.
 
 It found no further fault in its first 2,000 seeds. Its first failures were errors of the checker: a conditional write can end with
-an unknown outcome without any liar, and the lab may move its own replica to another lab. The first check of copies looked only at the first
-shard's id, which such a move replaces, so it exposed the disabled invitation rule in only 2 of 40 seeds. It now does in 5 of 20.
+an unknown outcome without any liar, the lab may move its own replica to another lab, and an honest lab may balance its own. The first check of copies looked only at the first
+shard's id, which such a move replaces, so it exposed the disabled invitation rule in only 2 of 40 seeds. It now does in 8 of 40.

@@ -59,7 +59,9 @@ impl Simulation {
         let descriptor =
             &self.membership.get_lab(&self.pool.labs[0].id).expect("lab 0 is a founder").first_descriptor;
         let is_lying = |node: &NodeId| node.lab == self.pool.labs[lying_lab].id;
-        let placed = self.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_lying);
+        // An honest lab can balance its replica between two candidates.
+        let placed =
+            self.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &is_lying).concat();
         for (index, core) in self.list_cores() {
             let node = &self.nodes[index];
             let may_hold_copy = [0, lying_lab].contains(&node.lab) || placed.contains(&node.id);
