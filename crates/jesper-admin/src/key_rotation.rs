@@ -1,6 +1,6 @@
 //! Derives a lab's revoked keys and its next key ring from a change to its node list.
 
-use jesper_types::{KeyRing, NodeState};
+use jesper_types::{KeyRing, NodeList, NodeState, PublicKey};
 
 use crate::{AdminError, LabDirectory};
 
@@ -14,17 +14,22 @@ impl LabDirectory {
         let previous = Vec::from_iter(rings.map(|ring| &ring.payload));
 
         let list = &mut self.list;
-        self.issued_user_keys.extend(list.users.iter().map(|user| user.key));
+        self.issued_user_keys.extend(list_user_keys(list));
         let mut revoked_keys = self.issued_user_keys.clone();
-        revoked_keys.retain(|key| list.users.iter().all(|user| user.key != *key));
+        revoked_keys.retain(|key, _| list.users.iter().all(|user| user.key != *key));
         let nodes = list.nodes.iter().chain(entry.iter().flat_map(|entry| &entry.nodes));
-        revoked_keys.extend(nodes.filter(|node| node.is_retired()).map(|node| node.key));
-        revoked_keys.extend(previous.iter().flat_map(|ring| &ring.revoked_keys));
+        revoked_keys.extend(nodes.filter(|node| node.is_retired()).map(|node| (node.key, node.name.clone())));
+        revoked_keys.extend(previous.iter().flat_map(|ring| ring.revoked_keys.clone()));
 
-        list.users.retain(|user| !revoked_keys.contains(&user.key));
-        for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains(&node.key)) {
+        list.users.retain(|user| !revoked_keys.contains_key(&user.key));
+        for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains_key(&node.key)) {
             node.state = NodeState::Retired;
         }
         Ok(KeyRing::build(list, revoked_keys, &previous, &root_keys)?)
     }
+}
+
+/// Returns the key and name of each user of `list`.
+pub(crate) fn list_user_keys(list: &NodeList) -> impl Iterator<Item = (PublicKey, String)> {
+    list.users.iter().map(|user| (user.key, user.name.clone()))
 }

@@ -10,7 +10,7 @@
 //!
 //! Changes to the node list stay in memory until [`LabDirectory::save_list`] signs and writes them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use jesper_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::key_rotation::list_user_keys;
 use crate::public_files::{LAB_FILE_VERSION, compute_list_hash};
 use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 
@@ -41,7 +42,7 @@ pub struct LabDirectory {
     /// The published list that has replaced the one in an outdated or lost `file`.
     adopted_list: Option<NodeList>,
     /// The user keys of every list that this value has held. Those that `list` omits are revoked.
-    pub(crate) issued_user_keys: BTreeSet<PublicKey>,
+    pub(crate) issued_user_keys: BTreeMap<PublicKey, String>,
     /// Excludes other commands, which would sign a second list with the same version.
     _lock: File,
 }
@@ -212,7 +213,7 @@ impl LabDirectory {
     }
 
     fn new(path: &Path, list: NodeList, secrets: RootSecrets, lock: File) -> Self {
-        let issued_user_keys = list.users.iter().map(|user| user.key).collect();
+        let issued_user_keys = list_user_keys(&list).collect();
         let (membership, file, adopted_list) = Default::default();
         Self {
             path: path.into(),
@@ -232,7 +233,7 @@ impl LabDirectory {
             && self.file.as_ref().is_none_or(|file| file.is_outdated(published))
         {
             self.list = published.get_current_list().clone();
-            self.issued_user_keys.extend(self.list.users.iter().map(|user| user.key));
+            self.issued_user_keys.extend(list_user_keys(&self.list));
             self.adopted_list = Some(self.list.clone());
         }
     }

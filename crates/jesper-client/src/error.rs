@@ -3,7 +3,9 @@
 use std::{fmt, io, path::PathBuf, sync::Arc};
 
 use jesper_tree::ProofError;
-use jesper_types::{ConfigError, Evidence, KeyError, PoolId, ShardId, VerifyError, wire::Refusal};
+use jesper_types::{
+    ConfigError, Evidence, KeyError, PoolId, QUORUM_SIZE, ShardId, VerifyError, wire::Refusal,
+};
 
 use crate::LinkError;
 
@@ -15,23 +17,25 @@ pub enum Error {
     #[error("{0}")]
     InvalidArgument(String),
     /// Too few members answered in time. No node reported that it accepted the write.
-    #[error("unavailable: {0}")]
+    #[error("unavailable: {0}. Next step: {next_step}", next_step = .0.suggest_next_step())]
     Unavailable(Answers),
     /// The write is not known to be saved, but it may have taken effect or may still do so.
-    #[error("the write may still take effect: {0}")]
+    #[error("the write may still take effect: {0}. Next step: read the key before you repeat the write; {next_step}", next_step = .0.suggest_next_step())]
     OutcomeUnknown(Answers),
     /// A proved read shows that the write's condition failed and that the write never applies.
-    #[error("version conflict: the current version is {version}")]
+    #[error(
+        "version conflict: the current version is {version}. Next step: read the key again, and retry with its version"
+    )]
     Conflict { version: u64 },
     /// No answer could be proved, and at least one member sent data that failed verification. A write may
     /// still take effect.
-    #[error("verification failed: {0}")]
+    #[error("verification failed: {0}. Next step: {next_step}", next_step = .0.suggest_next_step())]
     Verification(Answers),
     /// A proof file or an exported proof failed verification.
     #[error("verification failed: {0}")]
     InvalidProof(Violation),
     /// A write that was in flight may still take effect when the owner resumes the shard.
-    #[error("the owner forked the shard; the evidence id is {}", hex::encode(.0.compute_id()))]
+    #[error("the owner forked the shard; the evidence id is {}. Next step: an admin of the owner runs `jesper evidence resume` with that id", hex::encode(.0.compute_id()))]
     Forked(Evidence),
     /// A forced seal may have lost saved writes on which the result depends. A write did not apply.
     #[error(
@@ -39,9 +43,19 @@ pub enum Error {
          to continue from the remaining state, an admin of {owner} runs `jesper accept-loss {loss_id}`"
     )]
     PossibleLoss { owner: String, loss_id: ShardId },
-    #[error("quota exceeded: {0}")]
+    /// A change feed cannot prove what changed after its cursor.
+    #[error(
+        "the shard's retained history does not include the cursor's sequence {sequence}. \
+         Next step: watch again without the cursor, which reports every key, and drop the keys that it omits"
+    )]
+    CursorExpired { sequence: u64 },
+    #[error(
+        "quota exceeded: {0}. Next step: free space with `jesper rm --purge`, or see `jesper tier` for a larger quota"
+    )]
     QuotaExceeded(String),
-    #[error("permission denied: {0}")]
+    #[error(
+        "permission denied: {0}. Next step: ask an admin of your lab to check this key with `jesper user list`"
+    )]
     PermissionDenied(String),
     #[error("{0}")]
     Config(Arc<ConfigError>),
@@ -117,7 +131,10 @@ impl Error {
         match self {
             Self::Config(_) | Self::State { .. } => 1,
             Self::InvalidArgument(_) => 2,
-            Self::Unavailable(_) | Self::OutcomeUnknown(_) | Self::PossibleLoss { .. } => 4,
+            Self::Unavailable(_)
+            | Self::OutcomeUnknown(_)
+            | Self::PossibleLoss { .. }
+            | Self::CursorExpired { .. } => 4,
             Self::Conflict { .. } => 5,
             Self::Verification(_) | Self::InvalidProof(_) => 6,
             Self::Forked(_) => 7,
@@ -145,9 +162,41 @@ impl Answers {
         })
     }
 
+    /// Returns what the user can do about the most specific cause among the answers.
+    pub fn suggest_next_step(&self) -> &'static str {
+        let count_answers =
+            |is_match: fn(&Answer) -> bool| self.0.iter().filter(|(_, answer)| is_match(answer)).count();
+        // Three replicas receipted the watermark. Fewer answers can be from one liar and two lagging replicas.
+        if count_answers(Answer::lacks_required_head) >= QUORUM_SIZE {
+            "the replicas lack writes that this client has seen, so ask the pool's operators whether they restored it \
+             from backups. Only if they did, delete the state_directory that the client config names, restart \
+             running clients, and watch without the cursor"
+        } else if count_answers(|answer| matches!(answer, Answer::Refused(Refusal::DiskFull))) > 0 {
+            "free space with `jesper rm --purge`, or ask the operators of the nodes that `jesper status` names to add disk space"
+        } else if count_answers(|answer| {
+            matches!(answer, Answer::Backlogged | Answer::Refused(Refusal::Overloaded { .. }))
+        }) > 0
+        {
+            "retry later, with fewer concurrent requests"
+        } else if self.list_violations().next().is_some() {
+            "retry, and report the nodes with invalid answers to the pool's operators"
+        } else {
+            "run `jesper status` to find the nodes that are down or slow, then retry, with a longer timeout if needed"
+        }
+    }
+
     pub(crate) fn into_error(self) -> Error {
         let has_violation = self.list_violations().any(|violation| !violation.needs_membership_refresh());
         if has_violation { Error::Verification(self) } else { Error::Unavailable(self) }
+    }
+}
+
+impl Answer {
+    fn lacks_required_head(&self) -> bool {
+        match self {
+            Self::Refused(Refusal::Unavailable(reason)) => reason.contains("no certificate for sequence"),
+            answer => matches!(answer, Self::Invalid(Violation::DivergentHead { .. })),
+        }
     }
 }
 

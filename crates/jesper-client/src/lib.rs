@@ -4,14 +4,17 @@
 //! [`RecordClient`] reads and writes single records. [`ProofFile`] carries its results to a verifier
 //! that has only the pool config.
 
+mod authors;
 mod error;
 mod maintenance;
 mod objects;
 mod proof_file;
+mod range_marks;
 mod records;
 mod snapshots;
 mod verified;
 
+pub use authors::AuthorNames;
 pub use error::{Answer, Answers, Error, Result, Violation};
 pub use maintenance::*;
 pub use objects::*;

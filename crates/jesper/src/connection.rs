@@ -1,8 +1,8 @@
 //! Creates the client that the data commands share, and resolves their addresses.
 
 use anyhow::Result;
-use jesper_client::{Address, Client};
-use jesper_types::{ClientConfig, Key, LabId};
+use jesper_client::{Address, Client, ObjectError};
+use jesper_types::{ClientConfig, Key, KeyRange, LabId};
 
 use crate::context::Context;
 use crate::exit::ExitCode;
@@ -47,4 +47,20 @@ pub async fn resolve_owner(client: &Client, name: Option<&str>) -> Result<LabId>
 pub fn build_directory_prefix(key: &Key) -> Result<Key> {
     let separator: &[u8] = if key.name().last().is_none_or(|&byte| byte == b'/') { b"" } else { b"/" };
     Ok(Key::new(key.namespace(), [key.name(), separator].concat())?)
+}
+
+/// Returns the disjoint ranges that `--recursive` selects: `key` and the keys below it.
+pub fn list_recursive_ranges(key: &Key) -> Result<Vec<KeyRange>> {
+    let (point, below) =
+        (KeyRange::point(key.as_bytes()), KeyRange::prefix(build_directory_prefix(key)?.as_bytes()));
+    Ok(if below.covers(&point) { vec![below] } else { vec![point, below] })
+}
+
+/// Explains an empty result that a mistyped `namespace` has caused.
+pub async fn warn_of_missing_namespace(client: &Client, owner: LabId, namespace: &str) {
+    if !namespace.starts_with('_')
+        && let Err(ObjectError::NamespaceNotFound(_)) = client.get_namespace(owner, namespace).await
+    {
+        eprintln!("warning: namespace {namespace:?} does not exist");
+    }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Stdout, Write};
 
 use anyhow::Result;
-use jesper_client::{Client, ObjectInfo, SavedWrite, format_key};
-use jesper_types::RecordCounter;
+use jesper_client::{AuthorNames, Client, ObjectInfo, SavedWrite, Version, format_key};
+use jesper_types::{PublicKey, RecordCounter};
 use serde::Serialize;
 use serde_json::json;
 
@@ -27,6 +27,10 @@ pub struct ObjectRow<'a> {
     pub state: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<PublicKey>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub author_name: String,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub metadata: &'a BTreeMap<String, String>,
 }
@@ -49,8 +53,30 @@ impl<'a> ObjectRow<'a> {
             modified: format_time(info.get_modified_time()),
             state: None,
             stale: None,
+            author: None,
+            author_name: String::new(),
             metadata: &info.metadata.user,
         }
+    }
+
+    pub fn with_author(info: &'a ObjectInfo, authors: &AuthorNames) -> Self {
+        let author = info.header.author;
+        Self { author: Some(author), author_name: authors.get_name(&author), ..Self::new(info) }
+    }
+
+    pub fn from_version(Version { info, state }: &'a Version, authors: &AuthorNames) -> Self {
+        Self { state: Some(state.as_str()), ..Self::with_author(info, authors) }
+    }
+
+    /// Returns the first columns of a line of `history` or `watch`.
+    pub fn format_version(&self) -> String {
+        format!(
+            "{} {:>13} v{:<4} {:<7}",
+            self.modified,
+            self.size,
+            self.version,
+            self.state.unwrap_or_default()
+        )
     }
 }
 

@@ -17,19 +17,21 @@ pub enum ObjectError {
     /// A proof shows that there is no value. `version` is the deleted or removed one, and 0 if absent.
     #[error("{} {state}", format_key(key))]
     Missing { key: Key, state: MissingState, version: u64 },
+    #[error("{} has no such earlier value; `jesper history` lists its versions", format_key(.0))]
+    NoEarlierValue(Key),
     #[error("namespace {0:?} does not exist; create it with `jesper namespace create {0}`")]
     NamespaceNotFound(String),
     #[error("namespace {name:?} was created as {visibility}, and a name keeps its visibility")]
     VisibilityConflict { name: String, visibility: super::Visibility },
     #[error("namespace {0:?} is not empty; delete its keys with `jesper rm --recursive` first")]
     NamespaceNotEmpty(String),
-    #[error("snapshot {0:?} does not exist")]
+    #[error("snapshot {0:?} does not exist; `jesper snapshot list` lists the names")]
     SnapshotNotFound(String),
     #[error("the snapshot name {0:?} is already used, and a name is never reused")]
     SnapshotExists(String),
-    #[error("upload {0} is not open: it is unknown, completed, aborted or expired")]
+    #[error("upload {0} is not open: it is unknown, completed, aborted or expired; start a new upload")]
     UploadNotOpen(UploadId),
-    #[error("{} is in a private namespace whose key this client does not have", format_key(.0))]
+    #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace", format_key(.0))]
     NoDataKey(Key),
     /// The owner signed the record, but it is not a valid object.
     #[error("{} is not a valid object: {reason}", format_key(key))]
@@ -61,7 +63,10 @@ impl ObjectError {
             Self::Record(error) => error.get_exit_code(),
             Self::Config(_) | Self::Io(_) | Self::NamespaceNotEmpty(_) => 1,
             Self::InvalidArgument(_) => 2,
-            Self::Missing { .. } | Self::NamespaceNotFound(_) | Self::SnapshotNotFound(_) => 3,
+            Self::Missing { .. }
+            | Self::NoEarlierValue(_)
+            | Self::NamespaceNotFound(_)
+            | Self::SnapshotNotFound(_) => 3,
             Self::UploadNotOpen(_) => 4,
             Self::VisibilityConflict { .. } | Self::SnapshotExists(_) => 5,
             Self::Malformed { .. } => 6,

@@ -15,9 +15,11 @@ mod part;
 mod read;
 mod references;
 mod remove;
+mod restore;
 mod saved_parts;
 mod upload;
 mod value;
+mod watch;
 mod write;
 
 use std::collections::HashMap;
@@ -36,9 +38,11 @@ pub(crate) use manifest::{ManifestCursor, ManifestStep};
 pub use namespace::{Namespace, Visibility};
 pub use part::{Part, StagedPart};
 pub use read::{GetOptions, Version, VersionState};
+pub use restore::{Restoration, RestoreOptions, RestoreOutcome, RestoreTarget};
 use tokio::sync::Semaphore;
 pub use upload::{PendingUpload, Upload};
 pub use value::Object;
+pub use watch::{ChangeBatch, WatchCursor, WatchStart};
 pub use write::{PutOptions, Saved, StagedValue};
 
 use crate::{Environment, RecordClient};

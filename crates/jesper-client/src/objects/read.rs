@@ -282,7 +282,7 @@ impl Client {
 
 impl VersionState {
     /// Returns the state of the version with `header` according to the key's `latest` header.
-    fn from_headers(header: &RecordHeader, latest: &RecordHeader) -> Self {
+    pub(super) fn from_headers(header: &RecordHeader, latest: &RecordHeader) -> Self {
         match header.is_live {
             true if latest.is_removed(header.version) => Self::Purged,
             true => Self::Live,

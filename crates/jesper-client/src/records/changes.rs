@@ -1,19 +1,24 @@
 //! "Changed since" scans with a cursor that survives paging, splits and restarts.
 
-use std::{collections::BTreeMap, ops::Bound};
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_types::{KeyRange, LabId, Query, wire::Record};
+use futures::future::select_all;
+use jesper_types::{
+    Counter, Hash, KeyRange, LabId, Query, Shard,
+    wire::{Content, MAX_PAGE_ENTRIES, Record, Request, Response},
+};
 
-use super::{Environment, ProvedPage, ReadOptions, RecordClient};
-use crate::{Result, Verified};
+use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, read::Read};
+use crate::{Answer, Result, Verified, Violation, range_marks::RangeMarks};
+
+/// This many replicas include an honest one.
+const CREDIBLE_REPLICA_COUNT: usize = 2;
+const POLL_INTERVAL_US: u64 = 500_000;
 
 /// For each key range of one owner, the sequence up to which the caller has seen every change.
 /// Sequences continue across splits, so a cursor stays valid when shards change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChangeCursor {
-    /// Each sequence applies from its key up to the next key. `None` means never scanned.
-    sequences: BTreeMap<Vec<u8>, Option<u64>>,
+    sequences: RangeMarks<u64>,
 }
 
 impl<E: Environment> RecordClient<E> {
@@ -27,12 +32,79 @@ impl<E: Environment> RecordClient<E> {
         limit: u32,
         options: ReadOptions,
     ) -> Result<Verified<ProvedPage>> {
-        // Shards only shrink, so the minimum over the known shard also holds for its successors.
-        let route = self.find_route(owner, &range.start).await?;
-        let changed_since = cursor.get_min_sequence(&range.intersect(&route.shard.descriptor.range));
+        let changed_since = cursor.sequences.get_min_mark(&self.restrict_to_shard(owner, range).await?);
         let query =
             Query { range: range.clone(), changed_since, include_deleted: options.include_deleted, limit };
         self.read_query(owner, query, options).await
+    }
+
+    /// Returns the part of `range` in its first known shard. Shards only shrink, so no page extends past it.
+    pub(crate) async fn restrict_to_shard(&self, owner: LabId, range: &KeyRange) -> Result<KeyRange> {
+        Ok(range.intersect(&self.find_route(owner, &range.start).await?.shard.descriptor.range))
+    }
+
+    /// Reads the first page of changed headers and tombstones, at a fresh head with at least `min_counter`.
+    pub(crate) async fn read_changed_headers(
+        &self,
+        owner: LabId,
+        range: KeyRange,
+        changed_since: Option<u64>,
+        min_counter: Counter,
+    ) -> Result<ProvedPage> {
+        let query = Query { range, changed_since, include_deleted: true, limit: MAX_PAGE_ENTRIES };
+        let read =
+            Read { owner, query, content: Content::Headers, consistency: Consistency::Fresh, min_counter };
+        self.read_page(&read, self.compute_deadline()).await
+    }
+
+    /// Returns whether the head of `page` is, or extends, the head with `counter` and `head_hash`.
+    pub(crate) async fn extends_head(
+        &self,
+        page: &ProvedPage,
+        counter: Counter,
+        head_hash: Hash,
+    ) -> Result<bool> {
+        let (head, sequence) = (&page.head.head, counter.sequence);
+        if sequence >= head.counter.sequence {
+            return Ok(head.compute_hash() == head_hash);
+        }
+        if counter.term == head.counter.term {
+            return Ok(true);
+        }
+        let (shard, later_sequence, deadline) =
+            (page.shard.id, head.counter.sequence, self.compute_deadline());
+        let mut calls = Vec::from(page.shard.descriptor.replicas.map(|replica| {
+            let request = Request::LogPath { shard, sequence, later_sequence };
+            Box::pin(async move { (replica.node, self.call_until(replica.node, request, deadline).await) })
+        }));
+        let (mut answers, mut mismatch_count) = (Vec::new(), 0);
+        while mismatch_count < CREDIBLE_REPLICA_COUNT {
+            if calls.is_empty() {
+                return Err(crate::Error::Unavailable(self.name_answers(answers)));
+            }
+            let (node, result);
+            ((node, result), _, calls) = select_all(calls).await;
+            let answer = match result {
+                Ok(Response::LogPath(path)) if head.verify_log_entry(&head_hash, sequence, &path).is_ok() => {
+                    return Ok(true);
+                }
+                Ok(Response::LogPath(path)) if path.is_empty() && later_sequence > 1 => {
+                    Answer::Refused(jesper_types::wire::Refusal::CatchingUp)
+                }
+                Ok(_) => {
+                    mismatch_count += 1;
+                    Violation::DivergentHead { sequence }.into()
+                }
+                Err(answer) => answer,
+            };
+            answers.push((node, answer));
+        }
+        Ok(false)
+    }
+
+    /// Returns when `range` of `shard` may have changed after `sequence`.
+    pub(crate) async fn wait_for_change(&self, _shard: &Shard, _range: &KeyRange, _sequence: u64) {
+        self.environment().sleep_until(self.environment().get_time() + POLL_INTERVAL_US).await;
     }
 }
 
@@ -43,62 +115,15 @@ impl ChangeCursor {
     /// If `page` omits changes that this cursor has not seen, because it was read with another cursor.
     pub fn advance<'a>(&mut self, page: &'a Verified<ProvedPage>) -> Vec<&'a Record> {
         assert!(
-            page.query.changed_since <= self.get_min_sequence(&page.covered),
+            page.query.changed_since <= self.sequences.get_min_mark(&page.covered),
             "the page was read with a later cursor"
         );
         let is_new = |record: &&Record| {
-            Some(record.header.counter.commit.sequence) > self.get_sequence(record.header.key.as_bytes())
+            Some(record.header.counter.commit.sequence)
+                > self.sequences.get_mark(record.header.key.as_bytes())
         };
         let records = page.records.iter().filter(is_new).collect();
-        self.raise_sequence(&page.covered, page.head.head.counter.sequence);
+        self.sequences.raise_mark(&page.covered, page.head.head.counter.sequence);
         records
-    }
-
-    fn get_sequence(&self, key: &[u8]) -> Option<u64> {
-        *self.sequences.range::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back()?.1
-    }
-
-    fn get_min_sequence(&self, range: &KeyRange) -> Option<u64> {
-        let segments = self.sequences.range(range.start.clone()..).take_while(|(key, _)| range.contains(key));
-        segments.map(|(_, sequence)| *sequence).fold(self.get_sequence(&range.start), Ord::min)
-    }
-
-    fn raise_sequence(&mut self, range: &KeyRange, sequence: u64) {
-        for bound in [&range.start].into_iter().chain(&range.end) {
-            self.sequences.insert(bound.clone(), self.get_sequence(bound));
-        }
-        let mut previous = None;
-        self.sequences.retain(|key, current| {
-            if range.contains(key) {
-                *current = Some(sequence).max(*current);
-            }
-            std::mem::replace(&mut previous, *current) != *current
-        });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-
-    #[test]
-    fn cursor_matches_an_array_of_sequences() {
-        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut cursor, mut expected) = (ChangeCursor::default(), [None; 32]);
-        for step in 0..500 {
-            let start = rng.random_range(0..32);
-            let end = rng.random_range(start + 1..=32);
-            let range = KeyRange { start: vec![start], end: (end < 32).then(|| vec![end]) };
-            let slice = &mut expected[usize::from(start)..usize::from(end)];
-            assert_eq!(cursor.get_min_sequence(&range), *slice.iter().min().unwrap());
-            let sequence = step + rng.random_range(0..20);
-            cursor.raise_sequence(&range, sequence);
-            slice.iter_mut().for_each(|current| *current = Some(sequence).max(*current));
-            assert_eq!(std::array::from_fn(|key| cursor.get_sequence(&[key as u8])), expected);
-        }
-        cursor.raise_sequence(&KeyRange::full(), 1000);
-        assert_eq!(cursor.sequences.len(), 1);
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use jesper_client::{Address, Consistency, MissingState, ObjectError, ProofClaim, Version};
+use jesper_client::{Address, Consistency, MissingState, ObjectError, ProofClaim};
 
 use crate::context::{Context, block_on_io};
 use crate::output_file::write_proof_file;
@@ -22,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Context) -> Result<()> {
-    let versions = block_on_io(async {
+    let (versions, authors) = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;
         let read_history =
@@ -43,25 +43,18 @@ pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Cont
                 ProofClaim::Record(Box::new(client.records().export_page(&page))),
             )?;
         }
-        Ok(client.describe_history(page))
+        let authors =
+            client.records().resolve_authors(owner, page.records.iter().map(|link| link.header.author)).await;
+        Ok((client.describe_history(page), authors))
     })?;
     if versions.is_empty() {
         return Err(ObjectError::Missing { key: address.key, state: MissingState::Absent, version: 0 }.into());
     }
     let mut printer = RowPrinter::new(context);
-    for Version { info, state } in
-        versions.iter().rev().filter(|entry| entry.info.header.version >= from_version)
-    {
-        let row = ObjectRow { state: Some(state.as_str()), ..ObjectRow::new(info) };
+    for version in versions.iter().rev().filter(|entry| entry.info.header.version >= from_version) {
+        let (row, counter) = (ObjectRow::from_version(version, &authors), version.info.header.counter);
         printer.print_row(&row, || {
-            format!(
-                "{} {:>13} v{:<4} {:<7} counter {}",
-                row.modified,
-                row.size,
-                row.version,
-                state.as_str(),
-                info.header.counter
-            )
+            format!("{} counter {counter} by {}", row.format_version(), row.author_name)
         })?;
     }
     printer.flush()

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use jesper_client::{Address, ObjectInfo, ProofClaim, RangeProof};
 use jesper_types::{Key, KeyRange};
 
+use crate::connection::warn_of_missing_namespace;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output_file::write_proof_file;
@@ -76,12 +77,8 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 ProofClaim::Range(RangeProof { range, limit, pages: proved_pages }),
             )?;
         }
-        if is_empty
-            && !namespace.starts_with('_')
-            && let Err(jesper_client::ObjectError::NamespaceNotFound(_)) =
-                client.get_namespace(owner, namespace).await
-        {
-            eprintln!("warning: namespace {namespace:?} does not exist");
+        if is_empty {
+            warn_of_missing_namespace(&client, owner, namespace).await;
         }
         Ok(())
     })?;

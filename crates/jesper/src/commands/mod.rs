@@ -21,6 +21,7 @@ mod pool;
 mod pool_settings;
 mod put;
 mod repair;
+mod restore;
 mod rm;
 mod s3;
 mod snapshot;
@@ -30,6 +31,7 @@ mod sync;
 mod tier;
 mod user;
 mod verify;
+mod watch;
 
 use crate::context::Context;
 
@@ -49,6 +51,10 @@ pub enum Command {
     Stat(stat::Arguments),
     /// List every version of a key
     History(history::Arguments),
+    /// Print each key under a prefix that changes or is deleted
+    Watch(watch::Arguments),
+    /// Save an earlier version as the newest
+    Restore(restore::Arguments),
     /// Delete or purge keys
     Rm(rm::Arguments),
     /// Copy a directory to or from the pool
@@ -99,6 +105,8 @@ impl Command {
             Self::Ls(arguments) => ls::run(arguments, context),
             Self::Stat(arguments) => stat::run(arguments, context),
             Self::History(arguments) => history::run(arguments, context),
+            Self::Watch(arguments) => watch::run(arguments, context),
+            Self::Restore(arguments) => restore::run(arguments, context),
             Self::Rm(arguments) => rm::run(arguments, context),
             Self::Sync(arguments) => sync::run(arguments, context),
             Self::S3(arguments) => s3::run(*arguments, context),

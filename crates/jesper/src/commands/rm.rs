@@ -7,7 +7,7 @@ use jesper_types::wire::Condition;
 use jesper_types::{Key, KeyRange};
 use serde_json::json;
 
-use crate::connection::build_directory_prefix;
+use crate::connection::list_recursive_ranges;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::escape_control_characters;
@@ -77,12 +77,8 @@ async fn remove_key(arguments: &Arguments, client: &Client, key: &Key) -> Object
 
 async fn remove_matches(arguments: &Arguments, context: &Context, client: &Client) -> Result<()> {
     let (key, action) = (&arguments.address.key, arguments.get_action());
-    let mut ranges = vec![KeyRange::point(key.as_bytes())];
-    if arguments.recursive {
-        let below = KeyRange::prefix(build_directory_prefix(key)?.as_bytes());
-        ranges.retain(|range| !below.covers(range));
-        ranges.push(below);
-    }
+    let ranges =
+        if arguments.recursive { list_recursive_ranges(key)? } else { vec![KeyRange::point(key.as_bytes())] };
     let headers = futures::stream::iter(ranges)
         .flat_map(|range| client.list_headers(client.lab(), range, u64::MAX, arguments.purge))
         .try_filter(|header| future::ready(header.is_live || header.retained_bytes > 0))

@@ -1,9 +1,10 @@
 //! `jesper stat`: prints an object's size, version and metadata without reading its value.
 
 use anyhow::Result;
-use jesper_client::Address;
+use jesper_client::{Address, MissingState, ObjectError, ReadOptions};
 
 use crate::context::{Context, block_on_io};
+use crate::exit::ExitCode;
 use crate::output::{print_json, print_table};
 use crate::rows::ObjectRow;
 
@@ -14,14 +15,25 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
-    let info = block_on_io(async {
+    let create_error = |state, version| ObjectError::Missing { key: address.key.clone(), state, version };
+    let (info, authors) = block_on_io(async {
         let client = context.connect()?;
-        Ok(client.get_info(client.records().resolve_lab(&address.owner).await?, &address.key).await?)
+        let owner = client.records().resolve_lab(&address.owner).await?;
+        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+        let latest = client.records().get(owner, &address.key, options).await?.into_inner().records.pop();
+        let header = latest.ok_or_else(|| create_error(MissingState::Absent, 0))?.header;
+        let authors = client.records().resolve_authors(owner, [header.author]).await;
+        Ok((client.describe_header(owner, header), authors))
     })?;
-    let row = ObjectRow::new(&info);
+    let row = ObjectRow::with_author(&info, &authors);
+    if !info.header.is_live {
+        let error = create_error(MissingState::Deleted, row.version);
+        let message =
+            format!("{error} (version {}, at {}, by {})", row.version, row.modified, row.author_name);
+        return Err(ExitCode::Absent.with_message(message));
+    }
     if context.json {
         let mut result = serde_json::to_value(&row)?;
-        result["author"] = info.header.author.to_string().into();
         result["attributes"] = serde_json::to_value(&info.metadata.system)?;
         return print_json(&result);
     }
@@ -31,6 +43,7 @@ pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
         ("counter", info.header.counter.to_string()),
         ("modified", row.modified),
         ("author", info.header.author.to_string()),
+        ("author_name", row.author_name),
     ];
     let rows = fields.into_iter().map(|(name, value)| [name.to_owned(), value]);
     let attributes =

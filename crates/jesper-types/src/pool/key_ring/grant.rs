@@ -31,7 +31,7 @@ impl Grant {
     /// Those of namespaces omit the first `omitted_count` generations.
     pub(super) fn build_all(
         list: &NodeList,
-        revoked_keys: &BTreeSet<PublicKey>,
+        revoked_keys: &BTreeMap<PublicKey, String>,
         lab_keys: &[DataKey],
         omitted_count: usize,
     ) -> Vec<Self> {
@@ -43,9 +43,10 @@ impl Grant {
                 recipients.entry(namespace).or_default().insert(user.key);
             }
         }
-        let build_grant = |(namespace, keys): (Option<&String>, _)| {
+        let build_grant = |(namespace, mut keys): (Option<&String>, BTreeSet<_>)| {
+            keys.retain(|key| !revoked_keys.contains_key(key));
             let first_index = if namespace.is_some() { omitted_count } else { 0 };
-            Self::build(namespace, &(&keys - revoked_keys), &lab_keys[first_index..])
+            Self::build(namespace, &keys, &lab_keys[first_index..])
         };
         recipients.into_iter().map(build_grant).collect()
     }

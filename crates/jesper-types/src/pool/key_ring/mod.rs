@@ -8,7 +8,7 @@ mod salt;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,7 +29,8 @@ pub struct KeyRing {
     pub root_key: PublicKey,
     /// The precedence of the node list whose nodes and users receive the keys.
     pub precedence: (u64, u64),
-    pub revoked_keys: BTreeSet<PublicKey>,
+    /// Each with the name of its user or node, so that the versions that it wrote keep their author.
+    pub revoked_keys: BTreeMap<PublicKey, String>,
     /// The last one encrypts new values, and no key in `revoked_keys` has ever received it.
     generations: Vec<Generation>,
     grants: Vec<Grant>,
@@ -55,7 +56,7 @@ impl KeyRing {
     /// `revoked_keys` includes those of `previous`. `root_keys` holds the secrets of the root keys of `list`.
     pub fn build(
         list: &NodeList,
-        revoked_keys: BTreeSet<PublicKey>,
+        revoked_keys: BTreeMap<PublicKey, String>,
         previous: &[&KeyRing],
         root_keys: &[SecretKey],
     ) -> Result<Option<Self>, MembershipError> {
@@ -129,7 +130,7 @@ impl KeyRings {
     }
 
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
-        self.iter().any(|ring| ring.revoked_keys.contains(key))
+        self.iter().any(|ring| ring.revoked_keys.contains_key(key))
     }
 
     pub fn has_generation(&self, id: GenerationId) -> bool {

@@ -9,7 +9,8 @@ fn sign_ring(
     revoked_keys: &[&SecretKey],
     previous: &[&KeyRing],
 ) -> Arc<Signed<KeyRing>> {
-    let (lab, revoked_keys) = (&pool.labs[0], revoked_keys.iter().map(|key| key.public_key()).collect());
+    let (lab, revoked_keys) =
+        (&pool.labs[0], revoked_keys.iter().map(|key| (key.public_key(), "user".into())).collect());
     let ring = KeyRing::build(&lab.list, revoked_keys, previous, std::slice::from_ref(&lab.root_key));
     Arc::new(lab.root_key.sign(&pool.config.id, ring.unwrap().unwrap()))
 }

@@ -1,0 +1,195 @@
+//! Undoes writes by saving an earlier version again. History only grows, so a restoration can be undone too.
+
+use std::{io, time::SystemTime};
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use jesper_types::{Key, KeyRange, RecordHeader, wire::Condition};
+use tokio::sync::Semaphore;
+use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
+
+use super::write::require_writable;
+use super::{
+    CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult,
+    PutOptions, Saved, Version, VersionState, Visibility,
+};
+use crate::Consistency;
+
+const MAX_RESTORATIONS_IN_FLIGHT: usize = 256;
+/// What the copy of a large value holds in memory, for its download and its upload.
+const MAX_COPY_BYTES: usize = 2 * MAX_CHUNKS_IN_FLIGHT * CHUNK_BYTES;
+/// The limit for all concurrent copies of one range.
+const MAX_BUFFERED_BYTES: usize = 2 * MAX_COPY_BYTES;
+/// Each read of a history goes this many times further back than the one before it.
+const HISTORY_GROWTH_FACTOR: u64 = 8;
+
+/// Selects the version that a restoration saves again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RestoreTarget {
+    /// The last value before the latest version, which undoes one put or delete.
+    #[default]
+    Previous,
+    /// The last value of a deleted key. A live key stays unchanged.
+    Undeleted,
+    Version(u64),
+    /// The last version that was written before this time, by the owner's clocks.
+    Before(SystemTime),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    pub target: RestoreTarget,
+    /// Deletes a key that had no value at the time of [`RestoreTarget::Before`].
+    pub deletes_newer_keys: bool,
+    /// Reports the outcome without writing.
+    pub is_dry_run: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Restoration {
+    pub key: Key,
+    pub outcome: RestoreOutcome,
+    /// `None` if nothing was written.
+    pub saved: Option<Saved>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreOutcome {
+    /// The newest version now has the value and metadata of `version`.
+    Restored { version: u64 },
+    /// The key had no value at the target, and now has a tombstone.
+    Deleted,
+    /// The key is already in the target's state.
+    Unchanged,
+    /// The target selects no value, so the key keeps its state.
+    NoValue,
+    /// The owner has removed the value of `version`, so the key keeps its state.
+    Purged { version: u64 },
+}
+
+impl Client {
+    /// Saves an earlier version of `key` as the newest. It fails with [`ObjectError::Missing`] if the target has no
+    /// retained value, and with a conflict if `key` is written concurrently.
+    pub async fn restore(&self, key: &Key, options: RestoreOptions) -> ObjectResult<Restoration> {
+        let create_error = |state, version| ObjectError::Missing { key: key.clone(), state, version };
+        let latest =
+            self.get_header(self.lab(), key).await?.ok_or_else(|| create_error(MissingState::Absent, 0))?;
+        let restoration = self.restore_header(latest, options, &Semaphore::new(MAX_COPY_BYTES)).await?;
+        match restoration.outcome {
+            RestoreOutcome::NoValue => Err(ObjectError::NoEarlierValue(key.clone())),
+            RestoreOutcome::Purged { version } => Err(create_error(MissingState::Purged, version)),
+            _ => Ok(restoration),
+        }
+    }
+
+    /// Restores every key and tombstone of `range`, and yields their outcomes in key order. A key that is written
+    /// after its listing keeps that write and yields a conflict. The stream continues after an error of one key.
+    pub fn restore_range(
+        &self,
+        range: KeyRange,
+        options: RestoreOptions,
+    ) -> BoxStream<'static, ObjectResult<Restoration>> {
+        let (client, buffer_permits) =
+            (self.clone(), std::sync::Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)));
+        let spawn_restoration = move |latest| {
+            let (client, buffer_permits) = (client.clone(), buffer_permits.clone());
+            let task =
+                tokio::spawn(async move { client.restore_header(latest, options, &buffer_permits).await });
+            let task = AbortOnDropHandle::new(task);
+            async move { task.await.map_err(io::Error::from)? }
+        };
+        let headers = self.list_headers(self.lab(), range, u64::MAX, true);
+        headers.map_ok(spawn_restoration).try_buffered(MAX_RESTORATIONS_IN_FLIGHT).boxed()
+    }
+
+    async fn restore_header(
+        &self,
+        latest: RecordHeader,
+        RestoreOptions { target, deletes_newer_keys, is_dry_run }: RestoreOptions,
+        buffer_permits: &Semaphore,
+    ) -> ObjectResult<Restoration> {
+        require_writable(&latest.key)?;
+        let (key, condition) = (latest.key.clone(), Condition::Version(latest.version));
+        let latest = self.describe_header(self.lab(), latest);
+        let is_time = matches!(target, RestoreTarget::Before(_));
+        let source =
+            self.find_target_version(&latest, target).await?.filter(|source| source.info.header.is_live);
+        let mut saved = None;
+        let outcome = match source {
+            Some(Version { info, .. }) if has_same_contents(&info.header, &latest.header) => {
+                RestoreOutcome::Unchanged
+            }
+            Some(Version { info, state: VersionState::Live }) => {
+                let version = info.header.version;
+                if !is_dry_run {
+                    let _permits =
+                        buffer_permits.acquire_many(info.size.min(MAX_COPY_BYTES as u64) as u32).await;
+                    saved = Some(Box::pin(self.copy_version(info, condition)).await?);
+                }
+                RestoreOutcome::Restored { version }
+            }
+            Some(Version { info, .. }) => RestoreOutcome::Purged { version: info.header.version },
+            None if is_time && !latest.header.is_live => RestoreOutcome::Unchanged,
+            None if is_time && deletes_newer_keys => {
+                if !is_dry_run {
+                    saved = Some(Box::pin(self.delete_if(&key, condition)).await?);
+                }
+                RestoreOutcome::Deleted
+            }
+            None => RestoreOutcome::NoValue,
+        };
+        Ok(Restoration { key, outcome, saved })
+    }
+
+    /// Returns the newest version up to `latest` that `target` selects.
+    async fn find_target_version(
+        &self,
+        latest: &ObjectInfo,
+        target: RestoreTarget,
+    ) -> ObjectResult<Option<Version>> {
+        let latest_version = latest.header.version;
+        let is_selected = |info: &ObjectInfo| match target {
+            _ if info.header.version > latest_version => false,
+            RestoreTarget::Previous => info.header.is_live && info.header.version < latest_version,
+            RestoreTarget::Undeleted => info.header.is_live,
+            RestoreTarget::Version(version) => info.header.version == version,
+            RestoreTarget::Before(time) => info.get_modified_time() < time,
+        };
+        if is_selected(latest) {
+            let state = VersionState::from_headers(&latest.header, &latest.header);
+            return Ok(Some(Version { info: latest.clone(), state }));
+        }
+        let mut version_count = HISTORY_GROWTH_FACTOR;
+        loop {
+            let min_version = latest_version.saturating_sub(version_count);
+            let read = self.records.get_history(self.lab(), latest.key(), min_version, Consistency::Saved);
+            let mut versions = self.describe_history(Box::pin(read).await?).into_iter();
+            let selected = versions.find(|version| is_selected(&version.info));
+            if selected.is_some() || min_version <= 1 {
+                return Ok(selected);
+            }
+            version_count = version_count.saturating_mul(HISTORY_GROWTH_FACTOR);
+        }
+    }
+
+    /// The copy shares no chunk and no data key with `source`, whose key a revoked user may hold.
+    async fn copy_version(&self, source: ObjectInfo, condition: Condition) -> ObjectResult<Saved> {
+        let object = self.open_object(source).await?;
+        let visibility = if object.info.is_private() { Visibility::Private } else { Visibility::Shared };
+        let options =
+            PutOptions { condition, metadata: object.info.metadata.clone(), visibility: Some(visibility) };
+        if object.info.upload_id.is_none() {
+            return self.put_with(object.info.key(), object.read_all().await?, options).await;
+        }
+        let reader = StreamReader::new(object.stream_all().map_err(io::Error::other));
+        self.put_stream(object.info.key(), reader, options).await.map_err(|error| match error {
+            ObjectError::Io(error) => error.downcast().unwrap_or_else(ObjectError::Io),
+            error => error,
+        })
+    }
+}
+
+fn has_same_contents(first: &RecordHeader, second: &RecordHeader) -> bool {
+    (first.is_live, first.value_hash, &first.metadata)
+        == (second.is_live, second.value_hash, &second.metadata)
+}

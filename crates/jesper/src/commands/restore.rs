@@ -1,0 +1,142 @@
+//! `jesper restore`: saves an earlier version of one key, or of every key below a prefix, as the newest.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use jesper_client::{
+    Address, Client, Error, ObjectError, Restoration, RestoreOptions, RestoreOutcome, RestoreTarget,
+    format_key,
+};
+use serde_json::json;
+
+use crate::connection::list_recursive_ranges;
+use crate::context::{Context, block_on_io};
+use crate::exit::ExitCode;
+use crate::output::escape_control_characters;
+use crate::rows::{ignore_closed_stdout, print_saved};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// OWNER:NAMESPACE/KEY. Without other options, its last put or delete is undone
+    address: Address,
+    /// Also restore every key that starts with KEY/. Without --before, only deleted keys are restored
+    #[arg(short, long)]
+    recursive: bool,
+    /// Restore version N
+    #[arg(long, value_name = "N", conflicts_with = "before", value_parser = clap::value_parser!(u64).range(1..))]
+    version: Option<u64>,
+    /// Restore the last version written before TIME: 2027-01-08T14:30:00Z, or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    before: Option<SystemTime>,
+    /// Also delete the keys that had no value at TIME
+    #[arg(long, requires = "before", conflicts_with = "version")]
+    delete: bool,
+    /// Print what would be restored, and change nothing
+    #[arg(short = 'n', long)]
+    dry_run: bool,
+}
+
+pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
+    let Arguments { address, recursive, version, before, delete, dry_run } = arguments;
+    let default_target = if recursive { RestoreTarget::Undeleted } else { RestoreTarget::Previous };
+    let target =
+        version.map(RestoreTarget::Version).or(before.map(RestoreTarget::Before)).unwrap_or(default_target);
+    let options = RestoreOptions { target, deletes_newer_keys: delete, is_dry_run: dry_run };
+    block_on_io(async {
+        let client = context.connect_as_owner(&address).await?;
+        if recursive {
+            return restore_recursively(context, &client, &address, options).await;
+        }
+        let restoration = client.restore(&address.key, options).await?;
+        if restoration.outcome == RestoreOutcome::Unchanged {
+            eprintln!("{} is already in that state", escape_control_characters(&format_key(&address.key)));
+        }
+        print_restoration(context, &client, &restoration)
+    })
+}
+
+async fn restore_recursively(
+    context: &Context,
+    client: &Client,
+    address: &Address,
+    options: RestoreOptions,
+) -> Result<()> {
+    let ranges = stream::iter(list_recursive_ranges(&address.key)?);
+    let mut restorations = ranges.flat_map(|range| client.restore_range(range, options));
+    let (mut key_count, mut changed_count, mut kept_count, mut purged_count) = (0_u64, 0_u64, 0_u64, 0_u64);
+    let mut conflict = None;
+    while let Some(result) = restorations.next().await {
+        key_count += 1;
+        let restoration = match result {
+            Err(ObjectError::Record(error @ Error::Conflict { .. })) => {
+                conflict = Some(error);
+                continue;
+            }
+            result => result?,
+        };
+        match restoration.outcome {
+            RestoreOutcome::Restored { .. } | RestoreOutcome::Deleted => changed_count += 1,
+            RestoreOutcome::Unchanged => {}
+            RestoreOutcome::NoValue => kept_count += 1,
+            RestoreOutcome::Purged { version } => {
+                purged_count += 1;
+                let key = format_key(&restoration.key);
+                eprintln!("warning: version {version} of {} is purged", escape_control_characters(&key));
+            }
+        }
+        print_restoration(context, client, &restoration).or_else(ignore_closed_stdout)?;
+    }
+    if key_count == 0 {
+        return Err(ExitCode::Absent.with_message(format!("no key matches {address}")));
+    }
+    if kept_count > 0 {
+        let hint =
+            if matches!(options.target, RestoreTarget::Before(_)) { "; --delete deletes them" } else { "" };
+        eprintln!("warning: {kept_count} keys have no such value, and stay as they are{hint}");
+    }
+    if let Some(error) = conflict {
+        let message =
+            "keys that were written concurrently keep those writes; repeat the command to restore them too";
+        return Err(anyhow::Error::new(error).context(message));
+    }
+    if purged_count > 0 {
+        let message =
+            format!("{purged_count} of {key_count} keys cannot be restored, because their values are purged");
+        return Err(ExitCode::Absent.with_message(message));
+    }
+    if changed_count == 0 {
+        eprintln!("none of {key_count} keys changes");
+    }
+    Ok(())
+}
+
+fn print_restoration(
+    context: &Context,
+    client: &Client,
+    Restoration { key, outcome, saved }: &Restoration,
+) -> Result<()> {
+    let (action, planned_action, source_version) = match outcome {
+        RestoreOutcome::Restored { version } => {
+            (format!("restored version {version} of"), format!("restore version {version} of"), Some(version))
+        }
+        RestoreOutcome::Deleted => ("deleted".into(), "delete".into(), None),
+        _ => return Ok(()),
+    };
+    match saved {
+        Some(saved) => print_saved(context, client, &action, saved),
+        None => context.print_result(
+            &json!({ "key": String::from_utf8_lossy(key.name()), "source_version": source_version, "dry_run": true }),
+            format!("would {planned_action} {}", escape_control_characters(&format_key(key))),
+        ),
+    }
+}
+
+/// A time without an offset is refused, because reading it in the wrong zone would restore the wrong versions.
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    let timestamp = chrono::DateTime::parse_from_rfc3339(text).ok().map(|time| time.timestamp_micros());
+    let time = timestamp.map(|micros| SystemTime::UNIX_EPOCH + Duration::from_micros(micros.max(0) as u64));
+    time.or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?)).ok_or(
+        "expected an RFC 3339 time with its offset, such as 2027-01-08T14:30:00Z, or an age such as 2h",
+    )
+}

@@ -1,0 +1,125 @@
+//! The change feed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_client::{Client, WatchStart, WriteOptions};
+use jesper_types::{Key, KeyRange, Operation, VersionRange};
+
+use crate::harness::{Output, TestPool};
+
+const WATCH_ONCE: [&str; 6] = ["watch", "lab-00:raw/run/", "--cursor", "cursor", "--once", "--json"];
+
+/// Returns `KEY VERSION STATE` for each row.
+fn list_changes(output: Output) -> Vec<String> {
+    let rows = output.parse_json_lines();
+    rows.iter()
+        .map(|row| format!("{} {} {}", row["key"], row["version"], row["state"]).replace('"', ""))
+        .collect()
+}
+
+fn put_key(pool: &TestPool, name: &str) {
+    pool.run_with_stdin(0, &["put", "-", &format!("lab-00:raw/{name}")], b"value").assert_success();
+}
+
+async fn split_before(client: &Client, name: &str) {
+    let key = Key::new("raw", name).unwrap();
+    let location = client.records().locate(client.lab(), key.as_bytes()).await.unwrap();
+    client.records().split_shard(&location.shard, Some(key.as_bytes())).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cursor_reports_each_change_once_across_a_split_and_a_restart() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    for name in ["run/a", "run/a", "run/m", "run/z", "other"] {
+        put_key(&pool, name);
+    }
+    assert_eq!(list_changes(pool.run(1, &WATCH_ONCE)), ["run/a 2 live", "run/m 1 live", "run/z 1 live"]);
+    assert!(list_changes(pool.run(1, &WATCH_ONCE)).is_empty());
+
+    put_key(&pool, "run/z");
+    // An expiry changes no key, and must not hide the put before it.
+    for name in ["run/a", "run/z"] {
+        let expiry = Operation::Expire { versions: vec![VersionRange { first: 1, last: 1 }], byte_count: 5 };
+        client
+            .records()
+            .write(Key::new("raw", name).unwrap(), expiry, WriteOptions::default())
+            .await
+            .unwrap();
+    }
+    split_before(&client, "run/n").await;
+    pool.kill_all().unwrap();
+    pool.start_all().unwrap();
+    pool.run(0, &["rm", "lab-00:raw/run/m"]).assert_success();
+    put_key(&pool, "other");
+    assert_eq!(list_changes(pool.run(2, &WATCH_ONCE)), ["run/m 2 deleted", "run/z 2 live"]);
+    assert!(list_changes(pool.run(3, &WATCH_ONCE)).is_empty());
+
+    pool.run(1, &["watch", "lab-00:raw/", "--cursor", "cursor"])
+        .assert_failure(2, "another pool, owner or prefix");
+    std::fs::write(pool.get_path("cursor"), "notes").unwrap();
+    pool.run(1, &WATCH_ONCE).assert_failure(2, "not a watch cursor");
+}
+
+#[tokio::test]
+async fn a_running_feed_reports_several_pages_of_changes_across_a_split() {
+    let pool = TestPool::start_with_namespaces();
+    let writer = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let reader = Client::connect(pool.get_client_config_path(1)).await.unwrap();
+    put_key(&pool, "existing");
+    let mut feed = reader.watch(writer.lab(), KeyRange::prefix("raw\0"), WatchStart::Now);
+    let first = feed.try_next().await.unwrap().unwrap();
+    assert!(first.is_caught_up && first.changes.is_empty());
+
+    for (version, key_count) in [(1, 1200), (2, 700)] {
+        let keys = (0..key_count).map(|index| Key::new("raw", format!("{index:04}")).unwrap());
+        let mut expected = BTreeSet::from_iter(keys);
+        let puts = stream::iter(&expected).map(|key| writer.put(key, "value")).buffer_unordered(100);
+        puts.try_collect::<Vec<_>>().await.unwrap();
+        while !expected.is_empty() {
+            let batch = tokio::time::timeout(Duration::from_secs(60), feed.try_next()).await.unwrap();
+            for change in batch.unwrap().unwrap().changes {
+                assert!(expected.remove(change.info.key()) && change.info.header.version == version);
+            }
+        }
+        if version == 1 {
+            split_before(&writer, "0600").await;
+        }
+    }
+}
+
+#[test]
+fn a_pool_restored_from_backups_refuses_newer_cursors_and_watermarks_with_a_next_step() {
+    let pool = TestPool::start_with_namespaces();
+    let run_on_stopped_pool = |script: &str| {
+        pool.run(0, &["dev", "down", "--dir", "pool"]).assert_success();
+        let status =
+            std::process::Command::new("sh").args(["-c", script]).current_dir(pool.get_path("")).status();
+        assert!(status.unwrap().success());
+        pool.start_all().unwrap();
+    };
+    put_key(&pool, "run/a");
+    run_on_stopped_pool("tar -cSf backup.tar pool/*/nodes/*/data");
+    put_key(&pool, "run/lost");
+    assert_eq!(list_changes(pool.run(1, &WATCH_ONCE)).len(), 2);
+    run_on_stopped_pool("rm -r pool/*/nodes/*/data pool/lab-00/state && tar -xf backup.tar");
+
+    let assert_next_step = || {
+        let output = pool.run(1, &["get", "lab-00:raw/run/a"]);
+        assert!(
+            output.exit_code != Some(0) && output.stderr.contains("state_directory"),
+            "{}",
+            output.stderr
+        );
+    };
+    pool.run(2, &["get", "lab-00:raw/run/a"]).assert_success();
+    assert_next_step();
+    // These writes reuse the sequence of the cursor.
+    for name in ["run/b", "run/c", "run/d"] {
+        put_key(&pool, name);
+    }
+    pool.run(3, &[&WATCH_ONCE[..], &["--timeout", "5s"]].concat()).assert_failure(4, "without the cursor");
+    assert_next_step();
+}
