@@ -1,17 +1,19 @@
 //! Single attempts, for programs that do their own scheduling: one small WASI task on a chosen lab.
 
-use std::{collections::HashMap, path::Path, sync::Arc, time::Duration};
+use std::{collections::HashMap, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_client::RecordClient;
+use jesper_client::{DEFAULT_TIMEOUT, RecordClient};
 use jesper_types::{LabId, NodeId, TaskId, WorkReceipt, hash_value};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     JobError, Result, TaskArray, TaskDefinition,
+    backoff::compute_backoff,
     dispatch::{DeliveredResult, LeaseError, run_lease},
+    failover::call_with_failover,
     protocol::{Lease, ServiceRequest, call_any_node},
     scheduler::Scheduler,
     spec::{AcceptancePolicy, JobSpec},
@@ -21,6 +23,11 @@ use crate::{
 const MAX_TRIED_NODES: usize = 4;
 /// An attempt waits this long for a concurrent attempt of its task before it leases the task too.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A longer call waits for an outage or for its program, so it no longer counts against the pool window.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(2);
+/// The backoff between the calls of one attempt grows from at most 0.4 s to at most 1.6 s.
+const MIN_RETRY_DOUBLINGS: u32 = 2;
+const MAX_RETRY_DOUBLINGS: u32 = 4;
 /// The binary form of `(module (func (export "_start")))`.
 const TRIVIAL_MODULE: &[u8] =
     b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x07\x0a\x01\x06_start\0\0\x0a\x04\x01\x02\0\x0b";
@@ -41,12 +48,32 @@ pub struct AttemptOutcome {
     pub is_duplicate: bool,
 }
 
-/// Has a node of the client's lab lease `attempt` and accept its result.
+/// Has a node of the client's lab lease `attempt` and accept its result. While either lab or the receipt's shard is
+/// unavailable, it retries until the client's timeout.
 pub async fn run_attempt(client: &RecordClient, attempt: Attempt) -> Result<AttemptOutcome> {
-    let _permit = client.admit_operation().await?;
-    // A lab's attempts prefer one node, which batches their receipts and answers duplicates from memory.
-    let nodes = select_nodes(client, client.lab());
-    call_any_node(client, nodes, &ServiceRequest::RunAttempt(attempt)).await
+    let (request, mut last_error) = (ServiceRequest::RunAttempt(attempt), None);
+    let retry_call = async {
+        let mut doubling_count = MIN_RETRY_DOUBLINGS;
+        loop {
+            let permit = client.admit_operation().await?;
+            // A lab's attempts prefer one node, which batches their receipts and answers duplicates from memory.
+            let mut call = pin!(call_any_node(client, select_nodes(client, client.lab()), &request));
+            let early_result = timeout(MAX_PERMIT_DURATION, &mut call).await;
+            drop(permit);
+            let result = if let Ok(result) = early_result { result } else { call.await };
+            match result {
+                Err(error) if error.is_transient() => last_error = Some(error),
+                result => return result,
+            }
+            sleep(compute_backoff(doubling_count)).await;
+            doubling_count = MAX_RETRY_DOUBLINGS.min(doubling_count + 1);
+        }
+    };
+    let result = timeout(client.timeout(), retry_call).await;
+    result.unwrap_or_else(|_| {
+        let message = format!("the attempt has no result within the timeout of {:?}", client.timeout());
+        Err(last_error.unwrap_or(JobError::Unavailable(message)))
+    })
 }
 
 impl Attempt {
@@ -81,9 +108,12 @@ impl AttemptRunner {
         let lease =
             Lease { lease_id: rand::random(), job, index: 0, definition: spec.definition, task_input: None };
         let task = lease.get_task_id(store.client.lab());
+        if let Some(receipt) = limit_save_wait(acceptor.find_recent_receipt(task)).await? {
+            return Ok(AttemptOutcome { receipt, is_duplicate: true });
+        }
         let task_lock = self.task_locks.lock().entry(task).or_default().clone();
         let _guard = timeout(HEDGE_DELAY, task_lock.lock()).await;
-        match acceptor.find_recent_receipt(task).await {
+        match limit_save_wait(acceptor.find_recent_receipt(task)).await? {
             Some(receipt) => Ok(AttemptOutcome { receipt, is_duplicate: true }),
             None => Box::pin(self.lease_and_accept(task, &lease, attempt.worker_lab)).await,
         }
@@ -98,7 +128,7 @@ impl AttemptRunner {
         let client = store.client.records();
         let result =
             acceptor.load_receipt_during(task, run_on_lab(client, lab, lease, scratch_directory)).await;
-        if let Some(receipt) = acceptor.find_recent_receipt(task).await {
+        if let Some(receipt) = limit_save_wait(acceptor.find_recent_receipt(task)).await? {
             return Ok(AttemptOutcome { receipt, is_duplicate: true });
         }
         let verified =
@@ -109,17 +139,24 @@ impl AttemptRunner {
                 }
             })?;
         acceptor.save_output(&verified).await?;
-        acceptor.save_receipt(&verified, false).await
+        limit_save_wait(acceptor.save_receipt(&verified, false)).await?
     }
 }
 
-/// Returns the nodes of `lab` to try. The order is fixed per pair of labs, so that connections are reused.
+/// A save continues in the background. The calls that wait for one without a quorum would otherwise use up their
+/// lab's limit of open calls.
+async fn limit_save_wait<T>(save: impl Future<Output = T>) -> Result<T> {
+    timeout(DEFAULT_TIMEOUT, save)
+        .await
+        .map_err(|_| JobError::Unavailable(format!("the receipt is not saved after {DEFAULT_TIMEOUT:?}")))
+}
+
+/// Returns the nodes of `lab` to try, without silent ones. The order is fixed per pair of labs, to reuse connections.
 fn select_nodes(client: &RecordClient, lab: LabId) -> Vec<NodeId> {
     let hash = hash_value(&client.lab().0);
     let slot_id = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
-    let mut nodes = client.get_membership().rank_lab_nodes(&lab, slot_id);
-    nodes.truncate(MAX_TRIED_NODES);
-    nodes
+    let nodes = client.get_membership().rank_lab_nodes(&lab, slot_id).into_iter();
+    nodes.filter(|&node| !client.check_service_silence(node)).take(MAX_TRIED_NODES).collect()
 }
 
 async fn run_on_lab(
@@ -128,12 +165,8 @@ async fn run_on_lab(
     lease: &Lease,
     scratch_directory: &Path,
 ) -> Result<DeliveredResult, LeaseError> {
-    let mut result = Err(LeaseError::NotStarted("the lab has no node".into()));
-    for node in select_nodes(client, lab) {
-        result = run_lease(client, node, lease, scratch_directory, |_| {}).await;
-        if matches!(result, Ok(_) | Err(LeaseError::TaskFailed { .. })) {
-            break;
-        }
-    }
-    result
+    let start_lease = |node| run_lease(client, node, lease, scratch_directory, false, |_| {});
+    let is_final = |error: &LeaseError| matches!(error, LeaseError::TaskFailed { .. });
+    let result = call_with_failover(client, select_nodes(client, lab), start_lease, is_final).await;
+    result.unwrap_or_else(|| Err(LeaseError::NotStarted("none is reachable".into())))
 }

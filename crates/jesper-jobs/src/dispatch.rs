@@ -55,17 +55,23 @@ pub(crate) enum LeaseError {
 }
 
 /// Runs `lease` on `worker`, and shows its first reply to `on_first_reply`.
-/// Dropping the future cancels the lease.
+/// Dropping the future cancels the lease. With `cancels_on_silence`, so does a silent worker before that reply.
 pub(crate) async fn run_lease(
     client: &RecordClient,
     worker: NodeId,
     lease: &Lease,
     scratch_directory: &Path,
+    cancels_on_silence: bool,
     on_first_reply: impl FnOnce(&LeaseReply),
 ) -> Result<DeliveredResult, LeaseError> {
     let mut session = LeaseSession { client, worker, lease, is_open: true };
-    let reply =
-        call_node::<LeaseReply>(client, worker, &ServiceRequest::StartLease(Box::new(lease.clone()))).await;
+    let request = ServiceRequest::StartLease(Box::new(lease.clone()));
+    let reply = tokio::select! {
+        reply = call_node::<LeaseReply>(client, worker, &request) => reply,
+        () = client.wait_for_service_silence(worker), if cancels_on_silence => {
+            return Err(LeaseError::NotStarted("the node does not answer probes".into()));
+        }
+    };
     session.is_open = reply.is_ok();
     let reply = reply.map_err(|error| LeaseError::NotStarted(error.to_string()))?;
     on_first_reply(&reply);

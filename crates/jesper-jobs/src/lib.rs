@@ -15,6 +15,7 @@ mod delete;
 mod dispatch;
 mod environment;
 mod error;
+mod failover;
 mod names;
 mod program;
 pub mod protocol;

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use jesper_client::RecordClient;
 use jesper_types::{JobId, LabId, NodeId, Signed, TaskId, WorkResult, decode, encode};
 
-use crate::{Attempt, JobError, JobHeader, PinnedFile, Result, TaskDefinition, sandbox::TaskError};
+use crate::{
+    Attempt, JobError, JobHeader, PinnedFile, Result, TaskDefinition, failover::call_with_failover,
+    sandbox::TaskError,
+};
 
 /// The `name` of this crate's `Request::Service`.
 pub const SERVICE_NAME: &str = "jobs";
@@ -102,18 +105,14 @@ pub async fn call_node<T: BorshDeserialize>(
         .map_err(|error| JobError::Unavailable(format!("node {node:?} sent a malformed reply: {error}")))
 }
 
-/// Sends `request` to each of `nodes` in turn until one is available.
+/// Sends `request` to each of `nodes` in turn until one is available. Silent nodes come last.
 pub(crate) async fn call_any_node<T: BorshDeserialize>(
     client: &RecordClient,
-    nodes: Vec<NodeId>,
+    mut nodes: Vec<NodeId>,
     request: &ServiceRequest,
 ) -> Result<T> {
-    let mut last_error = None;
-    for node in nodes {
-        match call_node(client, node, request).await {
-            Err(error) if error.is_transient() => last_error = Some(error),
-            result => return result,
-        }
-    }
-    Err(last_error.unwrap_or_else(|| JobError::Unavailable("the lab has no node".into())))
+    nodes.sort_by_cached_key(|&node| client.check_service_silence(node));
+    let start_call = |node| call_node(client, node, request);
+    let result = call_with_failover(client, nodes, start_call, |error| !error.is_transient()).await;
+    result.unwrap_or_else(|| Err(JobError::Unavailable("no node of the lab is reachable".into())))
 }

@@ -44,7 +44,12 @@ impl<E: Environment> RecordClient<E> {
 
     /// Calls the service `name` in the process of `node` once.
     pub async fn call_service(&self, node: NodeId, name: &str, payload: impl Into<Bytes>) -> Result<Bytes> {
-        match self.call_node(node, Request::Service { name: name.into(), payload: payload.into() }).await? {
+        let request = Request::Service { name: name.into(), payload: payload.into() };
+        let result = self.call_until(node, request, self.compute_deadline()).await;
+        if matches!(result, Ok(_) | Err(Answer::Refused(_))) {
+            self.view().get_health(node).service_liveness.record_reply(self.environment().get_time());
+        }
+        match result.map_err(|answer| self.create_error(vec![(node, answer)]))? {
             Response::Service(payload) => Ok(payload),
             _ => Err(self.create_error(vec![(node, Violation::UnexpectedResponse.into())])),
         }

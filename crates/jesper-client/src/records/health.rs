@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use jesper_types::{REPLICA_COUNT, Timestamp};
 
+use super::liveness::Liveness;
+
 /// An estimate this old is ignored once, so that one request measures the node again.
 const ESTIMATE_LIFETIME_US: u64 = 10_000_000;
 /// The time between two probes of an avoided node is at most this value, doubled for each of its failures.
@@ -37,6 +39,7 @@ pub(super) struct NodeHealth {
     used_at: AtomicU64,
     /// The time of the last reply to a write or a probe, for any shard.
     pub replied_at: AtomicU64,
+    pub service_liveness: Liveness,
     /// Until this time, the node counts as overloaded, because it refused a write for that reason.
     pub overloaded_until: AtomicU64,
     pub large_value_window: super::write_window::WriteWindow,

@@ -16,6 +16,7 @@ mod forks;
 mod heads;
 mod health;
 mod history;
+mod liveness;
 mod manual;
 mod membership;
 mod network;

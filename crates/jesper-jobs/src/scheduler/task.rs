@@ -170,7 +170,14 @@ impl JobRun {
                 }
             };
             let (acceptor, task) = (&self.scheduler.acceptor, lease.get_task_id(client.lab()));
-            let run = run_lease(client, worker, &lease, &self.scheduler.scratch_directory, on_first_reply);
+            let run = run_lease(
+                client,
+                worker,
+                &lease,
+                &self.scheduler.scratch_directory,
+                !slot.follows_failure,
+                on_first_reply,
+            );
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
             slot.release(result.as_ref().err());

@@ -34,6 +34,8 @@ pub(super) struct Slot<'a> {
     pub node: NodeId,
     /// The node's health when the slot was reserved.
     pub health: Health,
+    /// Whether the node's previous lease did not start or was lost. The node may be only slow, so this one gets the full timeout.
+    pub follows_failure: bool,
 }
 
 /// The outcome of a node's latest run of this job, from worst to best.
@@ -98,12 +100,17 @@ impl WorkerPool {
     pub async fn acquire_slot(&self, placement: Placement<'_>) -> Slot<'_> {
         let mut wait_count = 0;
         loop {
-            if let Some((node, health)) =
-                self.lock_current_state().reserve_node(placement, self.max_leases_per_lab)
+            if let Some((node, state)) =
+                self.lock_current_state().reserve_node(&self.client, placement, self.max_leases_per_lab)
             {
                 // More than one slot may have become free.
                 self.slot_released.notify_one();
-                return Slot { pool: self, node, health };
+                return Slot {
+                    pool: self,
+                    node,
+                    health: state.get_health(),
+                    follows_failure: state.failure_count > 0,
+                };
             }
             tokio::select! {
                 () = self.slot_released.notified() => {}
@@ -122,7 +129,7 @@ impl WorkerPool {
 
     /// Returns the health that a retry with `placement` waits for.
     pub fn get_retry_health(&self, placement: Placement) -> Health {
-        self.lock_current_state().find_retry_health(placement).unwrap_or(Health::Failing)
+        self.lock_current_state().find_retry_health(&self.client, placement).unwrap_or(Health::Failing)
     }
 
     pub fn is_confirmed(&self, node: NodeId) -> bool {
@@ -165,11 +172,11 @@ impl PoolState {
     }
 
     /// Returns the best health that is worth waiting for, or `None` if only avoided labs have available nodes.
-    fn find_retry_health(&self, placement: Placement) -> Option<Health> {
+    fn find_retry_health(&self, client: &RecordClient, placement: Placement) -> Option<Health> {
         let (mut available_labs, mut untested_labs, mut can_avoid) = (HashSet::new(), HashSet::new(), false);
         for &node in self.candidates.iter().filter(|&&node| self.is_allowed(node, placement)) {
             let state = self.get_node(node);
-            if state.failure_count > 0 {
+            if state.failure_count > 0 || client.check_service_silence(node) {
                 continue;
             }
             available_labs.insert(node.lab);
@@ -188,7 +195,12 @@ impl PoolState {
         can_avoid.then_some(if has_untested_labs { Health::Untested } else { Health::Failing })
     }
 
-    fn reserve_node(&mut self, placement: Placement, max_leases_per_lab: u32) -> Option<(NodeId, Health)> {
+    fn reserve_node(
+        &mut self,
+        client: &RecordClient,
+        placement: Placement,
+        max_leases_per_lab: u32,
+    ) -> Option<(NodeId, NodeState)> {
         let (before, after) = self.candidates.split_at(rand::random_range(0..=self.candidates.len()));
         let (now, mut cached_retry_health) = (Instant::now(), None);
         let mut is_suitable = |node: NodeId, state: NodeState| {
@@ -196,7 +208,7 @@ impl PoolState {
             if is_first_run && state.probe_at.is_none_or(|probe_at| probe_at <= now) {
                 return true;
             }
-            cached_retry_health.get_or_insert_with(|| self.find_retry_health(placement)).is_none_or(
+            cached_retry_health.get_or_insert_with(|| self.find_retry_health(client, placement)).is_none_or(
                 |health| state.get_health() >= health && !placement.avoided_labs.contains(&node.lab),
             )
         };
@@ -207,12 +219,13 @@ impl PoolState {
                 && state.retry_at.is_none_or(|retry_at| retry_at <= now)
                 && self.lease_counts.get(&node.lab).is_none_or(|&count| count < max_leases_per_lab)
                 && is_suitable(node, state)
+                && !client.check_service_silence(node)
         })?;
         *self.lease_counts.entry(node.lab).or_default() += 1;
         let state = self.nodes.entry(node).or_default();
         state.lease_count += 1;
         state.delay_next_probe();
-        Some((node, state.get_health()))
+        Some((node, *state))
     }
 }
 

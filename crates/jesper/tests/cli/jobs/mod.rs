@@ -7,6 +7,7 @@ mod environments;
 mod failover;
 mod forced_seal;
 mod host_differences;
+mod outages;
 mod recount;
 mod result_identity;
 mod retry_storm;
