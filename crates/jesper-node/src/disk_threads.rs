@@ -1,10 +1,12 @@
-//! The two threads that block on the disk: one syncs the log, and one writes checkpoints and packed segments.
+//! The threads that block on the disk: one syncs the log, one writes checkpoints and packed segments, and the readers
+//! load what the page cache lacks.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use jesper_store::{Ledger, WriteBatch};
+use jesper_store::{DiskRead, Ledger, WriteBatch};
+use parking_lot::Mutex;
 
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
@@ -13,10 +15,15 @@ use crate::metrics::Metrics;
 const BACKGROUND_PAUSE_FACTOR: u32 = 3;
 const MAX_BACKGROUND_PAUSE: Duration = Duration::from_millis(100);
 
-/// The ledger hands out one batch of each kind at a time, which bounds the channels.
+/// The ledger hands out one batch of each kind and a few reads at a time, which bounds the channels.
 pub struct DiskThreads {
     log_batches: mpsc::Sender<WriteBatch>,
     background_batches: mpsc::Sender<WriteBatch>,
+    reads: mpsc::Sender<DiskRead>,
+    read_receiver: Arc<Mutex<mpsc::Receiver<DiskRead>>>,
+    /// A reader starts only when none is idle.
+    idle_reader_count: usize,
+    inbox: Arc<Inbox>,
 }
 
 impl DiskThreads {
@@ -26,7 +33,12 @@ impl DiskThreads {
         let pause_thread = |duration: Duration| {
             thread::sleep((duration * BACKGROUND_PAUSE_FACTOR).min(MAX_BACKGROUND_PAUSE))
         };
+        let (reads, read_receiver) = mpsc::channel();
         Ok(Self {
+            reads,
+            read_receiver: Arc::new(Mutex::new(read_receiver)),
+            idle_reader_count: 0,
+            inbox: inbox.clone(),
             log_batches: spawn_thread("disk", inbox.clone(), record_duration)?,
             background_batches: spawn_thread("background", inbox.clone(), pause_thread)?,
         })
@@ -41,6 +53,33 @@ impl DiskThreads {
         };
         send_batch(&self.log_batches, ledger.take_write_batch());
         send_batch(&self.background_batches, ledger.take_background_batch());
+    }
+
+    /// Starts the ledger's next reads. Each result arrives as `Event::ReadFinished`.
+    pub fn submit_reads(&mut self, ledger: &mut Ledger) -> io::Result<()> {
+        while let Some(read) = ledger.take_disk_read() {
+            match self.idle_reader_count.checked_sub(1) {
+                Some(idle_count) => self.idle_reader_count = idle_count,
+                None => self.spawn_reader()?,
+            }
+            self.reads.send(read).expect("read_receiver is open");
+        }
+        Ok(())
+    }
+
+    pub fn record_finished_read(&mut self) {
+        self.idle_reader_count += 1;
+    }
+
+    fn spawn_reader(&self) -> io::Result<()> {
+        let (receiver, inbox) = (self.read_receiver.clone(), self.inbox.clone());
+        let execute_reads = move || {
+            for read in std::iter::from_fn(|| receiver.lock().recv().ok()) {
+                let started_at = Instant::now();
+                inbox.push_event(Event::ReadFinished(read.execute(), started_at.elapsed()));
+            }
+        };
+        thread::Builder::new().name("reader".into()).spawn(execute_reads).map(drop)
     }
 }
 

@@ -149,6 +149,7 @@ impl<I: Interceptor> Driver<I> {
             self.endpoint.close_links();
         }
         self.disk_threads.submit_batches(self.core.ledger_mut());
+        self.disk_threads.submit_reads(self.core.ledger_mut())?;
         // A full disk has no write to wait for, and the core rejects the commits.
         let ledger = self.core.ledger();
         let durable_position = if ledger.is_writing() { ledger.durable_position() } else { u64::MAX };
@@ -187,8 +188,16 @@ impl<I: Interceptor> Driver<I> {
             Event::RetiredNodeRejected(node) => self.core.notify_retired_node(node),
             Event::LinkDown(node) => self.core.handle_link_down(now, node),
             Event::WriteFinished(result) => self.core.ledger_mut().finish_write_batch(result)?,
+            Event::ReadFinished(read, latency) => {
+                self.disk_threads.record_finished_read();
+                self.metrics.disk_read_seconds.observe(latency.as_secs_f64());
+                self.core.finish_disk_read(read, latency);
+            }
             Event::Tiers(tiers) => self.core.set_tiers(tiers),
             Event::EncodeMetrics(reply) => {
+                let blocking_reads = &self.metrics.blocking_reads;
+                blocking_reads
+                    .inc_by(self.core.ledger().get_statistics().blocking_read_count - blocking_reads.get());
                 self.metrics.admission_queue_length.set(self.admission.count_queued_items() as i64);
                 let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];
                 let _ = reply.send(

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use jesper_net::Responder;
 use jesper_protocol::PeerMessage;
-use jesper_store::WriteResult;
+use jesper_store::{FinishedRead, WriteResult};
 use jesper_types::wire::Request;
 use jesper_types::{LabId, NodeId, Principal};
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +20,7 @@ pub enum Event {
     LinkDown(NodeId),
     RetiredNodeRejected(NodeId),
     WriteFinished(WriteResult),
+    ReadFinished(FinishedRead, std::time::Duration),
     Tiers(BTreeMap<LabId, usize>),
     EncodeMetrics(oneshot::Sender<String>),
     Shutdown,

@@ -1,7 +1,7 @@
 //! A node process: drives [`jesper_protocol::Core`] with real sockets, a disk and the system clock.
 //!
-//! It has three threads. The caller's thread runs the core and its sockets, so a message reaches the core
-//! without a thread switch. The `disk` thread writes and syncs. The `services` thread runs jobs and maintenance,
+//! The caller's thread runs the core and its sockets, so a message reaches the core
+//! without a thread switch. The [`disk_threads`] do its I/O. The `services` thread runs jobs and maintenance,
 //! with the sockets of their calls.
 
 mod admission;

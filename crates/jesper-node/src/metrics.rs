@@ -30,6 +30,8 @@ const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=u
 #[derive(Clone)]
 pub struct Metrics {
     pub disk_write_seconds: Histogram,
+    pub disk_read_seconds: Histogram,
+    pub blocking_reads: Counter,
     pub dropped_messages: Counter,
     pub admission_rejections: Counter,
     pub admission_queue_length: Gauge,
@@ -44,6 +46,8 @@ impl Metrics {
         let create_histogram = || Histogram::new(exponential_buckets(0.25 / 1024.0, 2.0, 16));
         Self {
             disk_write_seconds: create_histogram(),
+            disk_read_seconds: create_histogram(),
+            blocking_reads: Counter::default(),
             dropped_messages: Counter::default(),
             admission_rejections: Counter::default(),
             admission_queue_length: Gauge::default(),
@@ -81,6 +85,12 @@ impl Metrics {
             own.read_seconds,
         );
         registry.register("disk_write_seconds", "Time to write and fsync one batch", own.disk_write_seconds);
+        registry.register("disk_read_seconds", "Time of one read on a reader thread", own.disk_read_seconds);
+        registry.register(
+            "blocking_reads",
+            "Page cache misses that blocked the event loop",
+            own.blocking_reads,
+        );
         registry.register(
             "dropped_messages",
             "Messages not sent because the peer is down or its queue is full",

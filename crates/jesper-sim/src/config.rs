@@ -52,6 +52,8 @@ pub struct Config {
     pub mean_call_interval: u64,
     pub mean_fault_interval: u64,
     pub fault_phase_duration: u64,
+    /// The time after which each node's page cache is emptied again.
+    pub eviction_interval: Option<u64>,
 }
 
 impl Config {
@@ -76,6 +78,7 @@ impl Config {
             mean_call_interval: 50 * MILLISECOND,
             mean_fault_interval: SECOND,
             fault_phase_duration: 5 * SECOND,
+            eviction_interval: None,
         }
     }
 
@@ -129,6 +132,7 @@ impl Config {
             fault_phase_duration,
             site_count: choose_value(rng, [None, Some(3)]),
             replays_statements: matches!(threat, Threat::LyingLab(_)) && rng.random(),
+            eviction_interval: choose_value(rng, [None, None, None, Some(50 * MILLISECOND), Some(SECOND)]),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_protocol::{Core, Output};
-use jesper_store::{Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
+use jesper_store::{DiskRead, Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
 use jesper_types::{
     NodeId, SecretKey, Timestamp,
     sabotage::{Rule, is_enforced},
@@ -21,6 +21,7 @@ use crate::{
 
 /// Input that arrives within this time is processed in one flush.
 const MAX_SCHEDULING_DELAY: u64 = 300;
+const MAX_READ_LATENCY: u64 = 20 * MILLISECOND;
 const MAX_RESTART_DELAY: u64 = SECOND / 2;
 /// A node that asks for an immediate flush this many times in a row is spinning.
 const MAX_IMMEDIATE_STEPS: u32 = 1000;
@@ -37,6 +38,8 @@ pub struct Node {
     pub wake_at: Option<Timestamp>,
     pub paused_until: Timestamp,
     pub disk_stalled_until: Timestamp,
+    pub reads_stalled_until: Timestamp,
+    evicted_at: Timestamp,
     /// The node loses power once it has sent this many more shard messages.
     pub sends_until_power_loss: Option<u32>,
     pub has_failing_disk: bool,
@@ -55,6 +58,8 @@ pub struct Process {
     inbox: Vec<Packet>,
     /// The batches that the disk is writing, each with the time at which it ends.
     pending_batches: Vec<(Timestamp, WriteBatch)>,
+    /// The same for reads, with their start and end times.
+    pending_reads: Vec<(std::ops::Range<Timestamp>, DiskRead)>,
     /// Per unanswered request, the client and the client's token.
     requests: BTreeMap<u64, (usize, u64)>,
     last_token: u64,
@@ -82,6 +87,8 @@ impl Simulation {
             wake_at: None,
             paused_until: 0,
             disk_stalled_until: 0,
+            reads_stalled_until: 0,
+            evicted_at: 0,
             sends_until_power_loss: None,
             has_failing_disk: false,
             has_flipped_bits: false,
@@ -140,6 +147,7 @@ impl Simulation {
             core,
             inbox: Vec::new(),
             pending_batches: Vec::new(),
+            pending_reads: Vec::new(),
             requests: BTreeMap::new(),
             last_token: 0,
             immediate_step_count: 0,
@@ -260,11 +268,22 @@ impl Simulation {
                 self.rng.random_range(self.config.fsync_latency / 2..=2 * self.config.fsync_latency);
             process.pending_batches.push(((now + latency).max(node.disk_stalled_until), batch));
         }
+        while let Some(read) = ledger.take_disk_read() {
+            let latency = self.rng.random_range(1..=self.config.fsync_latency.min(MAX_READ_LATENCY));
+            let finished_at = (now + latency).max(node.disk_stalled_until).max(node.reads_stalled_until);
+            process.pending_reads.push((now..finished_at, read));
+            self.statistics.increment("deferred reads");
+        }
+        if self.config.eviction_interval.is_some_and(|interval| now >= node.evicted_at + interval) {
+            node.evicted_at = now;
+            node.disk.evict_page_cache();
+        }
         let delay = process.core.next_timeout().saturating_sub(node_time);
         process.immediate_step_count = if delay == 0 { process.immediate_step_count + 1 } else { 0 };
         ensure!(process.immediate_step_count < MAX_IMMEDIATE_STEPS, Robustness, "Node({index}) is spinning");
         let synced_at = process.pending_batches.iter().map(|(time, _)| *time).min().unwrap_or(Timestamp::MAX);
-        self.wake_node(index, synced_at.min(now + delay));
+        let wake_at = process.pending_reads.iter().map(|(times, _)| times.end).fold(synced_at, u64::min);
+        self.wake_node(index, wake_at.min(now + delay));
         self.send_outputs(index)
     }
 
@@ -275,6 +294,13 @@ impl Simulation {
     fn feed_input(&self, process: &mut Process, node_time: Timestamp) -> Result<(), StoreError> {
         for (_, batch) in process.pending_batches.extract_if(.., |(time, _)| *time <= self.scheduler.now) {
             process.core.ledger_mut().finish_write_batch(batch.execute())?;
+        }
+        for (times, read) in
+            process.pending_reads.extract_if(.., |(times, _)| times.end <= self.scheduler.now)
+        {
+            process
+                .core
+                .finish_disk_read(read.execute(), std::time::Duration::from_micros(times.end - times.start));
         }
         for packet in process.inbox.drain(..) {
             match (packet.source, packet.payload) {

@@ -188,7 +188,8 @@ fn measure_index_transfer(source: &mut Ledger, shard_id: &ShardId) -> Result<()>
 
 fn check_values(ledger: &Ledger) -> Result<()> {
     for (_, shard_id) in (0..CHECKED_RECORD_COUNT).zip(ledger.list_shards().iter().cycle()) {
-        let location = ledger.select_record(shard_id, rand::random(), false).context("the shard is empty")?;
+        let (_, location) =
+            ledger.select_record(shard_id, rand::random(), false).context("the shard is empty")?;
         let record = ledger.read_record(location)?;
         ensure!(record.header.matches_value(&ledger.read_value(&record)?), "a value is wrong");
     }

@@ -21,6 +21,9 @@ pub enum StoreError {
     UnsupportedVersion { found: u32, supported: u32 },
     #[error("data directory {0} is locked by another process")]
     Locked(PathBuf),
+    /// Only between `begin_deferral` and `end_deferral`.
+    #[error("the log entry at position {position} is not in the page cache")]
+    Deferred { position: u64 },
     #[error("disk I/O failed: {0}")]
     Io(#[from] io::Error),
 }
@@ -42,6 +45,12 @@ pub enum ReadError {
     Unfinished { next: u64 },
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl ReadError {
+    pub fn is_deferred(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Deferred { .. }))
+    }
 }
 
 /// Why a commit was refused. Nothing of it is stored.

@@ -13,6 +13,7 @@ pub use disk::{Disk, DiskFile, FileDisk, FileInfo, MemoryDisk, open_lock_file};
 pub use error::{CommitError, ImportError, ReadError, StoreError};
 pub use ledger::{
     AppliedBatch, ExpiryWalks, Export, LOG_BYTES_PER_CHECKPOINT_BYTE, Ledger, MAX_ITEMS_PER_PAGE, PageReader,
-    RecordLocation, ShardState, StagedCommit, StoreStatistics, StoredRecord, TransferItem, TransferPage,
+    PrefetchStep, ReadAccount, ReadTicket, RecordLocation, ShardState, StagedCommit, StoreStatistics,
+    StoredRecord, TransferItem, TransferPage,
 };
-pub use log::{WriteBatch, WriteResult, format_disk, quarantine_store};
+pub use log::{DiskRead, FinishedRead, WriteBatch, WriteResult, format_disk, quarantine_store};

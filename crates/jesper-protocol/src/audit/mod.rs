@@ -5,6 +5,7 @@ mod samples;
 
 use std::collections::BTreeMap;
 
+use jesper_store::ReadTicket;
 use jesper_types::{
     status::{Suspicion, SuspicionReason},
     *,
@@ -14,8 +15,10 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
+pub(crate) use self::samples::prefetch_audited_records;
 use self::samples::{
-    MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, find_retained_record, may_be_retained, read_value, sample_records,
+    MAX_SAMPLE_BYTES, MAX_SAMPLE_COUNT, Sampling, find_retained_record, may_be_retained, read_samples,
+    read_value, start_sampling,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -44,6 +47,8 @@ pub(crate) struct Auditor {
     withheld: BTreeMap<(ShardId, LabId, NodeId), (Vec<RecordAddress>, Timestamp)>,
     /// Records whose stored values are lost.
     repairs: Vec<(ShardId, RecordAddress)>,
+    /// The next audit waits for this one, so a busy disk makes audits rarer.
+    sampling: Option<Sampling>,
     audited_at: Timestamp,
     retried_at: Timestamp,
 }
@@ -87,20 +92,25 @@ impl Auditor {
                 }
             }
         }
-        if context
-            .poll_interval(&mut self.audited_at, context.membership.limits().audit_interval_ms * MILLISECOND)
+        if self.sampling.is_none()
+            && context.poll_interval(
+                &mut self.audited_at,
+                context.membership.limits().audit_interval_ms * MILLISECOND,
+            )
         {
             let me = context.me;
             let local = shards
                 .values()
                 .filter(|local| local.descriptor().replicas.contains(&me))
                 .choose(&mut context.rng);
-            if let Some(local) = local
-                && let Some(&peer) = local.list_peers(context).choose(&mut context.rng)
-            {
-                let headers = sample_records(context, &local.shard.id);
-                self.start_challenge(context, local, peer, headers);
-            }
+            self.sampling = local.map(|local| start_sampling(context, local.shard.id));
+        }
+        if let Some(sampling) = self.sampling.take_if(|sampling| !ReadTicket::is_pending(&sampling.ticket))
+            && let Some(local) = shards.get(&sampling.shard)
+            && let Some(&peer) = local.list_peers(context).choose(&mut context.rng)
+        {
+            let headers = read_samples(context, sampling);
+            self.start_challenge(context, local, peer, headers);
         }
     }
 

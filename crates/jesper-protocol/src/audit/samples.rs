@@ -1,10 +1,18 @@
 //! Selects and reads the records that audits ask for.
 
-use jesper_store::{ReadError, StoredRecord};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use jesper_store::{Ledger, PrefetchStep, ReadAccount, ReadError, ReadTicket, StoredRecord};
 use jesper_types::*;
 use rand::Rng;
 
-use crate::{context::Context, message::RecordAddress};
+use crate::{
+    context::Context,
+    message::{AuditMessage, RecordAddress},
+};
 
 pub const MAX_SAMPLE_COUNT: usize = 64;
 pub const MAX_SAMPLE_BYTES: u64 = 2 << 20;
@@ -15,17 +23,55 @@ const MAX_FIRST_SAMPLE_DEPTH: u64 = 1024;
 /// The links that one lookup may read: about 15,000 with short keys.
 const MAX_LOOKUP_BYTES: u64 = 4 << 20;
 
-/// Selects retained versions at the settled head, alternately by record count and by bytes.
-pub fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeader> {
-    let mut headers = Vec::new();
-    let mut byte_count = 0;
+/// The selection for one audit, while its links are loaded.
+pub struct Sampling {
+    pub shard: ShardId,
+    pub ticket: Option<ReadTicket>,
+    samples: Vec<(Vec<u8>, SampleDepth)>,
+}
+
+#[derive(Clone, Copy)]
+struct SampleDepth {
+    random: u64,
+    max_depth: u64,
+}
+
+impl SampleDepth {
+    fn resolve_depth(self, latest: &RecordHeader) -> u64 {
+        self.random % latest.version.clamp(1, self.max_depth)
+    }
+}
+
+/// Selects keys at the settled head, alternately by record count and by bytes.
+pub fn start_sampling(context: &mut Context, shard: ShardId) -> Sampling {
+    let (ledger, mut samples) = (&mut context.ledger, Vec::new());
+    ledger.begin_deferral();
     for index in 0..MAX_SAMPLE_COUNT {
-        let location = context.ledger.select_record(shard, context.rng.random(), index % 2 == 1);
-        let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else {
+        let Some((key, location)) = ledger.select_record(&shard, context.rng.random(), index % 2 == 1) else {
             continue;
         };
         let max_depth = if index == 0 { MAX_FIRST_SAMPLE_DEPTH } else { MAX_SAMPLE_DEPTH };
-        let depth = context.rng.random_range(0..latest.header.version.clamp(1, max_depth));
+        let depth = SampleDepth { random: context.rng.random(), max_depth };
+        samples.push((key.to_vec(), depth));
+        let mut remaining_links = None;
+        ledger.prefetch_chain(location, move |link| {
+            let next = remaining_links.get_or_insert_with(|| 0..depth.resolve_depth(link)).next();
+            next.map_or(PrefetchStep::Stop, |_| PrefetchStep::ReadPredecessor)
+        });
+    }
+    Sampling { shard, ticket: ledger.end_deferral(ReadAccount::Verification, None), samples }
+}
+
+/// Returns the retained versions among those that `sampling` has selected.
+pub fn read_samples(context: &Context, sampling: Sampling) -> Vec<RecordHeader> {
+    let mut headers = Vec::new();
+    let mut byte_count = 0;
+    for (key, depth) in sampling.samples {
+        let location = context.ledger.locate_settled_record(&sampling.shard, &key);
+        let Some(latest) = location.and_then(|location| context.ledger.read_record(location).ok()) else {
+            continue;
+        };
+        let depth = depth.resolve_depth(&latest.header);
         let removed = latest.header.clone();
         let chain =
             std::iter::successors(Some(latest), |stored| context.ledger.read_record(stored.previous?).ok());
@@ -42,6 +88,40 @@ pub fn sample_records(context: &mut Context, shard: &ShardId) -> Vec<RecordHeade
         }
     }
     headers
+}
+
+/// Returns a ticket if [`read_value`] would need the disk for a record that `message` from `lab` names.
+pub fn prefetch_audited_records(
+    ledger: &mut Ledger,
+    shard: &ShardId,
+    lab: LabId,
+    message: &AuditMessage,
+) -> Option<ReadTicket> {
+    let addresses = match message {
+        AuditMessage::Challenge { records, .. } if records.len() <= MAX_SAMPLE_COUNT => records,
+        AuditMessage::Recheck { record, .. }
+        | AuditMessage::RequestValue(record)
+        | AuditMessage::Value(record, _) => std::slice::from_ref(record),
+        _ => return None,
+    };
+    let value_bytes = Arc::new(AtomicU64::new(0));
+    ledger.begin_deferral();
+    for address in addresses {
+        let (counter, value_bytes, mut link_bytes) = (address.counter, value_bytes.clone(), 0);
+        ledger.prefetch_key(shard, address.key.as_bytes(), move |link| {
+            link_bytes += link.count_link_bytes();
+            if link.counter > counter && link_bytes < MAX_LOOKUP_BYTES {
+                PrefetchStep::ReadPredecessor
+            } else if link.counter == counter
+                && value_bytes.fetch_add(link.value_size.into(), Relaxed) <= MAX_SAMPLE_BYTES
+            {
+                PrefetchStep::ReadValue
+            } else {
+                PrefetchStep::Stop
+            }
+        });
+    }
+    ledger.end_deferral(ReadAccount::Audit(lab), None)
 }
 
 /// Returns a retained record with its verified value, or without one if the value is lost.

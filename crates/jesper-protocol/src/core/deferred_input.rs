@@ -1,9 +1,10 @@
-//! Holds the input that exceeds its lab's work share until a later flush, and divides lists of signed items into
-//! parts that each take a bounded time.
+//! Holds the input that exceeds its lab's work share or waits for the disk until a later flush, and divides lists of
+//! signed items into parts that each take a bounded time.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::BorshSerialize;
+use jesper_store::ReadTicket;
 use jesper_types::{
     wire::{Refusal, Response},
     *,
@@ -36,8 +37,8 @@ pub(super) struct DeferredInput {
 
 #[derive(Default)]
 struct MessageQueue {
-    /// Each message with its sender and size.
-    messages: VecDeque<(NodeId, PeerMessage, u64)>,
+    /// Each message with its sender, its size and the reads that it waits for.
+    messages: VecDeque<(NodeId, PeerMessage, u64, Option<ReadTicket>)>,
     byte_count: u64,
 }
 
@@ -50,8 +51,14 @@ struct Publication {
 }
 
 impl DeferredInput {
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty() && self.publications.is_empty()
+    pub fn has_ready_input(&self) -> bool {
+        self.queues.values().any(MessageQueue::has_ready_message) || !self.publications.is_empty()
+    }
+}
+
+impl MessageQueue {
+    fn has_ready_message(&self) -> bool {
+        self.messages.front().is_some_and(|(.., ticket)| !ReadTicket::is_pending(ticket))
     }
 }
 
@@ -98,11 +105,12 @@ impl Core {
         Ok(())
     }
 
-    /// Call it before any new message is scheduled: a queue then remains only if its account has no share left.
+    /// Call it before any new message is scheduled.
     pub(super) fn process_deferred_input(&mut self) {
         for (account, mut queue) in std::mem::take(&mut self.deferred_input.queues) {
             while self.context.has_work_share(account)
-                && let Some((from, message, byte_count)) = queue.messages.pop_front()
+                && queue.has_ready_message()
+                && let Some((from, message, byte_count, _)) = queue.messages.pop_front()
             {
                 queue.byte_count -= byte_count;
                 self.process_charged_message(Some(account), from, message);
@@ -110,6 +118,14 @@ impl Core {
             if !queue.messages.is_empty() {
                 self.deferred_input.queues.insert(account, queue);
             }
+        }
+        let get_account = |lab| Account { lab, class: WorkClass::Replication };
+        while let Some((from, message)) =
+            self.take_ready_audit(|core, lab| core.context.has_work_share(get_account(lab)))
+        {
+            let previous = self.context.switch_account(Some(get_account(from.lab)));
+            self.process_message(from, message);
+            self.context.switch_account(previous);
         }
         for publication in std::mem::take(&mut self.deferred_input.publications) {
             self.advance_publication(publication);
@@ -138,14 +154,18 @@ impl Core {
             _ => WorkClass::Replication,
         };
         let account = Account { lab: from.lab, class };
-        if self.context.has_work_share(account) {
+        let ticket = self.prefetch_commit(from, &message);
+        if ticket.is_none()
+            && self.context.has_work_share(account)
+            && !self.deferred_input.queues.contains_key(&account)
+        {
             return self.process_charged_message(Some(account), from, message);
         }
         let queue = self.deferred_input.queues.entry(account).or_default();
         if queue.byte_count < MAX_QUEUE_BYTES {
             let byte_count = MESSAGE_OVERHEAD_BYTES + get_encoded_length(&message);
             queue.byte_count += byte_count;
-            queue.messages.push_back((from, message, byte_count));
+            queue.messages.push_back((from, message, byte_count, ticket));
         }
     }
 
@@ -161,7 +181,9 @@ impl Core {
             PeerMessage::Gossip(GossipMessage::Sizes(items)) => estimate_verification_us(items),
             _ => 0,
         });
-        self.process_message(from, message);
+        if let Some(message) = self.defer_audit(from, message) {
+            self.process_message(from, message);
+        }
         self.activate_successions();
         self.context.switch_account(previous);
     }

@@ -6,6 +6,7 @@ mod head_exchange;
 mod invitations;
 mod lifecycle;
 mod messages;
+mod prefetch;
 mod requests;
 
 use std::{
@@ -56,6 +57,7 @@ pub struct Core {
     shards: BTreeMap<ShardId, LocalShard>,
     inbox: Vec<(NodeId, PeerMessage)>,
     deferred_input: deferred_input::DeferredInput,
+    waiting_audits: prefetch::WaitingAudits,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
     ticked_at: Timestamp,
@@ -100,6 +102,7 @@ impl Core {
             shards: BTreeMap::new(),
             inbox: Vec::new(),
             deferred_input: Default::default(),
+            waiting_audits: Default::default(),
             dirty: BTreeSet::new(),
             ticked_at: 0,
             shards_ticked_at: 0,
@@ -177,12 +180,14 @@ impl Core {
 
     /// Returns the time at which [`Self::flush`] must run even without input.
     pub fn next_timeout(&self) -> Timestamp {
-        (self.has_background_work || !self.deferred_input.is_empty())
-            .then_some(self.context.now + CONTINUATION_DELAY)
-            .into_iter()
-            .chain(self.shard_deadline)
-            .chain(self.get_forwarding_deadline())
-            .fold(self.ticked_at + TICK_INTERVAL, u64::min)
+        (self.has_background_work
+            || self.deferred_input.has_ready_input()
+            || self.waiting_audits.has_ready_audit())
+        .then_some(self.context.now + CONTINUATION_DELAY)
+        .into_iter()
+        .chain(self.shard_deadline)
+        .chain(self.get_forwarding_deadline())
+        .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
 
     pub fn member(&self) -> Member {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use jesper_store::{Export, MAX_ITEMS_PER_PAGE};
+use jesper_store::{Export, MAX_ITEMS_PER_PAGE, ReadAccount, ReadTicket};
 use jesper_types::*;
 
 use super::{LocalShard, validation::opens_term};
@@ -39,6 +39,8 @@ struct Transfer {
     is_throttled: bool,
     /// The size of the commits since the transfer began. Their values are not freed before it ends.
     pinned_bytes: u64,
+    /// The reads that the next page waits for.
+    ticket: Option<ReadTicket>,
 }
 
 impl Exports {
@@ -72,6 +74,7 @@ impl Exports {
 impl Transfer {
     fn can_send_page(&self, context: &Context, to: &NodeId) -> bool {
         self.unacknowledged_bytes.len() < WINDOW_PAGES
+            && !ReadTicket::is_pending(&self.ticket)
             && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
             && (context.transfer_budget.can_send_page(&to.lab) || !self.is_throttled || self.next_index == 0)
     }
@@ -129,6 +132,7 @@ impl LocalShard {
                     active_at: context.now,
                     is_throttled: request.with_values,
                     pinned_bytes: 0,
+                    ticket: None,
                 };
                 self.exports.0.insert(from, transfer);
                 return self.send_pages(context, from);
@@ -169,9 +173,15 @@ impl LocalShard {
             && (context.exported_item_count < MAX_ITEMS_PER_PAGE
                 || context.has_elapsed(transfer.active_at, MAX_PAGE_DELAY))
         {
+            context.ledger.begin_deferral();
+            let page = context.ledger.export_page(&mut transfer.export);
+            transfer.ticket = context.ledger.end_deferral(ReadAccount::Transfer(to.lab), Some(self.shard.id));
+            if page.as_ref().is_err_and(|error| error.is_deferred()) {
+                return;
+            }
             let (id, index) = (transfer.id, transfer.next_index);
             (transfer.next_index, transfer.active_at) = (index + 1, context.now);
-            let (reply, is_last) = match context.ledger.export_page(&mut transfer.export) {
+            let (reply, is_last) = match page {
                 Ok(page) => {
                     let byte_count = page.byte_count();
                     transfer.unacknowledged_bytes.push_back(byte_count);

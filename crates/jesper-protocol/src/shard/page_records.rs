@@ -2,7 +2,7 @@
 //! any number of links. Such a read returns [`ReadError::Unfinished`] after one step, and a later flush repeats it.
 
 use bytes::Bytes;
-use jesper_store::{Ledger, ReadError, RecordLocation, StoredRecord};
+use jesper_store::{Ledger, PrefetchStep, ReadError, RecordLocation, StoreError, StoredRecord};
 use jesper_types::{wire::*, *};
 
 use crate::context::Context;
@@ -10,6 +10,8 @@ use crate::context::Context;
 const MAX_HISTORY_CURSORS: usize = 64;
 /// A later step of a search may first pass this many walk budgets of links that were written since the previous one.
 const NEW_LINKS_BUDGET_FACTOR: u64 = 8;
+/// A history read that misses the page cache loads this many links before it is repeated.
+const PREFETCHED_LINK_COUNT: usize = 64;
 
 /// Where the shard's recent history pages ended, so that a later page does not walk the chain again.
 #[derive(Default)]
@@ -40,6 +42,27 @@ struct StartSearch {
 }
 
 pub(super) fn read_records(
+    context: &mut Context,
+    locations: &[RecordLocation],
+    request: &ReadRequest,
+    cursors: &mut HistoryCursors,
+    progress: &mut ReadProgress,
+) -> Result<Vec<Record>, ReadError> {
+    let result = read_cached_records(context, locations, request, cursors, progress);
+    if let Content::History { min_version, .. } = request.content
+        && let Err(ReadError::Store(StoreError::Deferred { position })) = result
+    {
+        let mut link_count = 0;
+        context.ledger.prefetch_chain(position, move |link| {
+            link_count += 1;
+            let is_needed = link.version > min_version && link_count < PREFETCHED_LINK_COUNT;
+            if is_needed { PrefetchStep::ReadPredecessor } else { PrefetchStep::Stop }
+        });
+    }
+    result
+}
+
+fn read_cached_records(
     context: &mut Context,
     locations: &[RecordLocation],
     request: &ReadRequest,
@@ -129,33 +152,44 @@ fn read_entries(
     let mut cache = request.query.changed_since.map(|_| &mut context.receipt_cache);
     let mut records = Vec::<Record>::with_capacity(locations.len());
     let mut has_values = request.content == Content::Values;
+    let mut deferral = None;
     for &location in locations {
         let record = if !has_values || byte_count >= MAX_PAGE_VALUE_BYTES {
-            Record { header: ledger.read_record(location)?.header, value: None }
+            ledger.read_record(location).map(|stored| Record { header: stored.header, value: None })
         } else if let Some(record) = cache.as_ref().and_then(|cache| cache.get_record(location)) {
-            record.clone()
+            Ok(record.clone())
         } else {
             match reader.read_with_value(location) {
                 // The client ends a page before its first missing value, so only the first record needs one.
                 Err(ReadError::Unfinished { next }) => {
                     has_values = false;
                     let stored = ledger.read_record(location)?;
-                    let value =
-                        records.is_empty().then(|| continue_value_read(ledger, &stored, next, progress));
-                    Record { value: value.transpose()?, header: stored.header }
+                    let value = (location == locations[0])
+                        .then(|| continue_value_read(ledger, &stored, next, progress));
+                    Ok(Record { value: value.transpose()?, header: stored.header })
                 }
-                result => {
-                    let (stored, value) = result?;
+                result => result.map(|(stored, value)| {
                     let record = Record { header: stored.header, value };
                     cache.iter_mut().for_each(|cache| cache.insert_record(location, &record, context.now));
                     record
-                }
+                }),
             }
         };
-        byte_count += record.header.value_size as usize;
-        records.push(record);
+        match record {
+            // The page's other misses are loaded in parallel with this one.
+            Err(error) if error.is_deferred() => {
+                byte_count +=
+                    ledger.read_record(location).map_or(0, |stored| stored.header.value_size as usize);
+                deferral = Some(error);
+            }
+            record => {
+                let record = record?;
+                byte_count += record.header.value_size as usize;
+                records.push(record);
+            }
+        }
     }
-    Ok(records)
+    deferral.map_or(Ok(records), Err)
 }
 
 /// Continues to read the value of `amendment` at `next`, or where the previous step ended.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use jesper_store::ReadError;
+use jesper_store::{ReadAccount, ReadError, ReadTicket};
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     wire::*,
@@ -26,10 +26,14 @@ const RESERVED_READS_PER_LAB: usize = 1024;
 /// After this long without the writer's certificate, replicas try to certify the head among themselves.
 const CERTIFICATE_TIMEOUT: u64 = 300 * MILLISECOND;
 const READ_TIMEOUT: u64 = SECOND;
+/// The same for a step that waits for the disk, which can need a read for each record of a page.
+const DISK_TIMEOUT: u64 = 8 * SECOND;
+/// A read that needs the disk is refused while its lab has this many disk reads queued.
+const MAX_QUEUED_DISK_READS: usize = 2 * MAX_PAGE_ENTRIES as usize;
 /// From this CPU utilization on, a replica asks clients to prefer the other four.
 const SATURATED_CPU_PERCENT: u8 = 80;
 
-/// The reads that wait for a certificate, for their lab's work share, or for their next step.
+/// The reads that wait for a certificate, for their lab's work share, for the disk, or for their next step.
 #[derive(Default)]
 pub(super) struct WaitingReads {
     reads: Vec<WaitingRead>,
@@ -47,6 +51,7 @@ struct WaitingRead {
     /// The time of its arrival or of its last step.
     active_at: Timestamp,
     progress: ReadProgress,
+    ticket: Option<ReadTicket>,
 }
 
 impl WaitingReads {
@@ -161,6 +166,7 @@ impl LocalShard {
             freshness,
             active_at: context.now,
             progress: Default::default(),
+            ticket: None,
         };
         let certified_counter = self.get_certified_counter(context);
         let needed =
@@ -207,7 +213,10 @@ impl LocalShard {
         for read in self
             .waiting_reads
             .reads
-            .extract_if(.., |read| context.has_elapsed(read.active_at, READ_TIMEOUT))
+            .extract_if(.., |read| {
+                context
+                    .has_elapsed(read.active_at, read.ticket.as_ref().map_or(READ_TIMEOUT, |_| DISK_TIMEOUT))
+            })
             .collect::<Vec<_>>()
         {
             let sequence = read.request.min_counter.sequence;
@@ -233,11 +242,14 @@ impl LocalShard {
 
     /// Does one step of `read`, whose head is certified, if its lab has a share left. Returns whether it is answered.
     fn advance_read(&mut self, context: &mut Context, read: &mut WaitingRead) -> bool {
+        if ReadTicket::is_pending(&read.ticket) {
+            return false;
+        }
         let account = Account { lab: read.lab, class: WorkClass::Read };
         let previous = context.switch_account(Some(account));
         let is_answered = context.has_work_share(account) && self.serve_read(context, read);
         context.switch_account(previous);
-        self.waiting_reads.has_ready_read |= !is_answered;
+        self.waiting_reads.has_ready_read |= !is_answered && !ReadTicket::is_pending(&read.ticket);
         is_answered
     }
 
@@ -249,11 +261,24 @@ impl LocalShard {
         let (proof, locations) = context.ledger.prove(&self.shard.id, sequence, &request.query);
         let watermark = request.watermark_sequence.filter(|&watermark| watermark < sequence);
         let cursors = &mut self.waiting_reads.history_cursors;
-        let response = match read_records(context, &locations, request, cursors, &mut read.progress) {
-            Err(ReadError::Unfinished { .. }) => {
-                read.active_at = context.now;
-                return false;
-            }
+        context.ledger.begin_deferral();
+        let records = read_records(context, &locations, request, cursors, &mut read.progress);
+        let watermark_path = watermark.map_or_else(Vec::new, |watermark| {
+            context.ledger.prove_head(&self.shard.id, watermark, sequence)
+        });
+        let account = ReadAccount::Query(read.lab);
+        if context.ledger.count_queued_reads(account) >= MAX_QUEUED_DISK_READS
+            && context.ledger.cancel_deferral()
+        {
+            context.refuse(read.token, Refusal::Overloaded { retry_after_ms: 100 });
+            return true;
+        }
+        read.ticket = context.ledger.end_deferral(account, Some(self.shard.id));
+        if read.ticket.is_some() || matches!(records, Err(ReadError::Unfinished { .. })) {
+            read.active_at = context.now;
+            return false;
+        }
+        let response = match records {
             Ok(records) => Response::Page(Box::new(Page {
                 head: request
                     .known_head
@@ -261,9 +286,7 @@ impl LocalShard {
                     .then(|| certified.clone()),
                 proof,
                 records,
-                watermark_path: watermark.map_or_else(Vec::new, |watermark| {
-                    context.ledger.prove_head(&self.shard.id, watermark, sequence)
-                }),
+                watermark_path,
                 freshness: read.freshness,
             })),
             Err(error) => {

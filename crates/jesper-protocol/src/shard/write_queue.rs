@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashSet, HashSetExt};
-use jesper_store::ReadError;
+use jesper_store::{PrefetchStep, ReadAccount, ReadError, ReadTicket};
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     wire::*,
@@ -35,6 +35,8 @@ struct QueuedWrite {
     /// The answer if the write turns out to raise its key's charge.
     growth_refusal: Option<Box<Refusal>>,
     received_at: Timestamp,
+    /// Loads the key's record.
+    ticket: Option<ReadTicket>,
 }
 
 impl QueuedWrite {
@@ -48,6 +50,11 @@ impl QueuedWrite {
 impl WriteQueue {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns whether a write does not wait for the disk.
+    pub fn has_ready_write(&self) -> bool {
+        self.0.iter().any(|write| !ReadTicket::is_pending(&write.ticket))
     }
 
     /// Returns whether the oldest write arrived at least `duration` ago.
@@ -67,6 +74,14 @@ impl WriteQueue {
         while let Some(write) = self.pop_write(context) {
             context.refuse(write.token, refusal.clone());
         }
+    }
+
+    fn find_pending_ticket(&self, key: &Key) -> Option<ReadTicket> {
+        self.0
+            .iter()
+            .rfind(|write| ReadTicket::is_pending(&write.ticket) && write.mutation.key == *key)?
+            .ticket
+            .clone()
     }
 
     fn pop_write(&mut self, context: &mut Context) -> Option<QueuedWrite> {
@@ -103,7 +118,14 @@ impl LocalShard {
         };
         context.pending_write_bytes += byte_count;
         self.write_load.record_write(context, mutation.key.as_bytes());
+        // Sharing a ticket keeps the writes of one key in order.
+        let ticket = context.ledger.is_cache_cold().then(|| {
+            self.queue
+                .find_pending_ticket(&mutation.key)
+                .or_else(|| self.prefetch_replaced_records(context, std::slice::from_ref(&mutation)))
+        });
         self.queue.0.push_back(QueuedWrite {
+            ticket: ticket.flatten(),
             token,
             mutation,
             condition,
@@ -112,6 +134,19 @@ impl LocalShard {
             received_at: context.now,
         });
         Ok(())
+    }
+
+    /// Returns a ticket if a record that `mutations` replace is outside the page cache.
+    pub fn prefetch_replaced_records(
+        &self,
+        context: &mut Context,
+        mutations: &[Mutation],
+    ) -> Option<ReadTicket> {
+        context.ledger.begin_deferral();
+        for mutation in mutations.iter().take(MAX_COMMIT_MUTATIONS) {
+            context.ledger.prefetch_key(&self.shard.id, mutation.key.as_bytes(), |_| PrefetchStep::Stop);
+        }
+        context.ledger.end_deferral(ReadAccount::Commit(self.descriptor().owner), Some(self.shard.id))
     }
 
     /// Removes the next commit's mutations from the queue, and answers the writes that need no commit.
@@ -131,6 +166,10 @@ impl LocalShard {
             && byte_count < MAX_COMMIT_BYTES
             && let Some(write) = self.queue.pop_write(context)
         {
+            if ReadTicket::is_pending(&write.ticket) {
+                deferred.push(write);
+                continue;
+            }
             let mutation = &write.mutation;
             let key_hash =
                 std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), &mutation.key);

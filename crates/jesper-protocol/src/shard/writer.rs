@@ -144,7 +144,7 @@ impl LocalShard {
         if self.writer.as_ref()?.unfinished_commit.is_some() {
             return Some(context.now + CONTINUATION_DELAY);
         }
-        if self.queue.is_empty() || !self.can_commit(context) {
+        if !self.queue.has_ready_write() || !self.can_commit(context) {
             return None;
         }
         let clock =

@@ -12,7 +12,15 @@ const MAX_SEARCH_SEEDS: u64 = 500;
 #[test]
 fn random_faults_violate_no_property() {
     let totals = run_seeds(SEED_COUNT, Options::default());
-    for name in ["saved writes", "proved reads", "proved conflicts", "refused calls", "splits", "moves"] {
+    for name in [
+        "saved writes",
+        "proved reads",
+        "proved conflicts",
+        "refused calls",
+        "splits",
+        "moves",
+        "deferred reads",
+    ] {
         assert!(totals.get_count(name) > 0, "the runs had no {name}");
     }
 }

@@ -101,6 +101,14 @@ impl Disk for FileDisk {
         self.open_with_mode(name, false)
     }
 
+    #[cfg(target_os = "linux")]
+    fn open_cached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if super::page_cache::has_uncached_inode(&self.directory, name) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.open_file(name)
+    }
+
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
         fs::rename(self.path.join(source), self.path.join(destination))
     }
@@ -132,6 +140,16 @@ impl DiskFile for File {
         // A raw system call avoids the C library's cancellation point, which is a tenth of a cached read.
         let length = rustix::io::pread(self, &mut *buffer, offset).unwrap_or(0);
         self.read_exact_at(&mut buffer[length..], offset + length as u64)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        super::page_cache::read_cached_at(self, buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn has_uncached_pages(&self, offsets: Range<u64>) -> bool {
+        super::page_cache::has_uncached_pages(self, offsets)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

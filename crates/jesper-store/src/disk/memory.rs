@@ -92,6 +92,11 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Empties the page cache of the present files. Each sector stays outside it until `read_at` or a write reaches it.
+    pub fn evict_page_cache(&self) {
+        self.0.lock().files.values().for_each(|inode| inode.lock().evict_sectors());
+    }
+
     /// Returns whether a file outside the subdirectories contains `pattern`.
     pub fn contains_bytes(&self, pattern: &[u8]) -> bool {
         self.find_bytes(pattern).is_some()

@@ -27,6 +27,8 @@ pub(super) struct Inode {
     pub bad_blocks: BTreeSet<u64>,
     /// Sorted and disjoint. A crash allocates them again.
     holes: Vec<Range<u64>>,
+    /// The indexes of the sectors outside the page cache.
+    evicted_sectors: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -38,6 +40,7 @@ impl Inode {
             unwritten_sectors: BTreeMap::new(),
             bad_blocks,
             holes: Vec::new(),
+            evicted_sectors: BTreeSet::new(),
         }))
     }
 
@@ -47,6 +50,14 @@ impl Inode {
 
     pub fn count_data_bits(&self) -> usize {
         self.bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| (index + 1) * 8)
+    }
+
+    pub fn evict_sectors(&mut self) {
+        self.evicted_sectors = list_sectors(0..self.bytes.len()).collect();
+    }
+
+    fn cache_sectors(&mut self, offsets: Range<usize>) {
+        self.evicted_sectors.extract_if(list_sectors(offsets), |_| true).for_each(drop);
     }
 
     fn save_sectors(&mut self, changed: Range<usize>) {
@@ -97,11 +108,20 @@ pub(super) struct MemoryFile {
 
 impl DiskFile for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let inode = self.inode.lock();
+        let mut inode = self.inode.lock();
         inode.check_blocks(offset..offset + buffer.len() as u64)?;
+        inode.cache_sectors(offset as usize..offset as usize + buffer.len());
         let source = inode.bytes.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(source.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let sectors = list_sectors(offset as usize..offset as usize + buffer.len());
+        if self.inode.lock().evicted_sectors.range(sectors).next().is_some() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.read_at(buffer, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -119,6 +139,7 @@ impl DiskFile for MemoryFile {
         };
         if start < end {
             inode.save_sectors(start..end);
+            inode.cache_sectors(start..end);
             if inode.bytes.len() < end {
                 inode.bytes.resize(end, 0);
             }
@@ -176,4 +197,8 @@ impl DiskFile for MemoryFile {
         inode.synced_sectors.clear();
         Ok(())
     }
+}
+
+fn list_sectors(offsets: Range<usize>) -> Range<usize> {
+    offsets.start / SECTOR_BYTES..offsets.end.div_ceil(SECTOR_BYTES)
 }

@@ -8,6 +8,8 @@ mod file;
 mod memory;
 mod memory_file;
 mod ownership;
+#[cfg(target_os = "linux")]
+mod page_cache;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -33,6 +35,10 @@ pub trait Disk: Send + Sync {
     /// Creates an empty file and its missing parents, replacing any file named `name`.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// As `open_file`, but may fail with `WouldBlock` instead of waiting for the device.
+    fn open_cached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name)
+    }
     /// Atomically replaces `destination` with `source`.
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
@@ -48,6 +54,14 @@ pub trait Disk: Send + Sync {
 pub trait DiskFile: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// As `read_at`, but may fail with `WouldBlock` instead of waiting for the device.
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_at(buffer, offset)
+    }
+    /// Returns whether `offsets` is known to have pages outside the page cache. It starts no I/O.
+    fn has_uncached_pages(&self, _offsets: Range<u64>) -> bool {
+        false
+    }
     /// Writes all of `bytes`. A full disk fails with `StorageFull`, possibly after writing a prefix.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn truncate(&self, length: u64) -> io::Result<()>;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use jesper_types::Timestamp;
 use jesper_types::status::QuarantinedData;
 
-use super::Ledger;
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
+use super::{Ledger, ReadAccount, ReadTicket};
 use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus};
 use crate::{StoreError, WriteBatch, WriteResult};
 
@@ -51,6 +51,10 @@ pub struct StoreStatistics {
     pub repaired_value_count: u64,
     /// The reads that found an unreadable block.
     pub read_error_count: u64,
+    /// The reads that missed the page cache and ran on another thread.
+    pub deferred_read_count: u64,
+    /// The reads that missed the page cache and blocked the caller.
+    pub blocking_read_count: u64,
 }
 
 #[derive(Default)]
@@ -60,6 +64,8 @@ pub(super) struct Background {
     pub has_removed_values: bool,
     pub statistics: StoreStatistics,
     task: Option<Task>,
+    scrub_ticket: Option<ReadTicket>,
+    release_ticket: Option<ReadTicket>,
     jitter_percent: u64,
     /// Monotonic time since the ledger was opened.
     uptime: Duration,
@@ -130,14 +136,32 @@ impl Ledger {
             self.log_settles();
             self.log.refresh_available_space();
             self.measure_log_growth();
+            self.log.misses.handle_tick();
+            self.deferred_reads.queue.handle_tick();
         }
         // Damage has been noted by the read. Any other read error is retried by a later step or pass.
-        let _ = self.run_scrub_step(elapsed);
-        let has_more_work = self.run_release_step().unwrap_or(false);
+        self.advance_scrub_clock(elapsed);
+        if !ReadTicket::is_pending(&self.background.scrub_ticket) {
+            self.begin_deferral();
+            let _ = self.run_scrub_step();
+            self.background.scrub_ticket = self.end_deferral(ReadAccount::Verification, None);
+        }
+        let mut has_more_work = false;
+        if !ReadTicket::is_pending(&self.background.release_ticket) {
+            self.begin_deferral();
+            has_more_work = self.run_release_step().unwrap_or(false);
+            self.background.release_ticket = self.end_deferral(ReadAccount::Release, None);
+        }
         if self.has_reclaimable_garbage() {
             self.background.reclaimable_since.get_or_insert(self.background.uptime);
         }
         has_more_work
+    }
+
+    /// Returns whether a read for which [`Self::run_background_step`] waits has finished.
+    pub fn can_resume_background_work(&self) -> bool {
+        let tickets = [&self.background.scrub_ticket, &self.background.release_ticket];
+        tickets.into_iter().any(|ticket| ticket.is_some() && !ReadTicket::is_pending(ticket))
     }
 
     /// The counts start at zero when the ledger is opened.
@@ -151,6 +175,8 @@ impl Ledger {
             index_bytes: self.forest.get_used_bytes() as u64,
             queued_release_count: self.state.releases.len() as u64,
             read_error_count: self.log.read_error_count(),
+            deferred_read_count: self.deferred_reads.started_count,
+            blocking_read_count: self.log.misses.blocking_count.get(),
             ..self.background.statistics
         }
     }

@@ -11,12 +11,14 @@ use jesper_tree::{Hash, KeyRange, Proof, Query, Root};
 use jesper_types::wire::Record;
 use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
 
-use super::{Ledger, RecordLocation};
+use super::{Ledger, PrefetchStep, RecordLocation};
 use crate::ReadError;
 
 const MAX_ENTRIES_PER_PROOF: u32 = 1024;
 /// A page of small records then takes each side about 2 ms, during which its commits wait.
 pub const MAX_ITEMS_PER_PAGE: usize = 512;
+/// After a page cache miss, this many of the next keys' records are loaded in parallel.
+const PREFETCHED_RECORD_COUNT: usize = 32;
 
 /// Untrusted until [`Ledger::import_page`] has verified it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +56,11 @@ pub struct Export {
     proved_locations: VecDeque<RecordLocation>,
     /// The latest header of the chain in progress, and the location of its next link.
     chain: Option<(RecordHeader, RecordLocation)>,
+    /// The first of `proved_locations` that have been prefetched.
+    prefetched_count: usize,
+    /// The page that a deferred read has interrupted, and its size.
+    page: TransferPage,
+    page_bytes: usize,
 }
 
 /// What a transfer contains. The exporter and the importer derive it in the same way.
@@ -115,30 +122,25 @@ impl Ledger {
                 .collect(),
             proved_locations: VecDeque::new(),
             chain: None,
+            prefetched_count: 0,
+            page: TransferPage::default(),
+            page_bytes: 0,
         }
     }
 
-    /// Returns the next page. After an error, the export can only be ended.
+    /// Returns the next page. After an error other than a deferred read, the export can only be ended.
     pub fn export_page(&mut self, export: &mut Export) -> Result<TransferPage, ReadError> {
-        let (shard_id, _) = self.exports.get(&export.id).ok_or(ReadError::ExportUnavailable)?;
-        let max_bytes = self.log.config().transfer_page_bytes;
-        let mut reader = self.state.shards[shard_id].head_log.create_reader(&self.log);
-        let sequences = export.remaining_sequences.by_ref().take(max_bytes.div_ceil(size_of::<Hash>()));
-        let head_hashes: Result<Vec<_>, _> = sequences.map(|sequence| reader.read_hash(sequence)).collect();
-        let head_hashes = head_hashes.inspect_err(|error| self.note_damage(error))?;
-
-        let mut byte_count = head_hashes.len() * size_of::<Hash>();
-        let mut page = TransferPage { head_hashes, ..TransferPage::default() };
-        while byte_count < max_bytes && page.items.len() < MAX_ITEMS_PER_PAGE {
-            let Some(item) = self.export_item(shard_id, export)? else {
-                page.term_heads = std::mem::take(&mut export.term_heads);
-                page.is_last = true;
-                break;
-            };
-            byte_count += get_encoded_length(&item);
-            page.items.push(item);
+        if let Err(error) = self.fill_page(export) {
+            if error.is_deferred() && export.prefetched_count == 0 {
+                export.prefetched_count = PREFETCHED_RECORD_COUNT.min(export.proved_locations.len());
+                for &location in export.proved_locations.range(..export.prefetched_count) {
+                    self.prefetch_chain(location, |_| PrefetchStep::Stop);
+                }
+            }
+            return Err(error);
         }
-        Ok(page)
+        export.page_bytes = 0;
+        Ok(std::mem::take(&mut export.page))
     }
 
     /// Returns whether [`Self::export_page`] would have added items to `page`, unless it is the last one.
@@ -153,27 +155,57 @@ impl Ledger {
         self.forest.release(export.root);
     }
 
+    fn fill_page(&self, export: &mut Export) -> Result<(), ReadError> {
+        let (shard_id, _) = self.exports.get(&export.id).ok_or(ReadError::ExportUnavailable)?;
+        let mut reader = self.state.shards[shard_id].head_log.create_reader(&self.log);
+        while export.page_bytes < self.log.config().transfer_page_bytes
+            && export.page.items.len() < MAX_ITEMS_PER_PAGE
+        {
+            if !export.remaining_sequences.is_empty() {
+                let hash = reader.read_hash(export.remaining_sequences.start);
+                export.page.head_hashes.push(hash.inspect_err(|error| self.note_damage(error))?);
+                export.remaining_sequences.start += 1;
+                export.page_bytes += size_of::<Hash>();
+            } else if let Some(item) = self.export_item(shard_id, export)? {
+                export.page_bytes += get_encoded_length(&item);
+                export.page.items.push(item);
+            } else {
+                export.page.term_heads = std::mem::take(&mut export.term_heads);
+                export.page.is_last = true;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// After an error, `export` is unchanged.
     fn export_item(
         &self,
         shard_id: &ShardId,
         export: &mut Export,
     ) -> Result<Option<TransferItem>, ReadError> {
         let older_link =
-            export.chain.take().map(|(latest, next)| self.read_record(next).map(|link| (latest, link)));
+            export.chain.as_ref().map(|(latest, next)| self.read_record(*next).map(|link| (latest, link)));
         let (latest, link) = match older_link.transpose()? {
             Some((latest, link)) if link.header.counter.commit.sequence >= export.scope.next_sequence => {
                 (Some(latest), link)
             }
-            _ => match export.proved_locations.pop_front() {
-                Some(location) => (None, self.read_record(location)?),
+            _ => match export.proved_locations.front() {
+                Some(&location) => (None, self.read_record(location)?),
                 None => return Ok(self.export_proof(export).map(TransferItem::Proof)),
             },
         };
-        if latest.is_none() && export.proved_locations.is_empty() {
-            export.scope.resume_after(link.header.key.as_bytes());
-        }
-        let has_value = export.scope.includes_value(latest.as_ref().unwrap_or(&link.header), &link.header);
+        let has_value = export.scope.includes_value(latest.unwrap_or(&link.header), &link.header);
         let value = has_value.then(|| self.read_retained_value(shard_id, &link)).transpose()?;
+        if latest.is_none() {
+            export.chain = None;
+            export.proved_locations.pop_front();
+            export.prefetched_count = export.prefetched_count.saturating_sub(1);
+            if export.proved_locations.is_empty() {
+                export.scope.resume_after(link.header.key.as_bytes());
+            }
+        }
+        let latest = export.chain.take().map(|(latest, _)| latest);
         if let Some(next) = link.previous.filter(|_| !export.scope.omits_predecessors(&link.header)) {
             export.chain = Some((latest.unwrap_or_else(|| link.header.clone()), next));
         }

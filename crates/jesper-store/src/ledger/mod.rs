@@ -11,6 +11,7 @@ mod archive;
 mod background;
 mod chain_walk;
 mod checkpoint;
+mod deferral;
 mod encoding;
 mod event;
 mod export;
@@ -20,6 +21,7 @@ mod lifecycle;
 mod link_validation;
 mod page_reader;
 mod query;
+mod read_queue;
 mod record;
 mod recovery;
 mod release;
@@ -36,10 +38,12 @@ use std::ops::Bound;
 pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain_walk::ExpiryWalks;
+pub use deferral::{PrefetchStep, ReadTicket};
 pub use export::{Export, MAX_ITEMS_PER_PAGE, TransferItem, TransferPage};
 use jesper_tree::Forest;
 use jesper_types::ShardId;
 pub use page_reader::PageReader;
+pub use read_queue::ReadAccount;
 pub use record::{RecordLocation, StoredRecord};
 pub use shard::ShardState;
 pub use stage::StagedCommit;
@@ -61,6 +65,7 @@ pub struct Ledger {
     next_export_id: u64,
     background: background::Background,
     scrubber: scrub::Scrubber,
+    deferred_reads: deferral::DeferredReads,
     work_meter: work_meter::WorkMeter,
     /// The first error that no retry can remove. It ends the ledger's use.
     damage: OnceCell<StoreError>,

@@ -61,16 +61,28 @@ impl Ledger {
         self.forest.prove_split(self.state.shards[shard_id].settled_root, key)
     }
 
-    /// Selects a key of the settled tree, uniformly or weighted by its retained bytes.
-    pub fn select_record(&self, shard_id: &ShardId, random: u64, by_bytes: bool) -> Option<RecordLocation> {
+    /// Selects a key of the settled tree with its record, uniformly or weighted by its retained bytes.
+    pub fn select_record(
+        &self,
+        shard_id: &ShardId,
+        random: u64,
+        by_bytes: bool,
+    ) -> Option<(&[u8], RecordLocation)> {
         let root = self.get_shard(shard_id)?.settled_root;
         let summary = self.forest.get_summary(root);
-        let leaf = if by_bytes {
-            self.forest.select_by_byte_offset(root, random.checked_rem(summary.byte_count)?)?.1
+        let (key, leaf) = if by_bytes {
+            self.forest
+                .select_by_byte_offset(root, random.checked_rem(summary.byte_count)?)
+                .map(|(key, leaf, _)| (key, leaf))?
         } else {
-            self.forest.select_by_index(root, random.checked_rem(summary.leaf_count)?)?.1
+            self.forest.select_by_index(root, random.checked_rem(summary.leaf_count)?)?
         };
-        Some(leaf.location)
+        Some((key, leaf.location))
+    }
+
+    /// Returns the location of the latest record of `key` at the settled head.
+    pub fn locate_settled_record(&self, shard_id: &ShardId, key: &[u8]) -> Option<RecordLocation> {
+        Some(self.forest.get(self.get_shard(shard_id)?.settled_root, key)?.location)
     }
 
     /// Returns the hash of any head in the shard's log.

@@ -68,12 +68,18 @@ impl Ledger {
             record.value_location
         };
         self.work_meter.add_read(value_size);
-        let value =
-            location.and_then(|location| self.log.read_entry(location, EntryKind::Value, value_size).ok());
-        value.ok_or(ReadError::ValueUnavailable)
+        match location.map(|location| self.log.read_entry(location, EntryKind::Value, value_size)) {
+            Some(result @ (Ok(_) | Err(StoreError::Deferred { .. }))) => Ok(result?),
+            _ => Err(ReadError::ValueUnavailable),
+        }
     }
 
     pub(super) fn load_record(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
+        self.read_record_entry(location).inspect_err(|error| self.note_damage(error))
+    }
+
+    /// As [`Self::load_record`], but an error does not count as damage.
+    pub(super) fn read_record_entry(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
         let mut frame = [0; RECORD_FRAME_HINT];
         if self.log.read_around(location, 0, &mut frame).is_ok()
             && let Some(payload) = decode_payload(&frame, location, EntryKind::Record)
@@ -81,12 +87,8 @@ impl Ledger {
         {
             return Ok(record);
         }
-        self.log
-            .read_entry(location, EntryKind::Record, LONG_RECORD_HINT)
-            .and_then(|payload| {
-                self.decode_record(location, &payload).ok_or_else(|| describe_undecodable_entry(location))
-            })
-            .inspect_err(|error| self.note_damage(error))
+        let payload = self.log.read_entry(location, EntryKind::Record, LONG_RECORD_HINT)?;
+        self.decode_record(location, &payload).ok_or_else(|| describe_undecodable_entry(location))
     }
 
     /// Reads the records of one commit.

@@ -71,6 +71,7 @@ impl Ledger {
             next_export_id: 0,
             background: Background::new(checkpoint, identity.salt),
             scrubber: Default::default(),
+            deferred_reads: Default::default(),
             work_meter: Default::default(),
             damage: Default::default(),
         };

@@ -13,6 +13,8 @@ use crate::log::EntryKind;
 const MAX_CORRUPT_VALUES: usize = 1024;
 /// What a link costs beyond its value's size: two random disk reads.
 const LINK_COST_BYTES: i64 = 8 << 10;
+/// The budget for at most this time accumulates while the scrubber waits for the disk.
+const MAX_SAVED_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -59,34 +61,48 @@ impl Ledger {
         shard_id: &ShardId,
         record: &StoredRecord,
     ) -> Result<bytes::Bytes, ReadError> {
-        self.read_value(record).inspect_err(|_| {
+        self.read_value(record).inspect_err(|error| {
             let mut corrupt_values = self.scrubber.corrupt_values.borrow_mut();
             let report = (*shard_id, record.header.clone());
-            if corrupt_values.len() < MAX_CORRUPT_VALUES && !corrupt_values.contains(&report) {
+            if !error.is_deferred()
+                && corrupt_values.len() < MAX_CORRUPT_VALUES
+                && !corrupt_values.contains(&report)
+            {
                 corrupt_values.push(report);
             }
         })
     }
 
-    /// Reads as much as the rate limit allows for `elapsed`.
-    pub(super) fn run_scrub_step(&mut self, elapsed: Duration) -> Result<(), ReadError> {
+    /// Ends the pause between two passes, or adds the budget for `elapsed`.
+    pub(super) fn advance_scrub_clock(&mut self, elapsed: Duration) {
         if self.scrubber.cursor.is_none() {
             self.scrubber.paused_time += elapsed;
             if self.scrubber.paused_time < self.log.config().scrub_pause {
-                return Ok(());
+                return;
             }
             self.scrubber.paused_time = Duration::ZERO;
             self.select_scrubbed_shard(None);
         }
-        let allowance = self.log.config().scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
-        self.scrubber.budget_bytes = self.scrubber.budget_bytes.min(0) + allowance as i64;
+        let [added_bytes, max_bytes] = [elapsed, elapsed.max(MAX_SAVED_TIME)]
+            .map(|time| (self.log.config().scrub_bytes_per_second as f64 * time.as_secs_f64()) as i64);
+        self.scrubber.budget_bytes = max_bytes.min(self.scrubber.budget_bytes + added_bytes);
+    }
+
+    /// Reads as much as the budget allows.
+    pub(super) fn run_scrub_step(&mut self) -> Result<(), ReadError> {
         while self.scrubber.budget_bytes > 0
             && let Some((shard_id, next_key)) = &mut self.scrubber.cursor
         {
             let shard_id = *shard_id;
             let root = self.state.shards.get(&shard_id).map(|shard| shard.settled_root).unwrap_or_default();
             if let Some(location) = self.scrubber.next_link.take() {
-                self.scrub_link(&shard_id, location)?;
+                let result = self.scrub_link(&shard_id, location);
+                if result.as_ref().is_err_and(ReadError::is_deferred) {
+                    self.scrubber.next_link = Some(location);
+                } else {
+                    self.scrubber.budget_bytes -= LINK_COST_BYTES;
+                }
+                result?;
             } else if let Some((key, leaf)) = self.forest.iter_from(root, next_key, None).next() {
                 *next_key = [key, &[0]].concat();
                 self.scrubber.next_link = Some(leaf.location);
@@ -105,7 +121,6 @@ impl Ledger {
     }
 
     fn scrub_link(&mut self, shard_id: &ShardId, location: RecordLocation) -> Result<(), ReadError> {
-        self.scrubber.budget_bytes -= LINK_COST_BYTES;
         let link = self.read_record(location)?;
         self.scrubber.next_link = link.previous;
         if link.value_location.is_none() {
@@ -113,8 +128,10 @@ impl Ledger {
         }
         let latest = self.find_record(shard_id, &link.header.key)?;
         if latest.is_some_and(|latest| !latest.header.is_removed(link.header.version)) {
-            self.scrubber.budget_bytes -= i64::from(link.header.value_size);
-            let _ = self.read_retained_value(shard_id, &link);
+            match self.read_retained_value(shard_id, &link) {
+                Err(error) if error.is_deferred() => return Err(error),
+                _ => self.scrubber.budget_bytes -= i64::from(link.header.value_size),
+            }
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod append;
 mod batch;
+mod cache_misses;
 mod compaction;
 pub(crate) mod frame;
 mod garbage;
@@ -25,6 +26,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use batch::{WriteBatch, WriteResult};
+pub use cache_misses::{DiskRead, FinishedRead};
 pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::{Garbage, PendingGarbage};
@@ -58,6 +60,7 @@ pub struct SegmentLog {
     can_punch_holes: bool,
     open_files: RefCell<read::FileCache>,
     read_error_count: Cell<u64>,
+    pub(crate) misses: cache_misses::CacheMisses,
     quarantine: quarantine::Quarantine,
     durable_position: u64,
     /// The bytes from `durable_position` on that a batch is writing, or that recovery must write again.

@@ -1,4 +1,4 @@
-//! Synchronous reads of entries, from the write buffers or the segment files.
+//! Reads of entries, from the write buffers or the segment files.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -10,9 +10,12 @@ use super::SegmentLog;
 use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind};
 use super::segment::{Extent, SegmentName};
 use crate::disk::{is_media_error, read_with_filler, replace_bad_block};
-use crate::{Disk, DiskFile, StoreError};
+use crate::{DiskFile, StoreError};
 
 const MAX_OPEN_SEGMENTS: usize = 256;
+/// A deferred read of a record also loads the value before it, and the rest of a long header.
+const DEFERRED_LOOKBACK_BYTES: u64 = 9 << 10;
+const DEFERRED_LOOKAHEAD_BYTES: u64 = 2 << 10;
 
 impl SegmentLog {
     /// Returns the checked payload of the entry at `location`. It takes one disk read if the payload
@@ -69,7 +72,7 @@ impl SegmentLog {
         let mut frame = Vec::new();
         append_frame(&mut frame, location, kind, |buffer| buffer.extend_from_slice(payload));
         let mut open_files = self.open_files.borrow_mut();
-        let file = open_files.open_file(&*self.disk, segment.name)?;
+        let file = open_files.open_file(segment.name, |name| self.disk.open_file(name))?;
         // A batch may be writing past the end of a plain segment.
         let stored_length = match segment.name {
             SegmentName::Plain { start } => segment.end - start,
@@ -107,11 +110,24 @@ impl SegmentLog {
         let (name, (stored, offset)) = segment
             .and_then(|segment| Some((segment.name, segment.locate_position(position)?)))
             .ok_or_else(|| describe_corrupt_entry(position))?;
-        let extent = clamp_window(stored);
+        let extent = clamp_window(stored.clone());
         let output = &mut output[..(extent.end - extent.start) as usize];
+        let find_offset = |other: u64| offset + other.clamp(stored.start, stored.end) - position;
+        let start_offset = find_offset(extent.start);
+        match self.read_cached(position, name, output, start_offset) {
+            Ok(()) => return Ok(extent),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                let offsets = find_offset(position.saturating_sub(DEFERRED_LOOKBACK_BYTES)).min(start_offset)
+                    ..find_offset(extent.end + DEFERRED_LOOKAHEAD_BYTES);
+                if self.defer_miss(position, name, offsets) {
+                    return Err(StoreError::Deferred { position });
+                }
+            }
+            Err(_) => {}
+        }
         let mut open_files = self.open_files.borrow_mut();
-        let file = open_files.open_file(&*self.disk, name);
-        let result = file.and_then(|file| read_with_filler(file, output, offset - (position - extent.start)));
+        let file = open_files.open_file(name, |name| self.disk.open_file(name));
+        let result = file.and_then(|file| read_with_filler(file, output, start_offset));
         if result.as_ref().map_or_else(is_media_error, |bad_blocks| !bad_blocks.is_empty()) {
             self.read_error_count.set(self.read_error_count.get() + 1);
         }
@@ -172,7 +188,11 @@ impl FileCache {
         self.files.remove(&name.get_start());
     }
 
-    fn open_file(&mut self, disk: &dyn Disk, name: SegmentName) -> std::io::Result<&dyn DiskFile> {
+    pub fn open_file(
+        &mut self,
+        name: SegmentName,
+        open_by_name: impl FnOnce(&str) -> std::io::Result<Arc<dyn DiskFile>>,
+    ) -> std::io::Result<&dyn DiskFile> {
         let start = name.get_start();
         if !self.files.contains_key(&start) {
             if self.files.len() >= MAX_OPEN_SEGMENTS
@@ -180,7 +200,7 @@ impl FileCache {
             {
                 self.files.remove(&oldest);
             }
-            self.files.insert(start, (disk.open_file(&name.to_string())?, 0));
+            self.files.insert(start, (open_by_name(&name.to_string())?, 0));
         }
         self.use_count += 1;
         let (file, last_use) = self.files.get_mut(&start).expect("the file is open");

@@ -52,6 +52,7 @@ impl SegmentLog {
             unpunched_starts: Default::default(),
             can_punch_holes: true,
             open_files: Default::default(),
+            misses: Default::default(),
             read_error_count: Default::default(),
             quarantine: Default::default(),
             durable_position: 0,

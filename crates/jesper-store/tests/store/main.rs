@@ -3,6 +3,7 @@
 mod bad_blocks;
 mod commits;
 mod crashes;
+mod deferred_reads;
 mod disks;
 mod harness;
 mod quarantine;
