@@ -9,8 +9,19 @@ use crate::check::Violation;
 use crate::trace::{Action, HistoryLine, Status};
 
 /// The metrics that show how many commits and which background work ran during a measurement.
-pub const BACKGROUND_COUNTERS: [&str; 6] =
-    ["signed_commits", "certified_seals", "started_terms", "transferred_bytes", "checkpoints", "compactions"];
+pub const BACKGROUND_COUNTERS: [&str; 11] = [
+    "signed_commits",
+    "certified_seals",
+    "started_terms",
+    "transferred_bytes",
+    "checkpoints",
+    "compactions",
+    "written_entry_bytes",
+    "written_padding_bytes",
+    "written_zero_bytes",
+    "written_checkpoint_bytes",
+    "written_compaction_bytes",
+];
 
 const MAX_REPORTED_VIOLATIONS: usize = 100;
 const MAX_ERROR_EXAMPLES: usize = 3;

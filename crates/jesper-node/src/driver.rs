@@ -195,15 +195,13 @@ impl<I: Interceptor> Driver<I> {
             }
             Event::Tiers(tiers) => self.core.set_tiers(tiers),
             Event::EncodeMetrics(reply) => {
-                let blocking_reads = &self.metrics.blocking_reads;
-                blocking_reads
-                    .inc_by(self.core.ledger().get_statistics().blocking_read_count - blocking_reads.get());
                 self.metrics.admission_queue_length.set(self.admission.count_queued_items() as i64);
                 let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];
-                let _ = reply.send(
-                    self.metrics
-                        .encode_text(&self.core.get_status(), endpoints.map(Endpoint::read_statistics)),
-                );
+                let _ = reply.send(self.metrics.encode_text(
+                    &self.core.get_status(),
+                    &self.core.ledger().get_statistics(),
+                    endpoints.map(Endpoint::read_statistics),
+                ));
             }
             Event::Shutdown => {
                 tracing::info!("handing over writers and stopping");

@@ -10,6 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use jesper_net::Statistics;
+use jesper_store::StoreStatistics;
 use jesper_types::status::{NodeStatus, ShardRole, ShardStatus, SuspicionReason};
 use jesper_types::wire::Response;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -31,7 +32,6 @@ const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=u
 pub struct Metrics {
     pub disk_write_seconds: Histogram,
     pub disk_read_seconds: Histogram,
-    pub blocking_reads: Counter,
     pub dropped_messages: Counter,
     pub admission_rejections: Counter,
     pub admission_queue_length: Gauge,
@@ -47,7 +47,6 @@ impl Metrics {
         Self {
             disk_write_seconds: create_histogram(),
             disk_read_seconds: create_histogram(),
-            blocking_reads: Counter::default(),
             dropped_messages: Counter::default(),
             admission_rejections: Counter::default(),
             admission_queue_length: Gauge::default(),
@@ -71,7 +70,12 @@ impl Metrics {
         }
     }
 
-    pub fn encode_text(&self, status: &NodeStatus, endpoints: [Statistics; 2]) -> String {
+    pub fn encode_text(
+        &self,
+        status: &NodeStatus,
+        store: &StoreStatistics,
+        endpoints: [Statistics; 2],
+    ) -> String {
         let mut registry = Registry::with_prefix("jesper");
         let own = self.clone();
         registry.register(
@@ -86,11 +90,6 @@ impl Metrics {
         );
         registry.register("disk_write_seconds", "Time to write and fsync one batch", own.disk_write_seconds);
         registry.register("disk_read_seconds", "Time of one read on a reader thread", own.disk_read_seconds);
-        registry.register(
-            "blocking_reads",
-            "Page cache misses that blocked the event loop",
-            own.blocking_reads,
-        );
         registry.register(
             "dropped_messages",
             "Messages not sent because the peer is down or its queue is full",
@@ -108,7 +107,9 @@ impl Metrics {
         );
         registry.register("core_rounds", "Rounds of the event loop", own.rounds);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
-        for (name, help, value) in list_counters(status, &endpoints) {
+        for (name, help, value) in
+            list_counters(status, &endpoints).into_iter().chain(list_store_counters(store))
+        {
             registry.register(name, help, ConstCounter::new(value));
         }
         for (name, help, value) in list_gauges(status, &endpoints) {
@@ -184,6 +185,18 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("network_received_frames", "Frames received", sum(|network| network.received_frames)),
         ("network_write_calls", "Write system calls", sum(|network| network.write_calls)),
         ("rejected_connections", "Connections rejected", sum(|network| network.rejected_connections)),
+    ]
+}
+
+fn list_store_counters(store: &StoreStatistics) -> [(&'static str, &'static str, u64); 6] {
+    let written = store.written_bytes;
+    [
+        ("blocking_reads", "Page cache misses that blocked the event loop", store.blocking_read_count),
+        ("written_entry_bytes", "Bytes appended to the log", written.entries),
+        ("written_padding_bytes", "Bytes that complete each batch's first and last block", written.padding),
+        ("written_zero_bytes", "Zeros written ahead of small batches", written.zeros),
+        ("written_checkpoint_bytes", "Bytes of checkpoints and extent maps", written.checkpoints),
+        ("written_compaction_bytes", "Bytes that compaction copied", written.compaction),
     ]
 }
 

@@ -10,7 +10,7 @@ use jesper_types::status::QuarantinedData;
 
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
 use super::{Ledger, ReadAccount, ReadTicket};
-use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus};
+use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus, WrittenBytes};
 use crate::{StoreError, WriteBatch, WriteResult};
 
 /// The period of logging settled heads and of measuring the free space.
@@ -55,6 +55,7 @@ pub struct StoreStatistics {
     pub deferred_read_count: u64,
     /// The reads that missed the page cache and blocked the caller.
     pub blocking_read_count: u64,
+    pub written_bytes: WrittenBytes,
 }
 
 #[derive(Default)]
@@ -177,6 +178,7 @@ impl Ledger {
             read_error_count: self.log.read_error_count(),
             deferred_read_count: self.deferred_reads.started_count,
             blocking_read_count: self.log.misses.blocking_count.get(),
+            written_bytes: self.log.written_bytes(),
             ..self.background.statistics
         }
     }
@@ -214,7 +216,7 @@ impl Ledger {
         if let Some(punch) = self.log.start_hole_punch() {
             return Some(Task::HolePunch(punch));
         }
-        if let Some(compaction) = self.log.start_compaction(self.is_busy()) {
+        if let Some(compaction) = self.log.start_compaction(self.has_ample_space()) {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
@@ -252,7 +254,11 @@ impl Ledger {
 
     /// Returns whether disk bandwidth is scarcer than space, so that reclaiming should wait.
     fn is_busy(&self) -> bool {
-        self.background.uptime < self.background.busy_until && self.has_space(self.disk_bytes() / 2)
+        self.background.uptime < self.background.busy_until && self.has_ample_space()
+    }
+
+    fn has_ample_space(&self) -> bool {
+        self.has_space(self.disk_bytes() / 2)
     }
 
     fn scale_threshold(&self, byte_count: u64) -> u64 {

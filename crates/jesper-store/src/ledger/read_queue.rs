@@ -10,9 +10,9 @@ use jesper_types::LabId;
 
 /// The limit for replication, and also for all other accounts together.
 const MAX_DEPTH: usize = 8;
-const MIN_DEPTH: usize = 2;
+const MIN_DEPTH: usize = 1;
 /// A slower read lowers the depth, and a faster one raises it.
-const TARGET_LATENCY: Duration = Duration::from_millis(10);
+const TARGET_LATENCY: Duration = Duration::from_millis(3);
 /// The reads of [`ReadAccount::Verification`] per tick, without and with other use of the disk.
 const IDLE_VERIFICATION_READS: usize = 100;
 const BUSY_VERIFICATION_READS: usize = 10;
@@ -162,7 +162,7 @@ mod tests {
     fn depth_follows_the_latency() {
         let mut queue = create_queue(&[(Query(LABS[0]), 1000)]);
         let depths = [2, 2, 0, 0, 0, 0].map(|factor| run_reads(&mut queue, TARGET_LATENCY * factor).len());
-        assert_eq!(depths, [8, 2, 2, 4, 8, 8]);
+        assert_eq!(depths, [8, 1, 1, 2, 4, 8]);
     }
 
     #[test]

@@ -8,11 +8,11 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::SegmentLog;
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, create_reserve_file};
-use crate::disk::{is_out_of_space, make_fatal};
+use super::{SegmentLog, WrittenBytes};
+use crate::disk::{BLOCK_BYTES, is_out_of_space, make_fatal};
 use crate::{Disk, DiskFile};
 
 /// Zeros are prewritten only if they have room for this many batches of the mean size.
@@ -91,6 +91,13 @@ impl SegmentLog {
 impl SegmentAppend {
     pub fn allocates_space(&self) -> bool {
         self.allocated_length.is_some() || self.creates_reserve_file
+    }
+
+    pub fn count_written_bytes(&self, totals: &mut WrittenBytes) {
+        let length = self.bytes.len() as u64;
+        totals.entries += length;
+        totals.padding += (self.offset % BLOCK_BYTES + length).next_multiple_of(BLOCK_BYTES) - length;
+        totals.zeros += self.zeros.end - self.zeros.start;
     }
 
     pub fn execute(mut self, disk: &dyn Disk) -> AppendResult {

@@ -68,7 +68,9 @@ impl SegmentLog {
             self.mean_batch_bytes = total_bytes / AVERAGED_BATCH_COUNT;
         }
         self.is_append_in_flight = true;
-        Some(WriteBatch { disk: self.disk.clone(), work: Work::Append(self.plan_append()) })
+        let append = self.plan_append();
+        append.count_written_bytes(&mut self.written_bytes);
+        Some(WriteBatch { disk: self.disk.clone(), work: Work::Append(append) })
     }
 
     /// Advances the durable position or the operation status. An I/O error is fatal: the log issues

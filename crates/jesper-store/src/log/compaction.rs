@@ -9,9 +9,9 @@ use super::frame::encode_file_part;
 use super::segment::{Extent, Segment, normalize_extents};
 use super::{FileOperation, SegmentLog};
 
-/// A segment is compacted when it holds at most this many live bytes per byte of garbage.
+/// While space is short, a segment is compacted when it holds at most this many live bytes per byte of garbage.
 const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 7;
-/// The same limit while the log is busy, or all segments together hold less than `tolerated_garbage_bytes`.
+/// The same limit otherwise, or while all segments together hold less than `tolerated_garbage_bytes`.
 const CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 1;
 /// Less than `segment_bytes` divided by this is too little to compact, and always cheap enough to merge.
 const NEGLIGIBLE_SIZE_DIVISOR: u64 = 64;
@@ -30,11 +30,11 @@ pub struct Compaction {
 
 impl SegmentLog {
     /// Starts to compact the segment with the most garbage, if any segment needs it.
-    pub fn start_compaction(&mut self, is_busy: bool) -> Option<Compaction> {
-        if self.last_empty_search.is_some_and(|was_busy| is_busy || !was_busy) {
+    pub fn start_compaction(&mut self, has_ample_space: bool) -> Option<Compaction> {
+        if self.last_empty_search.is_some_and(|had_ample_space| has_ample_space || !had_ample_space) {
             return None;
         }
-        let source_indexes = self.select_sources(is_busy)?;
+        let source_indexes = self.select_sources(has_ample_space)?;
         let sources = &self.segments[source_indexes.clone()];
         let mut remaining: Vec<Extent> = sources.iter().flat_map(Segment::list_live_extents).collect();
         let mut extents = remaining.clone();
@@ -62,10 +62,10 @@ impl SegmentLog {
         Some(compaction)
     }
 
-    fn select_sources(&mut self, is_busy: bool) -> Option<Range<usize>> {
+    fn select_sources(&mut self, has_ample_space: bool) -> Option<Range<usize>> {
         let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
         let garbage_bytes: u64 = self.segments.iter().map(Segment::get_reclaimable_bytes).sum();
-        let is_tolerated = is_busy || garbage_bytes < self.config.tolerated_garbage_bytes;
+        let is_tolerated = has_ample_space || garbage_bytes < self.config.tolerated_garbage_bytes;
         let max_ratio =
             if is_tolerated { CHEAP_LIVE_BYTES_PER_GARBAGE_BYTE } else { MAX_LIVE_BYTES_PER_GARBAGE_BYTE };
         let needs_compaction = |segment: &Segment| {
@@ -77,7 +77,7 @@ impl SegmentLog {
             self.seal_active_segment();
         }
         let sealed = &self.segments[..self.segments.len() - usize::from(self.active_file.is_some())];
-        self.last_empty_search = (!self.segments.iter().any(needs_compaction)).then_some(is_busy);
+        self.last_empty_search = (!self.segments.iter().any(needs_compaction)).then_some(has_ample_space);
         let candidates = sealed.iter().enumerate().filter(|(_, segment)| needs_compaction(segment));
         let (index, selected) = candidates
             .max_by_key(|(_, segment)| (segment.purged_location.is_some(), segment.garbage_bytes))?;

@@ -53,7 +53,7 @@ pub struct SegmentLog {
     active_file: Option<append::ActiveFile>,
     /// Seals the last segment when `writing` is durable.
     is_seal_requested: bool,
-    /// The `is_busy` of a search that found no segment to compact, until more garbage is released.
+    /// The `has_ample_space` of a search that found no segment to compact, until more garbage is released.
     last_empty_search: Option<bool>,
     /// The first positions of the segments whose garbage has grown since their holes were punched.
     unpunched_starts: BTreeSet<u64>,
@@ -68,6 +68,7 @@ pub struct SegmentLog {
     /// The bytes after `writing`.
     buffer: Vec<u8>,
     mean_batch_bytes: usize,
+    written_bytes: WrittenBytes,
     is_append_in_flight: bool,
     is_waiting_for_space: bool,
     is_stopped: bool,
@@ -77,6 +78,18 @@ pub struct SegmentLog {
     operation_status: OperationStatus,
     /// Freed extents that recovery from the durable checkpoint may still read.
     pending_garbage: PendingGarbage,
+}
+
+/// The bytes written since the log was opened, by cause. The file system adds its own metadata.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WrittenBytes {
+    pub entries: u64,
+    /// The rest of each batch's first and last block.
+    pub padding: u64,
+    pub zeros: u64,
+    /// Checkpoints and extent maps.
+    pub checkpoints: u64,
+    pub compaction: u64,
 }
 
 /// The state of the last submitted [`FileOperation`].
@@ -137,6 +150,10 @@ impl SegmentLog {
         self.quarantine.list_entries()
     }
 
+    pub fn written_bytes(&self) -> WrittenBytes {
+        self.written_bytes
+    }
+
     pub fn config(&self) -> &StoreConfig {
         &self.config
     }
@@ -148,6 +165,16 @@ impl SegmentLog {
     /// Queues `operation` for `take_operation_batch`.
     pub(crate) fn submit_operation(&mut self, operation: FileOperation) {
         assert_ne!(self.operation_status, OperationStatus::Pending, "one file operation runs at a time");
+        match &operation {
+            FileOperation::WriteTemporary { bytes, .. } => {
+                self.written_bytes.checkpoints += bytes.len() as u64
+            }
+            FileOperation::CopyToTemporary { ranges, .. } => {
+                self.written_bytes.compaction +=
+                    ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+            }
+            _ => {}
+        }
         self.queued_operation = Some(operation);
         self.operation_status = OperationStatus::Pending;
     }

@@ -59,6 +59,7 @@ impl SegmentLog {
             writing: Arc::default(),
             buffer: Vec::new(),
             mean_batch_bytes: 0,
+            written_bytes: Default::default(),
             is_append_in_flight: false,
             is_waiting_for_space: false,
             is_stopped: false,

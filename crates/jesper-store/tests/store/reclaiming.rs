@@ -117,7 +117,7 @@ fn a_dropped_shard_triggers_a_checkpoint_only_if_it_frees_enough() {
 }
 
 #[test]
-fn a_costly_compaction_waits_until_the_log_is_quiet_or_space_is_short() {
+fn a_costly_compaction_waits_until_space_is_short() {
     for is_space_short in [false, true] {
         let (mut node, shard_id) = TestNode::with_shard(true);
         let write_for_one_second = |node: &mut TestNode| {
@@ -139,6 +139,9 @@ fn a_costly_compaction_waits_until_the_log_is_quiet_or_space_is_short() {
             node.disk.set_capacity(node.disk.get_used_bytes() + 100_000);
         }
         node.run_for_seconds(if is_space_short { 2 } else { 12 });
-        assert!(node.ledger.disk_bytes() < busy_bytes - 40 * 2000);
+        assert_eq!(node.ledger.disk_bytes() < busy_bytes - 40 * 2000, is_space_short);
+        let written = node.ledger.get_statistics().written_bytes;
+        assert_eq!(written.entries, node.ledger.durable_position());
+        assert_eq!(written.compaction > 40 * 7000, is_space_short);
     }
 }
