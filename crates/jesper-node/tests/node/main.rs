@@ -5,3 +5,4 @@ mod forgeries;
 mod harness;
 mod lifecycle;
 mod overload;
+mod wire_format;
