@@ -7,6 +7,7 @@ from jesper.client import Client
 from jesper.errors import (
     ConfigError,
     ConflictError,
+    CursorExpiredError,
     ForkError,
     InvalidArgumentError,
     JesperError,
@@ -19,14 +20,17 @@ from jesper.errors import (
     VerificationError,
 )
 from jesper.files import ObjectReader, ObjectWriter
-from jesper.results import Directory, Export, Namespace, Proof, SnapshotInfo
+from jesper.results import Directory, Export, Namespace, Proof, Restoration, SnapshotInfo
 from jesper.verification import verify_export, verify_proof
+from jesper.watch import AsyncWatch, Watch
 
 __all__ = [
     "AsyncClient",
+    "AsyncWatch",
     "Client",
     "ConfigError",
     "ConflictError",
+    "CursorExpiredError",
     "Directory",
     "Export",
     "ForkError",
@@ -43,10 +47,12 @@ __all__ = [
     "PossibleLossError",
     "Proof",
     "QuotaExceededError",
+    "Restoration",
     "Saved",
     "SnapshotInfo",
     "UnavailableError",
     "VerificationError",
+    "Watch",
     "__version__",
     "verify_export",
     "verify_proof",

@@ -2,6 +2,7 @@
 
 import builtins
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from datetime import datetime
 from typing import Literal, Self, overload
 
 from jesper._event_loop import run_operation
@@ -11,7 +12,8 @@ from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
 from jesper.files import iterate_pieces_async
-from jesper.results import Directory, Export, Namespace, SnapshotInfo
+from jesper.results import Directory, Export, Namespace, Restoration, SnapshotInfo
+from jesper.watch import AsyncWatch
 
 
 class AsyncClient(BaseClient):
@@ -219,6 +221,31 @@ class AsyncClient(BaseClient):
     async def list_directory(self, prefix: str, *, snapshot: str | None = None) -> Directory:
         """See `Client.list_directory`."""
         return await run_operation(self._session.list_directory(prefix, snapshot))
+
+    def watch(
+        self, prefix: str, *, cursor: FilePath | None = None, from_now: bool = False, once: bool = False
+    ) -> AsyncWatch:
+        """See `Client.watch`. With `from_now`, await the result first: it reports every write that starts later."""
+        return AsyncWatch(self._session, prefix, cursor, from_now, once)
+
+    async def restore(
+        self,
+        address: str,
+        *,
+        version: int | None = None,
+        before: datetime | None = None,
+        delete: bool = False,
+        dry_run: bool = False,
+    ) -> Restoration:
+        """See `Client.restore`."""
+        return await run_operation(self._session.restore(address, (version, before, delete, dry_run)))
+
+    async def restore_prefix(
+        self, prefix: str, *, before: datetime | None = None, delete: bool = False, dry_run: bool = False
+    ) -> builtins.list[Restoration]:
+        """See `Client.restore_prefix`."""
+        batch = await run_operation(self._session.restore_prefix(prefix, (None, before, delete, dry_run)))
+        return check_batch(batch, return_exceptions=False)
 
     async def list_labs(self) -> builtins.list[str]:
         """See `Client.list_labs`."""

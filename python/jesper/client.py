@@ -2,6 +2,7 @@
 
 import builtins
 from collections.abc import Iterable, Iterator
+from datetime import datetime
 from typing import Literal, overload
 
 from jesper._iterators import StreamIterator
@@ -10,7 +11,8 @@ from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
 from jesper.files import ObjectReader, ObjectWriter, iterate_pieces
-from jesper.results import Directory, Export, Namespace, SnapshotInfo
+from jesper.results import Directory, Export, Namespace, Restoration, SnapshotInfo
+from jesper.watch import Watch
 
 
 class Client(BaseClient):
@@ -251,6 +253,41 @@ class Client(BaseClient):
     def list_directory(self, prefix: str, *, snapshot: str | None = None) -> Directory:
         """Lists one level under the address `prefix`, and skips the keys that have another `/`."""
         return self._session.list_directory(prefix, snapshot).wait()
+
+    def watch(
+        self, prefix: str, *, cursor: FilePath | None = None, from_now: bool = False, once: bool = False
+    ) -> Watch:
+        """Iterates over the latest version of each key under `prefix` that changes or is deleted, proved complete.
+
+        It resumes from the file `cursor` and updates it. Without that file it starts with all existing keys, unless
+        `from_now`. With `once` it ends after the changes that are already saved.
+        """
+        return Watch(self._session, prefix, cursor, from_now, once)._wait_until_started()
+
+    def restore(
+        self,
+        address: str,
+        *,
+        version: int | None = None,
+        before: datetime | None = None,
+        delete: bool = False,
+        dry_run: bool = False,
+    ) -> Restoration:
+        """Saves an earlier version as the newest: `version`, the last one `before` a time, or else the previous value.
+
+        `before` needs a time zone. With `delete`, a key that had no value then is deleted.
+        """
+        return self._session.restore(address, (version, before, delete, dry_run)).wait()
+
+    def restore_prefix(
+        self, prefix: str, *, before: datetime | None = None, delete: bool = False, dry_run: bool = False
+    ) -> builtins.list[Restoration]:
+        """Restores each key under `prefix`, which ends in `/`. Without `before`, only deleted keys are restored.
+
+        A concurrent write or a purged value is raised after the other keys are restored, as in `put_many`.
+        """
+        batch = self._session.restore_prefix(prefix, (None, before, delete, dry_run)).wait()
+        return check_batch(batch, return_exceptions=False)
 
     def list_labs(self) -> builtins.list[str]:
         """Returns the names of the pool's labs, sorted."""

@@ -48,6 +48,10 @@ class PossibleLossError(UnavailableError):
     """The key range may have lost saved writes, and its owner has not yet run `jesper accept-loss`."""
 
 
+class CursorExpiredError(JesperError):
+    """The history no longer extends the cursor of a watch. Only a watch without that cursor can continue."""
+
+
 class VerificationError(JesperError):
     """An answer or a file failed verification. A write may still take effect."""
 

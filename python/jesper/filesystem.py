@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from datetime import datetime
 from typing import Any, NamedTuple
 
-from fsspec.asyn import AsyncFileSystem, get_loop
+from fsspec.asyn import AsyncFileSystem, get_loop, reset_lock
 
 from jesper._native import ObjectInfo, Writer
 from jesper._types import BytesLike, FilePath
@@ -21,6 +21,9 @@ from jesper.errors import ConflictError, InvalidArgumentError, JesperError, NotF
 from jesper.files import ObjectReader, ObjectWriter
 
 Entry = dict[str, Any]
+
+# In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
+os.register_at_fork(after_in_child=reset_lock)
 
 
 class PathParts(NamedTuple):
@@ -83,11 +86,11 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
     async def _isfile(self, path: str) -> bool:
         return await self._find_object(self._parse_path(path)) is not None
 
-    async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Entry] | list[str]:
+    async def _ls(self, path: str, detail: bool = True, prefix: str = "", **options: Any) -> list[Entry] | list[str]:
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if parts.namespace:
             with self._require_snapshot_data():
-                directory = await self.client.list_directory(parts.prefix_address, snapshot=self._snapshot)
+                directory = await self.client.list_directory(parts.prefix_address + prefix, snapshot=self._snapshot)
             offset = len(parts.key_prefix)
             # An empty name is a directory marker or a doubled `/`, and would denote `path` itself.
             entries = [
@@ -96,21 +99,29 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
             entries += [describe_directory(f"{path}/{name}") for key in directory.prefixes if (name := key[offset:-1])]
         else:
             entries = [describe_directory(f"{path}/{name}".lstrip("/")) for name in await self._list_names(parts.owner)]
-        if not entries and (entry := await self._info(path))["type"] == "file":
+        if not entries and not prefix and (entry := await self._info(path))["type"] == "file":
             entries = [entry]
         entries.sort(key=lambda entry: entry["name"])
         return entries if detail else [entry["name"] for entry in entries]
 
     async def _find(
-        self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        prefix: str = "",
+        **options: Any,
     ) -> Any:
+        """`glob` passes the `prefix` that the names under `path` must have."""
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if maxdepth is not None or not parts.namespace:
+            options["prefix"] = prefix if maxdepth == 1 else ""
             return await super()._find(path, maxdepth, withdirs, detail=detail, **options)
         entries: dict[str, Entry] = {}
         offset = len(parts.key_prefix)
         with self._require_snapshot_data():
-            async for info in self.client.list(parts.prefix_address, snapshot=self._snapshot):
+            async for info in self.client.list(parts.prefix_address + prefix, snapshot=self._snapshot):
                 name = f"{path}/{info.key[offset:]}"
                 if not name.endswith("/"):
                     entries[name] = describe_file(name, info) if detail else {}

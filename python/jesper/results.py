@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
 
-from jesper._native import ObjectInfo, parse_address
+from jesper._native import ObjectInfo, Saved, parse_address
 
 
 @dataclass(frozen=True)
@@ -59,3 +59,13 @@ class Proof:
         """Returns whether the proof decides `address`. A covered address that `objects` lacks had no value."""
         owner, key = parse_address(address)
         return owner == self.owner and self._start <= key and (self._end is None or key < self._end)
+
+
+@dataclass(frozen=True)
+class Restoration:
+    key: str
+    outcome: Literal["restored", "deleted", "unchanged", "no_value"]
+    """After `no_value`, the key stays as it is, because it had no value at the requested time or version."""
+    source_version: int | None
+    saved: Saved | None
+    """The new version, unless nothing was written."""

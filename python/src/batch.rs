@@ -23,6 +23,13 @@ const ESTIMATE_DECAY_DIVISOR: u64 = 32;
 /// Becomes the value or the exception.
 pub struct ItemResult<T>(pub Result<T>);
 
+/// The order in which a batch starts its items.
+pub enum StartOrder {
+    AsGiven,
+    /// Neighbouring keys share a block of a snapshot, which is then read only once.
+    ByKey,
+}
+
 /// The bytes that an operation transfers.
 pub enum ValueSize {
     Known(usize),
@@ -54,6 +61,7 @@ struct Batch<I, F> {
 pub async fn run_batch<I, T, F, R>(
     connection: Arc<Connection>,
     items: Vec<(Address, I)>,
+    order: StartOrder,
     get_size: fn(&I) -> ValueSize,
     run_item: F,
 ) -> Result<(Vec<ItemResult<T>>, Option<usize>)>
@@ -64,7 +72,10 @@ where
     R: Future<Output = Result<T>> + Send + 'static,
 {
     let mut results = Vec::from_iter(items.iter().map(|_| None));
-    let groups = group_items(items);
+    let mut groups = group_items(items);
+    if matches!(order, StartOrder::ByKey) {
+        groups.sort_unstable_by(|first, second| first[0].1.key.cmp(&second[0].1.key));
+    }
     let task_count = groups.len().min(MAX_OPERATIONS_IN_FLIGHT);
     let (groups, (answered_count, outage)) = (Mutex::new(groups.into_iter()), Default::default());
     let batch = Arc::new(Batch { connection, get_size, groups, run_item, answered_count, outage });

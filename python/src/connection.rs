@@ -2,28 +2,29 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use jesper_client::{
     Address, Client, Consistency, Error, GetOptions, MissingState, Object, ObjectError, ProofClaim,
-    ProvedPage, PutOptions, SavedWrite, Snapshot, Version, VersionState,
+    ProvedPage, PutOptions, SavedWrite, Snapshot,
 };
 use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
 use jesper_types::{KeyRange, LabId};
 
 use crate::arguments::{Slice, create_exclusion_error};
-use crate::batch::Limiter;
+use crate::batch::{Limiter, StartOrder};
 use crate::error::{ErrorClass, Failure, Result};
+use crate::origins::OriginCache;
 use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
 
-const MAX_OPEN_SNAPSHOTS: usize = 16;
+const MAX_OPEN_SNAPSHOTS: usize = 8;
 
 pub struct Connection {
     pub client: Client,
-    pub lab_name: Arc<str>,
+    pub lab_name: String,
+    pub origins: OriginCache,
     pub limiter: Limiter,
     /// A snapshot's name is never reused, so an entry cannot become outdated.
     pub snapshots: tokio::sync::Mutex<HashMap<(LabId, String), Snapshot>>,
@@ -33,10 +34,22 @@ pub struct Connection {
 #[derive(Clone, pyo3::FromPyObject)]
 pub struct Selection(Option<u64>, Option<String>, bool);
 
+impl Selection {
+    pub fn get_start_order(&self) -> StartOrder {
+        if self.1.is_some() { StartOrder::ByKey } else { StartOrder::AsGiven }
+    }
+}
+
 impl Connection {
     pub fn new(client: Client) -> Self {
-        let lab_name = client.records().get_membership().get_lab_name(&client.lab()).into();
-        Self { client, lab_name, limiter: Limiter::new(), snapshots: Default::default() }
+        let lab_name = client.records().get_membership().get_lab_name(&client.lab());
+        Self {
+            client,
+            lab_name,
+            origins: Default::default(),
+            limiter: Limiter::new(),
+            snapshots: Default::default(),
+        }
     }
 
     pub async fn put_value(
@@ -87,7 +100,7 @@ impl Connection {
         let replicas = saved.list_receipt_replicas();
         let receipts = replicas.iter().map(|replica| membership.get_node_name(&replica.node)).collect();
         let info = self.client.describe_header(self.client.lab(), saved.header);
-        Ok(Extended(ObjectInfo::new(self.lab_name.clone(), info), Saved { receipts }))
+        Ok(Extended(self.describe_object(info).await, Saved { receipts }))
     }
 
     pub async fn get_value(
@@ -106,7 +119,7 @@ impl Connection {
             }
             range => object.stream_range(range).try_collect().await?,
         });
-        let info = ObjectInfo::new(address.owner.into(), object.info);
+        let info = self.describe_object(object.info).await;
         Ok(ObjectOutput { info, value, is_stale: object.is_stale })
     }
 
@@ -141,7 +154,7 @@ impl Connection {
                 info.ok_or(ObjectError::Missing { key, state: MissingState::Absent, version: 0 })?
             }
         };
-        Ok(ObjectInfo::new(address.owner.into(), info))
+        Ok(self.describe_object(info).await)
     }
 
     /// Returns the versions from `min_version` on, oldest first.
@@ -159,11 +172,8 @@ impl Connection {
             return Err(ObjectError::Missing { key, state: MissingState::Absent, version: 0 }.into());
         }
         versions.retain(|version| version.info.header.version >= min_version);
-        let owner_name = Arc::<str>::from(owner_name);
-        let describe = |Version { info, state, .. }| {
-            ObjectInfo::new(owner_name.clone(), info).with_purged(state == VersionState::Purged)
-        };
-        Ok(versions.into_iter().rev().map(describe).collect())
+        versions.reverse();
+        Ok(self.describe_versions(versions).await)
     }
 
     pub async fn open_snapshot(&self, owner: LabId, name: &str) -> Result<Snapshot> {

@@ -30,6 +30,7 @@ pub enum ErrorClass {
     Unavailable,
     OutcomeUnknown,
     PossibleLoss,
+    CursorExpired,
     Verification,
     Fork,
     QuotaExceeded,
@@ -83,6 +84,7 @@ impl Failure {
             ErrorClass::PossibleLoss => "PossibleLossError",
             ErrorClass::Verification => "VerificationError",
             ErrorClass::Fork => "ForkError",
+            ErrorClass::CursorExpired => "CursorExpiredError",
             ErrorClass::QuotaExceeded => "QuotaExceededError",
             ErrorClass::PermissionDenied => "PermissionDeniedError",
             ErrorClass::InvalidArgument => "InvalidArgumentError",
@@ -105,6 +107,7 @@ impl From<Error> for Failure {
             Error::Conflict { version } => ErrorClass::Conflict { version: Some(*version) },
             Error::OutcomeUnknown(_) => ErrorClass::OutcomeUnknown,
             Error::PossibleLoss { .. } => ErrorClass::PossibleLoss,
+            Error::CursorExpired { .. } => ErrorClass::CursorExpired,
             Error::QuotaExceeded(_) => ErrorClass::QuotaExceeded,
             _ => classify_exit_code(error.get_exit_code()),
         };
@@ -127,6 +130,7 @@ impl From<ObjectError> for Failure {
             }
             ObjectError::NamespaceNotFound(_) => ErrorClass::NotFound { state: "no_namespace", version: 0 },
             ObjectError::SnapshotNotFound(_) => ErrorClass::NotFound { state: "no_snapshot", version: 0 },
+            ObjectError::NoEarlierValue(_) => ErrorClass::NotFound { state: "absent", version: 0 },
             ObjectError::NamespaceNotEmpty(_) => ErrorClass::Conflict { version: None },
             _ => classify_exit_code(error.get_exit_code()),
         };

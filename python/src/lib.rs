@@ -9,12 +9,19 @@ mod connection;
 mod error;
 mod listing;
 mod operation;
+mod origins;
+mod restore;
 mod results;
 mod runtime;
 mod session;
 mod stream;
 mod transfer;
 mod verify;
+mod watch;
+
+#[cfg(feature = "jemalloc")]
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
@@ -27,6 +34,7 @@ mod _native {
         stream::Stream,
         transfer::{Reader, Writer},
         verify::{parse_address, verify_export, verify_proof},
+        watch::save_cursor,
     };
 
     #[pymodule_export]

@@ -47,11 +47,15 @@ impl Connection {
                     "proof needs a non-empty key range: check start, end and limit",
                 ));
             }
-            Some(path) => self.list_with_proof(owner, RangeProof { range, limit, pages: Vec::new() }, path),
+            Some(path) => {
+                self.clone().list_with_proof(owner, RangeProof { range, limit, pages: Vec::new() }, path)
+            }
         };
-        let owner_name = Arc::<str>::from(owner_name);
-        let describe = move |info| ObjectInfo::new(owner_name.clone(), info);
-        Ok(batches.map_ok(move |infos| infos.into_iter().map(&describe).collect()).boxed())
+        let describe_batch = move |infos| {
+            let connection = self.clone();
+            async move { Ok(connection.describe_objects(infos).await) }
+        };
+        Ok(batches.and_then(describe_batch).boxed())
     }
 
     /// Returns the objects whose keys have no `/` after the prefix, and the other keys' distinct prefixes up to that
@@ -61,8 +65,7 @@ impl Connection {
         Address { owner: owner_name, key: prefix }: Address,
         snapshot: Option<String>,
     ) -> Result<(Vec<ObjectInfo>, Vec<KeyText>)> {
-        let (owner, owner_name) =
-            (self.resolve_owner(Some(&owner_name)).await?, Arc::<str>::from(owner_name));
+        let owner = self.resolve_owner(Some(&owner_name)).await?;
         let (mut objects, mut directories) = (Vec::new(), Vec::<KeyText>::new());
         let (mut range, mut limit) = (KeyRange::prefix(prefix.as_bytes()), MIN_DIRECTORY_SCAN_KEYS);
         loop {
@@ -75,7 +78,7 @@ impl Connection {
                     let suffix = &info.key().name()[prefix.name().len()..];
                     let Some(index) = suffix.iter().position(|&byte| byte == b'/') else {
                         range.start = [info.key().as_bytes(), &[0]].concat();
-                        objects.push(ObjectInfo::new(owner_name.clone(), info));
+                        objects.push(info);
                         continue;
                     };
                     let directory = &info.key().name()[..=prefix.name().len() + index];
@@ -86,7 +89,7 @@ impl Connection {
                 }
             }
             if key_count < limit {
-                return Ok((objects, directories));
+                return Ok((self.describe_objects(objects).await, directories));
             }
             // A round trip costs about as much as reading this many keys per entry.
             limit = (objects.len() + directories.len() - previous_entry_count) * MIN_DIRECTORY_SCAN_KEYS;

@@ -13,6 +13,7 @@ use pyo3::types::{PyBytes, PyString, PyTuple};
 use pyo3::{PyClass, ffi};
 
 use crate::error::{Failure, Result};
+use crate::origins::Origin;
 
 /// A larger value is copied without the GIL.
 const MAX_ATTACHED_COPY_BYTES: usize = 4 << 20;
@@ -23,7 +24,7 @@ const MAX_DATETIME: Duration = Duration::from_secs(253_402_300_799);
 #[pyclass(frozen, subclass, eq, hash, module = "jesper")]
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ObjectInfo {
-    owner: Arc<str>,
+    pub origin: Arc<Origin>,
     key: Key,
     #[pyo3(get)]
     size: u64,
@@ -68,10 +69,10 @@ pub struct Pieces(pub Vec<Bytes>);
 pub struct Dataclass<T>(pub &'static str, pub T);
 
 impl ObjectInfo {
-    pub fn new(owner: Arc<str>, info: jesper_client::ObjectInfo) -> Self {
+    pub fn new(origin: Arc<Origin>, info: jesper_client::ObjectInfo) -> Self {
         let (counter, header) = (info.header.counter, info.header);
         Self {
-            owner,
+            origin,
             key: header.key,
             size: info.size,
             version: header.version,
@@ -108,7 +109,17 @@ impl ObjectInfo {
 
     #[getter]
     fn get_owner(&self) -> &str {
-        &self.owner
+        &self.origin.owner
+    }
+
+    #[getter]
+    fn get_author(&self) -> String {
+        self.origin.author.to_string()
+    }
+
+    #[getter]
+    fn get_author_name(&self) -> &str {
+        &self.origin.author_name
     }
 
     #[getter]
@@ -123,7 +134,8 @@ impl ObjectInfo {
 
     #[getter]
     fn get_address<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyString>> {
-        let parts = [self.owner.as_bytes(), b":", self.key.namespace().as_bytes(), b"/", self.key.name()];
+        let parts =
+            [self.origin.owner.as_bytes(), b":", self.key.namespace().as_bytes(), b"/", self.key.name()];
         decode_key_text(py, &parts.concat())
     }
 

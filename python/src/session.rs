@@ -9,11 +9,12 @@ use jesper_types::ClientConfig;
 use pyo3::prelude::*;
 
 use crate::arguments::{AddressArgument, PutArguments, Slice, Value, parse_seconds};
-use crate::batch::{ValueSize, run_batch};
+use crate::batch::{StartOrder, ValueSize, run_batch};
 use crate::connection::{Connection, Selection};
 use crate::error::Result;
 use crate::listing::Bounds;
 use crate::operation::{IntoOutput, Operation};
+use crate::restore::RestoreArguments;
 use crate::results::{Dataclass, Pieces, describe_namespace, describe_snapshot};
 use crate::runtime::ProcessLocal;
 use crate::stream::Stream;
@@ -64,6 +65,7 @@ impl Session {
         Ok(Operation::new(run_batch(
             connection,
             items,
+            StartOrder::AsGiven,
             |value| ValueSize::Known(value.len()),
             move |connection, address, value| {
                 let options = options.clone();
@@ -111,6 +113,7 @@ impl Session {
         Ok(Operation::new(run_batch(
             connection,
             extract_addresses(addresses)?,
+            StartOrder::AsGiven,
             |()| ValueSize::Known(0),
             |connection, address, ()| async move { connection.delete_key(address, None, None).await },
         )))
@@ -133,6 +136,7 @@ impl Session {
         Ok(Operation::new(run_batch(
             connection,
             extract_addresses(addresses)?,
+            selection.get_start_order(),
             |()| ValueSize::Unknown,
             move |connection, address, ()| {
                 let selection = selection.clone();
@@ -167,7 +171,7 @@ impl Session {
     ) -> Result<Operation> {
         self.create_limited_operation(ValueSize::Unknown, async move |connection| {
             let object = connection.open_object(&address.0, &selection, proof).await?;
-            Ok(Reader::new(address.0.owner.into(), object))
+            Ok(Reader::new(connection.describe_object(object.info.clone()).await, object))
         })
     }
 
@@ -204,6 +208,26 @@ impl Session {
         self.create_operation(async move |connection| {
             Ok(Dataclass("Directory", connection.list_directory(prefix.0, snapshot).await?))
         })
+    }
+
+    fn watch(
+        &self,
+        py: Python,
+        prefix: AddressArgument,
+        cursor: Option<PathBuf>,
+        from_now: bool,
+    ) -> PyResult<Stream> {
+        Stream::new(py, self.0.get()?.clone().watch_prefix(prefix.0, cursor, from_now).try_flatten_stream())
+    }
+
+    fn restore(&self, address: AddressArgument, arguments: RestoreArguments) -> Result<Operation> {
+        self.create_limited_operation(ValueSize::Unknown, async move |connection| {
+            connection.restore_key(address.0, arguments).await
+        })
+    }
+
+    fn restore_prefix(&self, prefix: AddressArgument, arguments: RestoreArguments) -> Result<Operation> {
+        self.create_operation(async move |connection| connection.restore_prefix(prefix.0, arguments).await)
     }
 
     fn list_labs(&self) -> Result<Operation> {

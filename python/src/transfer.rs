@@ -50,11 +50,8 @@ struct Upload {
 }
 
 impl Reader {
-    pub fn new(owner_name: Arc<str>, object: Object) -> Self {
-        Self {
-            info: ObjectInfo::new(owner_name, object.info.clone()),
-            object: ProcessLocal::new(object.into()),
-        }
+    pub fn new(info: ObjectInfo, object: Object) -> Self {
+        Self { info, object: ProcessLocal::new(object.into()) }
     }
 }
 

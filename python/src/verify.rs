@@ -17,6 +17,7 @@ use pyo3::prelude::*;
 use crate::arguments::Value;
 use crate::error::{ErrorClass, Failure, Result};
 use crate::operation::{IntoOutput, SIGNAL_POLL_INTERVAL};
+use crate::origins::Origin;
 use crate::results::{Dataclass, ObjectInfo, describe_snapshot};
 
 /// Lets a signal handler end a long verification.
@@ -122,11 +123,12 @@ fn verify_claim(
         check_value(records.first(), &value)?;
     }
     let owner_name = verifier.membership().get_lab_name(&owner);
-    let shared_name = Arc::<str>::from(&*owner_name);
     let infos = Vec::from_iter(records.into_iter().map(|Record { header, .. }| {
         let is_purged = latest.as_ref().is_some_and(|latest| latest.is_removed(header.version));
         let info = jesper_client::ObjectInfo::from_header(owner, header, |_, _| None);
-        ObjectInfo::new(shared_name.clone(), info).with_purged(is_purged)
+        let author = info.header.author;
+        let origin = Origin { owner: owner_name.clone(), author, author_name: author.to_string() };
+        ObjectInfo::new(Arc::new(origin), info).with_purged(is_purged)
     }));
 
     Ok(Dataclass("Proof", (kind, owner_name, infos, range.start, range.end)))

@@ -51,7 +51,8 @@ def test_directories(filesystem, client, namespace, root, path):
     entries = [(entry["name"], entry["type"]) for entry in filesystem.ls(f"jesper://{path}/")]
     assert entries == [(f"{path}/a", "file"), (f"{path}/b", "directory"), (f"{path}/marker", "directory")]
     assert filesystem.find(path) == [f"{path}/a", f"{path}/b/c"]
-    assert filesystem.glob(f"{path}/**/c") == [f"{path}/b/c"]
+    for pattern in ["**/c", "b/c*", "b*/c", "b*/**/c"]:
+        assert filesystem.glob(f"{path}/{pattern}") == [f"{path}/b/c"]
     assert filesystem.du(path) == 4
     assert filesystem.modified(f"{path}/a") == client.stat(f"{root}/data/a").modified
     assert pickle.loads(pickle.dumps(filesystem)).cat_file(f"{path}/a", start=-1) == b"2"
