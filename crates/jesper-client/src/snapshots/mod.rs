@@ -8,6 +8,7 @@ mod export;
 mod format;
 mod verify;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -16,12 +17,19 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use jesper_types::wire::Condition;
 use jesper_types::{Hash, Key, KeyRange, LabId, RecordHeader, SNAPSHOTS_NAMESPACE};
+use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 pub use verify::{ExportReader, ExportedObject};
 
 use self::format::SnapshotIndex;
 use crate::{Client, Metadata, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
 
 const MAX_BLOCKS_IN_FLIGHT: usize = 4;
+/// A block has at most 1,000 headers.
+const MAX_CACHED_BLOCKS: usize = 64;
+
+/// Concurrent reads of a block share one download and one verification.
+type CachedBlock = Arc<OnceCell<Arc<[RecordHeader]>>>;
 
 /// What the owner signed about a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +56,8 @@ struct OpenSnapshot {
     info: SnapshotInfo,
     object: Object,
     index: SnapshotIndex,
-    last_block: parking_lot::Mutex<Option<(usize, Arc<[RecordHeader]>)>>,
+    /// By block index, least recently used first.
+    blocks: parking_lot::Mutex<VecDeque<(usize, CachedBlock)>>,
 }
 
 impl Client {
@@ -67,7 +76,7 @@ impl Client {
             info,
             object,
             index,
-            last_block: Default::default(),
+            blocks: Default::default(),
         })))
     }
 
@@ -133,18 +142,34 @@ impl Snapshot {
     }
 
     async fn load_block(&self, block_index: usize) -> ObjectResult<Arc<[RecordHeader]>> {
-        let OpenSnapshot { client, info, object, index, last_block } = &*self.0;
-        if let Some((_, headers)) =
-            last_block.lock().clone().filter(|(cached_index, _)| *cached_index == block_index)
-        {
-            return Ok(headers);
+        let block = self.find_cache_entry(block_index);
+        if let Some(headers) = block.get() {
+            return Ok(headers.clone());
         }
+        // Without a task, a listing whose caller has stopped polling would block the other readers of this block.
+        let snapshot = self.clone();
+        let read = async move { block.get_or_try_init(|| snapshot.read_block(block_index)).await.cloned() };
+        AbortOnDropHandle::new(tokio::spawn(read)).await.map_err(std::io::Error::from)?
+    }
+
+    fn find_cache_entry(&self, block_index: usize) -> CachedBlock {
+        let mut blocks = self.0.blocks.lock();
+        let position = blocks.iter().rposition(|(cached_index, _)| *cached_index == block_index);
+        let block = position.and_then(|position| blocks.remove(position)).unwrap_or_default().1;
+        if blocks.len() == MAX_CACHED_BLOCKS {
+            blocks.pop_front();
+        }
+        blocks.push_back((block_index, block.clone()));
+        block
+    }
+
+    async fn read_block(&self, block_index: usize) -> ObjectResult<Arc<[RecordHeader]>> {
+        let OpenSnapshot { client, info, object, index, .. } = &*self.0;
         let encoded = object.read_range(index.get_block_bytes(block_index)).await?;
         let headers: Arc<[_]> = index.verify_block(block_index, &encoded)?.into();
         if client.records().lacks_key_ring(info.owner, &*headers) {
             client.records().refresh_membership().await?;
         }
-        *last_block.lock() = Some((block_index, headers.clone()));
         Ok(headers)
     }
 }
