@@ -28,13 +28,32 @@ pub struct AddressArgument(pub Address);
 /// The contents of any object with the buffer protocol, at the time of the call.
 pub struct Value(pub Bytes);
 
-/// The bounds of a Python slice.
-#[derive(Clone, Copy, Default, FromPyObject)]
-pub struct Slice(Option<i64>, Option<i64>);
+/// Defines a tuple struct that is extracted from a tuple of keyword arguments. An error names the keyword.
+macro_rules! define_arguments {
+    ($(#[$attribute:meta])* $name:ident { $($keyword:ident: $type:ty),* }) => {
+        $(#[$attribute])*
+        pub struct $name($($type),*);
 
-/// `if_version`, `if_absent` and `metadata`.
-#[derive(FromPyObject)]
-pub struct PutArguments(Option<u64>, bool, Option<BTreeMap<String, String>>);
+        impl pyo3::FromPyObject<'_, '_> for $name {
+            type Error = pyo3::PyErr;
+
+            fn extract(object: pyo3::Borrowed<pyo3::PyAny>) -> pyo3::PyResult<Self> {
+                let ($($keyword),*) = object.extract()?;
+                Ok(Self($($crate::arguments::extract_argument($keyword, stringify!($keyword))?),*))
+            }
+        }
+    };
+}
+pub(crate) use define_arguments;
+
+define_arguments! {
+    #[derive(Clone, Copy, Default)]
+    Slice { start: Option<i64>, end: Option<i64> }
+}
+
+define_arguments! {
+    PutArguments { if_version: Option<u64>, if_absent: bool, metadata: Option<BTreeMap<String, String>> }
+}
 
 impl FromPyObject<'_, '_> for KeyText {
     type Error = PyErr;
@@ -106,6 +125,14 @@ impl PutArguments {
         let metadata = Metadata { user: metadata.unwrap_or_default(), ..Metadata::default() };
         Ok(PutOptions { condition, metadata, ..PutOptions::default() })
     }
+}
+
+pub fn extract_argument<'py, T: FromPyObjectOwned<'py>>(
+    object: Bound<'py, PyAny>,
+    keyword: &str,
+) -> PyResult<T> {
+    let result: PyResult<T> = object.extract().map_err(Into::into);
+    result.inspect_err(|error| _ = error.add_note(object.py(), format!("while processing '{keyword}'")))
 }
 
 pub fn parse_seconds(name: &str, seconds: f64) -> Result<Duration> {

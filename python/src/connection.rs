@@ -13,7 +13,7 @@ use jesper_local_files::output_file::write_proof_file;
 use jesper_types::wire::Condition;
 use jesper_types::{KeyRange, LabId};
 
-use crate::arguments::{Slice, create_exclusion_error};
+use crate::arguments::{Slice, create_exclusion_error, define_arguments};
 use crate::batch::{Limiter, StartOrder};
 use crate::error::{ErrorClass, Failure, Result};
 use crate::origins::OriginCache;
@@ -30,9 +30,11 @@ pub struct Connection {
     pub snapshots: tokio::sync::Mutex<HashMap<(LabId, String), Snapshot>>,
 }
 
-/// Selects the version to read: `version`, `snapshot` and `allow_stale`.
-#[derive(Clone, pyo3::FromPyObject)]
-pub struct Selection(Option<u64>, Option<String>, bool);
+define_arguments! {
+    /// Selects the version to read.
+    #[derive(Clone)]
+    Selection { version: Option<u64>, snapshot: Option<String>, allow_stale: bool }
+}
 
 impl Selection {
     pub fn get_start_order(&self) -> StartOrder {

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use jesper_client::{Address, ProofClaim, RangeProof};
 use jesper_types::{Key, KeyRange, LabId};
 
-use crate::arguments::{KeyText, create_exclusion_error};
+use crate::arguments::{KeyText, create_exclusion_error, define_arguments};
 use crate::connection::Connection;
 use crate::error::{Failure, Result};
 use crate::results::ObjectInfo;
@@ -20,9 +20,9 @@ const MAX_DIRECTORY_SCAN_KEYS: usize = 8000;
 
 type Batches = BoxStream<'static, Result<Vec<jesper_client::ObjectInfo>>>;
 
-/// `start`, `end` and `limit`.
-#[derive(pyo3::FromPyObject)]
-pub struct Bounds(Option<KeyText>, Option<KeyText>, Option<u64>);
+define_arguments! {
+    Bounds { start: Option<KeyText>, end: Option<KeyText>, limit: Option<u64> }
+}
 
 impl Connection {
     /// The stream writes the proof file before it ends.

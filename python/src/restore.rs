@@ -8,7 +8,7 @@ use jesper_client::{
 };
 use jesper_types::KeyRange;
 
-use crate::arguments::{KeyText, create_exclusion_error};
+use crate::arguments::{KeyText, create_exclusion_error, define_arguments};
 use crate::batch::ItemResult;
 use crate::connection::Connection;
 use crate::error::{ErrorClass, Failure, Result};
@@ -16,9 +16,9 @@ use crate::results::{Dataclass, Extended, Saved};
 
 type RestorationOutput = Dataclass<(KeyText, &'static str, Option<u64>, Option<Extended<Saved>>)>;
 
-/// `version`, `before`, `delete` and `dry_run`.
-#[derive(pyo3::FromPyObject)]
-pub struct RestoreArguments(Option<u64>, Option<SystemTime>, bool, bool);
+define_arguments! {
+    RestoreArguments { version: Option<u64>, before: Option<SystemTime>, delete: bool, dry_run: bool }
+}
 
 impl Connection {
     pub async fn restore_key(

@@ -71,7 +71,7 @@ def test_restore_undoes_a_put(client, root):
     assert client.restore(address).saved.version == 3
     assert client.get(address).value == b"right"
     assert client.restore(address, version=2).source_version == 2
-    with pytest.raises(TypeError, match="naive"):
+    with pytest.raises(TypeError, match="'before'"):
         client.restore(address, before=datetime.fromisoformat("2027-01-08T14:30"))
 
 
