@@ -17,7 +17,7 @@ use crate::{
 };
 
 const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
-/// A healthy member sends one message in this many rounds.
+/// A healthy member sends one message in this many rounds. It is coprime with the number of peers.
 const HEALTHY_ROUND_COUNT: u64 = 3;
 const RECOVERY_PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 const RECOVERY_REPORT_COUNT: usize = 3;
@@ -37,7 +37,6 @@ pub(super) struct Comparison {
     /// The certified counter in the previous round.
     certified_counter: Option<Counter>,
     round: u64,
-    rotation_index: usize,
     learn_requested_at: Timestamp,
     /// False on a replica that a move has replaced. It keeps its copy for a while, but fetches nothing.
     has_learn_request: bool,
@@ -54,7 +53,6 @@ impl Comparison {
             sent_counter: None,
             certified_counter: None,
             round: 0,
-            rotation_index: 0,
             learn_requested_at: now,
             has_learn_request: false,
         }
@@ -201,9 +199,17 @@ impl LocalShard {
     }
 
     pub(super) fn tick_comparison(&mut self, context: &mut Context) {
-        if self.is_recovering() || !context.poll_interval(&mut self.comparison.sent_at, ROTATION_INTERVAL) {
+        // All shards of a group have the same rounds and select the same peer, so their reports share a packet.
+        let phase =
+            u64::from(context.me.node.key.0[0] ^ self.descriptor().slot.id as u8) * ROTATION_INTERVAL / 16;
+        let round = (context.now + phase) / ROTATION_INTERVAL;
+        if self.is_recovering()
+            || round == self.comparison.round
+            || !context.has_elapsed(self.comparison.sent_at, ROTATION_INTERVAL / 2)
+        {
             return;
         }
+        (self.comparison.round, self.comparison.sent_at) = (round, context.now);
         let (last_counter, certified_counter) =
             (self.get_last_counter(context), self.get_certified_counter(context));
         let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
@@ -239,13 +245,14 @@ impl LocalShard {
         let is_healthy = self.can_vote(context)
             && certified_counter.is_some()
             && (has_new_certificate && is_changing || certified_counter == last_counter);
-        self.comparison.round += 1;
-        if peers.is_empty() || (is_healthy && !self.comparison.round.is_multiple_of(HEALTHY_ROUND_COUNT)) {
+        if is_healthy && !round.is_multiple_of(HEALTHY_ROUND_COUNT) {
             return;
         }
-        self.comparison.rotation_index += 1;
-        let offset = self.get_replica_index(context).map_or(0, usize::from);
-        let next_peer = peers[(self.comparison.rotation_index + offset) % peers.len()];
+        let mut rotation = self.list_peers(context);
+        rotation.sort_unstable();
+        let first_index = (round % rotation.len() as u64) as usize;
+        rotation.rotate_left(first_index);
+        let Some(next_peer) = rotation.into_iter().find(|node| peers.contains(node)) else { return };
         if is_changing {
             self.send_report(context, next_peer);
         } else if is_healthy {
