@@ -22,6 +22,7 @@ and two honest replicas hold the sealed data.
 | Reconfiguration | 1 failover, 1 put | 1 failover, 2 puts |
 |---|---|---|
 | `split` | 1,090,720 states | 13,650,064 |
+| `keep-replicas` (a group change or an acceptance) | 273,572 | 1,664,791 |
 | `move-one` | 1,456,331 | 9,373,754 |
 | `move-all` | 1,104,498 | 7,345,873 |
 

@@ -24,6 +24,8 @@ pub struct Config {
 pub enum Reconfiguration {
     /// Two successors with one key each, on the parent's replicas.
     Split,
+    /// One successor on the parent's replicas: a group change or an acceptance of a loss.
+    KeepReplicas,
     /// One successor, in which one honest replica is replaced.
     MoveOne,
     /// One successor, in which every replica is replaced.
@@ -77,7 +79,7 @@ impl Config {
 
     pub(crate) fn count_learners(&self) -> usize {
         match self.reconfiguration {
-            Reconfiguration::Split => 0,
+            Reconfiguration::Split | Reconfiguration::KeepReplicas => 0,
             Reconfiguration::MoveOne => 1,
             Reconfiguration::MoveAll => 4,
         }

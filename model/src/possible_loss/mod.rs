@@ -11,7 +11,7 @@ use stateright::{Model, Property};
 const REPLICA_COUNT: usize = 5;
 const QUORUM_SIZE: usize = 4;
 
-/// Checks every lineage of forced seals, moves and acceptances within the given bounds.
+/// Checks every lineage of forced seals, moves, group changes and acceptances within the given bounds.
 #[derive(Clone, Copy, Debug, Parser)]
 pub struct Config {
     /// The member of each shard that lies.
@@ -46,6 +46,8 @@ pub enum Mutation {
     CheckOnlyLastSeal,
     /// An acceptance also covers later losses.
     AcceptLaterLosses,
+    /// Every ordinary seal that keeps the range and the replicas is an acceptance.
+    AcceptOnGroupChange,
     /// A key is exempt if it was written since any unaccepted loss.
     ExemptSinceFirstLoss,
 }
@@ -74,6 +76,7 @@ pub enum Action {
     Overwrite,
     /// A split or a move.
     Reconfigure,
+    ChangeGroup,
     Accept,
 }
 
@@ -117,6 +120,7 @@ struct Replica {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Seal {
     Ordinary,
+    GroupChange,
     LosslessForced,
     PossibleLoss,
     Acceptance,
@@ -208,7 +212,7 @@ impl Model for Config {
             return;
         }
         if is_idle {
-            actions.extend([Action::Reconfigure, Action::Accept]);
+            actions.extend([Action::Reconfigure, Action::ChangeGroup, Action::Accept]);
         }
         for replica in (0..REPLICA_COUNT).filter(|&replica| !state.replicas[replica].is_gone) {
             self.list_replica_actions(state, replica, actions);
@@ -229,6 +233,7 @@ impl Model for Config {
             Action::ForceSeal { adopted } => self.apply_forced_seal(&mut next, adopted)?,
             Action::Overwrite => next.overwrite_key(),
             Action::Reconfigure => self.append_seal(&mut next, Seal::Ordinary),
+            Action::ChangeGroup => self.append_seal(&mut next, Seal::GroupChange),
             Action::Accept => {
                 next.is_stale = false;
                 self.append_seal(&mut next, Seal::Acceptance);

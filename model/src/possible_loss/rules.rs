@@ -33,6 +33,7 @@ impl Config {
                 Seal::PossibleLoss => Some(index),
                 Seal::Acceptance if self.has_mutation(Mutation::AcceptLaterLosses) => return true,
                 Seal::Acceptance => None,
+                Seal::GroupChange if self.has_mutation(Mutation::AcceptOnGroupChange) => None,
                 _ => loss_index.filter(|_| !self.has_mutation(Mutation::CheckOnlyLastSeal)),
             };
         }
