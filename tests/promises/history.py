@@ -1,5 +1,6 @@
 """Reads recorded histories and reduces each operation to what it shows about single keys."""
 
+import gzip
 import json
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -29,13 +30,15 @@ class Observation:
 
 
 def read_operations(path: Path) -> list[Operation]:
-    """Reads a JSON Lines file. Client numbers are local to an operation's `source`."""
-    lines = path.read_text(encoding="utf-8-sig").split("\n")
+    """Reads a JSON Lines file, compressed if its suffix is `.gz`. Client numbers are local to an operation's `source`."""
+    content = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+    lines = content.decode("utf-8-sig").split("\n")
     return [{"source": str(path), **json.loads(line)} for line in lines if line.strip()]
 
 
 def write_operations(path: Path, operations: Iterable[Operation]) -> None:
-    path.write_text("".join(json.dumps(operation) + "\n" for operation in operations))
+    content = "".join(json.dumps(operation) + "\n" for operation in operations).encode()
+    path.write_bytes(gzip.compress(content, compresslevel=6) if path.suffix == ".gz" else content)
 
 
 def select_operations(history: Iterable[Operation], name: str, status: str = "ok") -> list[Operation]:

@@ -19,6 +19,10 @@ READ_BACK_CONCURRENCY = 64
 FORK_INTERVAL_US = 4_000_000
 
 
+class ReplayNotStartedError(RuntimeError):
+    """`jesper-bench` could not confirm a namespace, and ran no operation of its trace."""
+
+
 @dataclass(frozen=True)
 class Workload:
     lab_count: int
@@ -130,6 +134,8 @@ def replay_trace(
         command = [str(find_binary("jesper-bench")), "replay", f"--threads={thread_count}", str(trace_path), *arguments]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         history = read_operations(history_path) if history_path.exists() else []
+    if not history and "cannot create namespace" in result.stderr:
+        raise ReplayNotStartedError(result.stderr)
     if len(history) != len(trace):
         raise RuntimeError(f"jesper-bench recorded {len(history)} of {len(trace)} operations: {result.stderr}")
     for fields in (fields for operation in history for fields in (operation, operation.get("evidence", {}))):

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use jesper_client::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadOptions, Saved, Visibility};
+use jesper_client::{
+    CHUNK_BYTES, Client, GetOptions, MAX_CHUNKS_IN_FLIGHT, ObjectError, ReadOptions, Saved, Visibility,
+};
 use jesper_jobs::Attempt;
-use jesper_types::{Key, KeyRange, encode};
+use jesper_types::{Key, KeyRange, LabId, encode};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -85,19 +87,11 @@ impl PoolExecutor {
                 record_write(&Box::pin(client.delete(&Key::new(namespace, key)?)).await?, outcome)
             }
             Action::Get { namespace, key, .. } => {
-                let object = match Box::pin(client.get(owner, &Key::new(namespace, key)?)).await {
-                    Err(ObjectError::Missing { version, .. }) => {
-                        (outcome.status, outcome.version) =
-                            (Status::Absent, (version > 0).then_some(version));
-                        return Ok(());
-                    }
-                    result => result?,
-                };
-                let (mut pieces, mut hasher) = (object.stream_all(), ValueHasher::default());
-                while let Some(piece) = pieces.try_next().await? {
-                    hasher.add_bytes(&piece);
-                }
-                (outcome.version, outcome.sha256) = (Some(object.info.header.version), Some(hasher.finish()));
+                read_value(client, owner, &Key::new(namespace, key)?, None, outcome).await?
+            }
+            Action::GetVersion { namespace, key, requested_version, .. } => {
+                read_value(client, owner, &Key::new(namespace, key)?, Some(*requested_version), outcome)
+                    .await?
             }
             Action::History { namespace, key, .. } => {
                 let history = Box::pin(client.get_history(owner, &Key::new(namespace, key)?)).await?;
@@ -169,6 +163,29 @@ impl PoolExecutor {
         }
         Ok(sessions.entry((line.lab, line.client)).or_insert_with(|| client.new_session().into()).clone())
     }
+}
+
+async fn read_value(
+    client: &Client,
+    owner: LabId,
+    key: &Key,
+    version: Option<u64>,
+    outcome: &mut Outcome,
+) -> Result<()> {
+    let options = GetOptions { version, ..GetOptions::default() };
+    let object = match Box::pin(client.get_with(owner, key, options)).await {
+        Err(ObjectError::Missing { version, .. }) => {
+            (outcome.status, outcome.version) = (Status::Absent, (version > 0).then_some(version));
+            return Ok(());
+        }
+        result => result?,
+    };
+    let (mut pieces, mut hasher) = (object.stream_all(), ValueHasher::default());
+    while let Some(piece) = pieces.try_next().await? {
+        hasher.add_bytes(&piece);
+    }
+    (outcome.version, outcome.sha256) = (Some(object.info.header.version), Some(hasher.finish()));
+    Ok(())
 }
 
 fn record_write(saved: &Saved, outcome: &mut Outcome) {

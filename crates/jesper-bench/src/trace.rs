@@ -38,6 +38,13 @@ pub enum Action {
         namespace: String,
         key: String,
     },
+    /// Reads one version, which need not be the latest. `check` ignores it.
+    GetVersion {
+        owner: usize,
+        namespace: String,
+        key: String,
+        requested_version: u64,
+    },
     History {
         owner: usize,
         namespace: String,
@@ -184,6 +191,7 @@ impl TraceLine {
             Action::Put(_) => "put",
             Action::Delete { .. } => "delete",
             Action::Get { .. } => "get",
+            Action::GetVersion { .. } => "get_version",
             Action::History { .. } => "history",
             Action::Range(_) => "range",
             Action::Equivocate(_) => "equivocate",
@@ -197,6 +205,7 @@ impl TraceLine {
     pub fn get_owner(&self) -> usize {
         match self.action {
             Action::Get { owner, .. }
+            | Action::GetVersion { owner, .. }
             | Action::History { owner, .. }
             | Action::Range(Range { owner, .. }) => owner,
             _ => self.lab,
@@ -211,6 +220,7 @@ impl TraceLine {
             | Action::Range(Range { namespace, start: key, .. })
             | Action::Delete { namespace, key }
             | Action::Get { namespace, key, .. }
+            | Action::GetVersion { namespace, key, .. }
             | Action::History { namespace, key, .. }
             | Action::Resume { namespace, key } => Some((namespace, key)),
             Action::Task { .. } | Action::Fault(_) => None,

@@ -22,12 +22,14 @@ pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
         let (shard, range) = (location.shard.id, format_key_range(&descriptor.range));
         let writer = membership.get_node_name(&location.writer);
         let replicas = descriptor.replicas.map(|replica| membership.get_node_name(&replica.node));
+        let group = descriptor.slot.is_group().then_some(descriptor.slot.id);
         let text = format!(
-            "Shard:    {shard}\nKeys:     {range}\nWriter:   {writer}\nReplicas: {}",
+            "Shard:    {shard}\nKeys:     {range}\nGroup:    {}\nWriter:   {writer}\nReplicas: {}",
+            group.map_or("none".into(), |id| id.to_string()),
             replicas.join(", ")
         );
         context.print_result(
-            &serde_json::json!({ "shard": shard, "range": range, "writer": writer, "replicas": replicas }),
+            &serde_json::json!({ "shard": shard, "range": range, "group": group, "writer": writer, "replicas": replicas }),
             text,
         )
     })
