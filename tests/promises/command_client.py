@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import secrets
 import subprocess
 import tempfile
@@ -84,7 +85,7 @@ class CommandClient:
                 operation.update(status=status, exit_code=error.exit_code, error=str(error))
             operation["finished_us"] = get_time_us()
             if operation["status"] == "conflict":
-                operation["version"] = int(json.loads(operation["error"])["error"].split()[-1])
+                operation["version"] = int(re.findall(r"current version is (\d+)", operation["error"])[0])
             elif operation["status"] in ("ok", "absent") and request["op"] in ("put", "get", "history", "range"):
                 statement = self._verify_file(proof)
                 operation["is_verified"] = bool(statement)
