@@ -46,6 +46,8 @@ pub struct Config {
     pub client_reset_probability: f64,
     /// Labs are assigned to this many sites in turn. Within a site, links between nodes are 30 times as fast.
     pub site_count: Option<usize>,
+    /// Whether placement knows those sites, and each client is in its lab's site.
+    pub has_declared_sites: bool,
     /// This and the following fields are in microseconds.
     pub network_latency: u64,
     pub fsync_latency: u64,
@@ -73,6 +75,7 @@ impl Config {
             replays_statements: false,
             client_reset_probability: 0.0,
             site_count: None,
+            has_declared_sites: false,
             network_latency: MILLISECOND,
             fsync_latency: MILLISECOND,
             mean_call_interval: 50 * MILLISECOND,
@@ -131,6 +134,7 @@ impl Config {
             mean_fault_interval: choose_value(rng, [150, 400, 1000]) * MILLISECOND,
             fault_phase_duration,
             site_count: choose_value(rng, [None, Some(3)]),
+            has_declared_sites: false,
             replays_statements: matches!(threat, Threat::LyingLab(_)) && rng.random(),
             eviction_interval: choose_value(rng, [None, None, None, Some(50 * MILLISECOND), Some(SECOND)]),
         }

@@ -21,6 +21,7 @@ use crate::{
 
 const MAX_FAILURE_DETECTION_TIME: u64 = 2 * SECOND;
 const SITE_LINK_SPEEDUP: u64 = 30;
+const HANDSHAKE_ROUND_TRIPS: u64 = 2;
 const MAX_REORDERING_DELAY: u64 = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +55,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(Endpoint, Endpoint)>,
     /// Whether a blocked link delivers its packets after healing, as a connection that survives does.
     pub buffers_blocked_packets: bool,
+    /// Whether each packet takes exactly `network_latency`, and a link's first one waits for the TCP and TLS handshakes.
+    pub has_exact_timing: bool,
     pub filter: Option<PacketFilter>,
     /// Selects packets that a script handles. Unlike a dropped packet, one of these causes no link failure.
     pub diversion: Option<PacketFilter>,
@@ -100,7 +103,13 @@ impl Simulation {
             let delay = self.rng.random_range(0..MAX_FAILURE_DETECTION_TIME);
             return self.report_lost_packet(packet, delay, false);
         }
-        let mut arrival = self.scheduler.now + self.sample_latency() / self.get_link_speedup(link);
+        let latency = self.sample_latency() / self.get_link_speedup(link);
+        let mut arrival = self.scheduler.now + latency;
+        if self.network.has_exact_timing
+            && ![link, (link.1, link.0)].iter().any(|link| self.network.last_arrivals.contains_key(link))
+        {
+            arrival += HANDSHAKE_ROUND_TRIPS * 2 * latency;
+        }
         if is_duplicated && matches!(packet.payload, Payload::Peer(_)) {
             let delay = self.rng.random_range(0..MAX_REORDERING_DELAY);
             self.scheduler.schedule_at(arrival + delay, Event::Deliver(Box::new(packet.clone())));
@@ -133,16 +142,27 @@ impl Simulation {
     }
 
     pub fn sample_latency(&mut self) -> u64 {
+        if self.network.has_exact_timing {
+            return self.config.network_latency;
+        }
         self.rng.random_range(self.config.network_latency / 2..=self.config.network_latency * 2)
     }
 
-    fn get_link_speedup(&self, link: (Endpoint, Endpoint)) -> u64 {
-        let ((Endpoint::Node(source), Endpoint::Node(destination)), Some(site_count)) =
-            (link, self.config.site_count)
-        else {
-            return 1;
+    pub fn get_site_index(&self, endpoint: Endpoint) -> Option<usize> {
+        let site_count = self.config.site_count?;
+        let lab_index = match endpoint {
+            Endpoint::Node(index) => self.nodes[index].lab,
+            Endpoint::Client(_) if !self.config.has_declared_sites => return None,
+            Endpoint::Client(index) => {
+                self.pool.labs.iter().position(|lab| lab.id == self.clients[index].principal.lab())?
+            }
         };
-        if self.nodes[source].lab % site_count == self.nodes[destination].lab % site_count {
+        Some(lab_index % site_count)
+    }
+
+    fn get_link_speedup(&self, (source, destination): (Endpoint, Endpoint)) -> u64 {
+        let source_site = self.get_site_index(source);
+        if source_site.is_some() && source_site == self.get_site_index(destination) {
             SITE_LINK_SPEEDUP
         } else {
             1

@@ -62,7 +62,9 @@ impl Simulation {
             tier_table: config.tier_table.clone(),
             ..PoolSettings::default()
         };
-        let pool = GeneratedPool::new(config.seed, &config.node_counts, settings);
+        let site_count = config.site_count.filter(|_| config.has_declared_sites).unwrap_or(0);
+        let site_indexes = Vec::from_iter((0..site_count).cycle().take(config.node_counts.len()));
+        let pool = GeneratedPool::with_sites(config.seed, &config.node_counts, &site_indexes, settings);
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             scheduler: Scheduler::new(),

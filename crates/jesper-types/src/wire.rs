@@ -19,6 +19,8 @@ pub const MAX_PAGE_ENTRIES: u32 = 1000;
 pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
 /// The most successions in one response.
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
+/// An unresponsive writer causes probes of at most this many nodes, from the start of the failover order.
+pub const MAX_PROBED_WRITERS: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -86,6 +88,12 @@ pub enum Request {
     Age {
         shard: ShardId,
         min_age: u64,
+    },
+    /// To a node of the caller's lab, when the writer `suspect` is unresponsive: starts background probes of it, of the next nodes in
+    /// failover order and of the replicas. Answered at once by `Done`.
+    ProbeMembers {
+        shard: ShardId,
+        suspect: NodeId,
     },
 }
 

@@ -211,9 +211,15 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         let nodes = [self.client.select_random_nodes(writers, 1), self.client.select_pool_nodes(1)];
         for node in nodes.into_iter().flatten() {
             self.request_membership(node);
-            let request = Request::Routes { shard: self.route.shard.id, range: KeyRange::point(self.key) };
-            self.send_discovery(node, request, false);
+            self.request_routes(node);
         }
+    }
+
+    /// Asks a directory node of the client's lab for the shard's successors. That node is usually near, so it
+    /// answers long before the members of an old shard can redirect a new process.
+    pub fn prefetch_routes(&mut self) {
+        let nodes = self.membership.list_directory_nodes(&self.client.lab());
+        self.client.select_random_nodes(nodes, 1).into_iter().for_each(|node| self.request_routes(node));
     }
 
     /// Returns a time for the next attempt after `failure_count` failures, with jitter.
@@ -317,6 +323,11 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             self.unverified_successions = successions.to_vec();
         }
         result
+    }
+
+    fn request_routes(&mut self, node: NodeId) {
+        let request = Request::Routes { shard: self.route.shard.id, range: KeyRange::point(self.key) };
+        self.send_discovery(node, request, false);
     }
 
     fn request_membership(&mut self, node: NodeId) {

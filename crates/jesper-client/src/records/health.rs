@@ -37,8 +37,8 @@ pub(super) struct NodeHealth {
     is_busy: AtomicBool,
     /// The time of the last request or failure.
     used_at: AtomicU64,
-    /// The time of the last reply to a write or a probe, for any shard.
-    pub replied_at: AtomicU64,
+    /// Covers the writes of all shards and their probes.
+    pub write_liveness: Liveness,
     pub service_liveness: Liveness,
     /// Until this time, the node counts as overloaded, because it refused a write for that reason.
     pub overloaded_until: AtomicU64,

@@ -27,7 +27,7 @@ const MIN_SAMPLE_COUNT: u64 = 8;
 const MIN_CONGESTED_INTERVALS: u32 = 4;
 
 pub(super) struct PoolWindow {
-    window: Window,
+    pub window: Window,
     interval: Mutex<Interval>,
     reset_at: AtomicU64,
 }

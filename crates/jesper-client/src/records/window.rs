@@ -34,6 +34,7 @@ pub(super) struct Window {
     /// Until this time, the queue is limited to one window.
     shedding_until: AtomicU64,
     succeeded_at: AtomicU64,
+    shedding_suspended_until: AtomicU64,
 }
 
 /// Counts as one operation in flight until it is dropped.
@@ -54,7 +55,15 @@ impl Window {
     pub fn new(limit: usize) -> Self {
         let (excess_count, waiting_count, shedding_until, succeeded_at) = Default::default();
         let (permits, limit) = (Semaphore::new(limit), Mutex::new(limit));
-        Self { permits, limit, excess_count, waiting_count, shedding_until, succeeded_at }
+        Self {
+            permits,
+            limit,
+            excess_count,
+            waiting_count,
+            shedding_until,
+            succeeded_at,
+            shedding_suspended_until: 0.into(),
+        }
     }
 
     pub fn try_acquire_permit(&self) -> Option<Permit<'_>> {
@@ -73,7 +82,10 @@ impl Window {
             return Ok(permit);
         }
         let now = environment.get_time();
-        if now < self.shedding_until.load(Relaxed) && self.waiting_count.load(Relaxed) >= self.get_limit() {
+        if now < self.shedding_until.load(Relaxed)
+            && self.waiting_count.load(Relaxed) >= self.get_limit()
+            && self.may_shed(now)
+        {
             return Err(self.shed_operation(now));
         }
         Box::pin(self.wait_for_permit(environment, deadline, is_cancelled)).await
@@ -82,6 +94,11 @@ impl Window {
     /// Only a window whose operations succeed sheds the waiting ones.
     pub fn record_success(&self, now: Timestamp) {
         self.succeeded_at.store(now, Relaxed);
+    }
+
+    /// The backlog of an outage is no lasting overload, so its operations wait until their deadlines.
+    pub fn suspend_shedding(&self, until: Timestamp) {
+        self.shedding_suspended_until.fetch_max(until, Relaxed);
     }
 
     pub fn get_limit(&self) -> usize {
@@ -137,12 +154,16 @@ impl Window {
                 Either::Left((permit, _)) => {
                     return Ok(self.adopt_permit(permit.expect("the semaphore is never closed")));
                 }
-                _ if self.succeeded_at.load(Relaxed) > shed_at => {
+                _ if self.succeeded_at.load(Relaxed) > shed_at && self.may_shed(now) => {
                     return Err(self.shed_operation(now));
                 }
                 _ => {}
             }
         }
+    }
+
+    fn may_shed(&self, now: Timestamp) -> bool {
+        now >= self.shedding_suspended_until.load(Relaxed)
     }
 
     fn shed_operation(&self, now: Timestamp) -> WaitError {

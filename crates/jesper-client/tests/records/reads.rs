@@ -12,14 +12,19 @@ use crate::{driver::*, fake_pool::*};
 fn fresh_read_asks_exactly_four_members_in_one_round_trip() {
     let mut pool = FakePool::new();
     let client = create_client(&pool);
+    let mut route_request_count = 0;
     for (name, expected) in [("a", Some("a")), ("missing", None)] {
         let (started_at, mut nodes) = (client.environment().get_time(), Vec::new());
         let value = read_value(&client, name, ReadOptions::default(), |node, request| {
-            nodes.push(node);
+            match request {
+                Request::Routes { .. } => route_request_count += 1,
+                _ => nodes.push(node),
+            }
             pool.respond(request)
         });
         assert_eq!(value.unwrap().as_deref(), expected);
         assert_eq!((nodes.len(), BTreeSet::from_iter(&nodes).len()), (4, 4));
+        assert_eq!(route_request_count, 1, "only the first read of a shard asks for its routes");
         assert_eq!(client.environment().get_time() - started_at, ROUND_TRIP_US);
     }
 }
@@ -301,7 +306,9 @@ fn busy_replica_is_left_out_of_the_quorum() {
     for _ in 0..20 {
         let value = read_value(&client, "a", ReadOptions::default(), |node, request| {
             let (index, mut response) = (pool.get_member_index(node), pool.respond(request));
-            request_counts[index] += 1;
+            if !matches!(response, Response::Routes(_)) {
+                request_counts[index] += 1;
+            }
             match &mut response {
                 Response::Freshness(vote) => vote.is_busy = index == 0,
                 Response::Page(page) => page.freshness.as_mut().unwrap().is_busy = index == 0,

@@ -8,6 +8,7 @@ use super::Core;
 use crate::{
     context::Context,
     gossip::Gossip,
+    liveness::Urgency,
     shard::LocalShard,
     work_shares::{Account, WorkClass},
 };
@@ -141,11 +142,31 @@ impl Core {
                 local.handle_resume(context, token, policy);
                 None
             }
+            Request::ProbeMembers { shard, suspect } => {
+                self.probe_members(principal, &shard, suspect)?;
+                Some(Response::Done)
+            }
             Request::Status => Some(Response::Status(Box::new(self.get_status()))),
             Request::Service { name, .. } => {
                 return Err(Refusal::Invalid(format!("the node runs no service named {name:?}")));
             }
         })
+    }
+
+    /// A failover that follows needs no further timeout, and finds the connections to the replicas open.
+    fn probe_members(&mut self, principal: &Principal, id: &ShardId, writer: NodeId) -> Result<(), Refusal> {
+        let context = &mut self.context;
+        let descriptor = &context.directory.get_shard(id).ok_or(Refusal::UnknownShard)?.descriptor;
+        if [principal.lab(), context.me.node.lab] != [descriptor.owner; 2] {
+            return Err(deny_permission("only the owner's lab can request probes of a shard's members"));
+        }
+        let writers = context.membership.list_writers(descriptor).into_iter().enumerate();
+        let writers = writers
+            .filter_map(|(index, node)| (index < MAX_PROBED_WRITERS || node == writer).then_some(node));
+        for node in writers.chain(descriptor.replicas.map(|replica| replica.node)) {
+            context.probe_with_urgency(node, Urgency::Background);
+        }
+        Ok(())
     }
 
     fn find_shard(

@@ -75,6 +75,11 @@ impl LocalShard {
                 || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
             {
                 self.queue.refuse_all(context, &Refusal::NotWriter { hint });
+            } else if self.queue.has_waited(context, PREFETCH_DELAY) {
+                // The nodes of one machine fail together, and their timeouts must not add up.
+                let (writers, me) = (context.membership.list_writers(self.descriptor()), context.me.node);
+                let predecessors = writers.into_iter().take_while(|node| *node != me);
+                predecessors.take(MAX_PROBED_WRITERS).for_each(|node| context.probe(node));
             }
         }
         let is_selected = delegate.map_or(self.leadership.is_preferred, |node| node == context.me.node);

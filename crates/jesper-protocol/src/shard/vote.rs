@@ -57,7 +57,10 @@ impl LocalShard {
         self.vote.earlier.retain(|(_, term)| Some(*term) > settled_term);
         context.ledger.put_metadata(&get_metadata_key(&self.shard.id), encode(&self.vote));
         self.stop_writer(context, "a later term has started");
-        if self.candidate.as_ref().is_some_and(|candidate| candidate.term != Some(term)) {
+        // During its pre-vote, a candidate learns the failed writer's term by replaying its commits.
+        let is_superseded =
+            |own_term: Option<Term>| own_term.map_or(!context.is_down(&writer.node), |own| own != term);
+        if self.candidate.as_ref().is_some_and(|candidate| is_superseded(candidate.term)) {
             self.abandon_campaign(context);
         }
     }

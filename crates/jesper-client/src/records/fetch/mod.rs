@@ -137,6 +137,9 @@ impl<'a, E: Environment> Fetch<'a, E> {
     }
 
     async fn run(&mut self) -> Result<Option<ProvedPage>> {
+        if self.known_head.is_none() && self.request.query.limit == 1 {
+            self.exchange.prefetch_routes();
+        }
         self.send_requests();
         self.send_probes();
         loop {

@@ -39,6 +39,7 @@ impl<E: Environment> Submission<'_, E> {
         let started_at = client.environment().get_time();
         let windows = windows.map(|window| window.map(|window| (window, window.count_in_flight())));
         (self.exchange.now, self.exchange.deadline) = (started_at, *deadline);
+        self.skip_silent_target();
         // Only a write that the breaker has admitted can test the node.
         self.target = route.untested_writer.lock().take().or(self.target);
         self.is_preflight = self.needs_preflight();
@@ -47,6 +48,12 @@ impl<E: Environment> Submission<'_, E> {
         let transfer_time = self.exchange.deadline - std::mem::replace(deadline, self.exchange.deadline);
         let latency = now.saturating_sub(started_at + transfer_time);
 
+        if self.outage.is_some() && result.is_ok() {
+            let write_windows = windows.iter().flatten().map(|&(window, _)| &**window);
+            for window in write_windows.chain([&client.view().pool_window.window]) {
+                window.suspend_shedding(client.compute_deadline());
+            }
+        }
         if has_value {
             route.write_breaker.record_result(&result);
         }

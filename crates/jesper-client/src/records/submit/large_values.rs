@@ -66,7 +66,7 @@ impl<E: Environment> Submission<'_, E> {
         }
     }
 
-    fn is_large_transfer(&self) -> bool {
+    pub(super) fn is_large_transfer(&self) -> bool {
         self.get_value_size() >= LARGE_VALUE_BYTES
             && self.exchange.client.environment().transfer_clock().is_some()
     }

@@ -3,15 +3,17 @@
 //! All attempts carry the same request id. An unanswered attempt stays open while the next node is tried.
 
 mod admission;
+mod failover;
 mod large_values;
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
-    KeyRange, NodeId, Operation, RecordCounter, Timestamp, get_required_receipt_count,
+    NodeId, Operation, RecordCounter, Timestamp, get_required_receipt_count,
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
+use self::failover::SILENCE_TIMEOUT_US;
 use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
     circuit_breaker::OutageGuard,
@@ -21,17 +23,9 @@ use super::{
 };
 use crate::{Answer, Answers, Error, Result, Violation};
 
-/// A node that has shown no activity for this time is probed with a small request.
-const SILENCE_TIMEOUT_US: u64 = 500_000;
-/// The next node is tried if the probe stays unanswered for this time.
-const PROBE_TIMEOUT_US: u64 = 600_000;
 /// A node is not probed for this time after it refused a write for overload. Its silence then means a long round,
 /// and a failover would add to the load.
 const OVERLOAD_DURATION_US: u64 = 1_000_000;
-/// The next node is tried after this time even if the current one is active.
-const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
-/// The probe and attempt timeouts grow by their own length per this many KiB of value.
-const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// Per earlier failure, a value is sent again at most at this rate.
 const RESEND_BYTES_PER_US: u64 = 4;
 /// A write follows this many redirects without a backoff: to the lab's first node, to its delegate, and back to a
@@ -137,7 +131,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             let event = self.exchange.wait_for_event(self.limit_wake_time(wake_at)).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {
                 let health = self.exchange.client.view().get_health(call.node);
-                health.replied_at.store(self.exchange.now, Relaxed);
+                health.write_liveness.record_reply(self.exchange.now);
             }
             let (node, result) = match event {
                 Event::Reply(call, result) if call.purpose == Purpose::Attempt => (call.node, result),
@@ -203,55 +197,6 @@ impl<'a, E: Environment> Submission<'a, E> {
         }
         self.exchange.send_request(node, Request::Write(self.build_attempt()), Purpose::Attempt);
         now + SILENCE_TIMEOUT_US
-    }
-
-    /// Returns when `node` must be probed, or `None` if a probe is outstanding.
-    fn probe_if_silent(&mut self, node: NodeId) -> Option<Timestamp> {
-        let probe_at = self.get_probe_time(node)?;
-        if probe_at > self.exchange.now {
-            return Some(probe_at);
-        }
-        if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
-            let range = KeyRange::point(self.request.key.as_bytes());
-            self.exchange.send_request(
-                node,
-                Request::Freshness { shard: self.request.shard, range },
-                Purpose::Probe,
-            );
-        }
-        None
-    }
-
-    /// Returns when the latest open attempt on `node` times out.
-    fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
-        let scale_timeout =
-            |timeout: u64| timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB;
-        let probe_at = self.get_probe_time(node)?;
-        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
-        let limit = self.get_send_time(node, Purpose::Attempt)? + scale_timeout(MAX_ATTEMPT_TIME_US);
-        Some(probed_at.map_or(limit, |time| limit.min(time + scale_timeout(PROBE_TIMEOUT_US))))
-    }
-
-    /// Returns when `node`, which has an open attempt, counts as silent. Replies to any write of this lab delay that.
-    fn get_probe_time(&self, node: NodeId) -> Option<Timestamp> {
-        let sent_at = self.get_send_time(node, Purpose::Attempt)?;
-        let health = self.exchange.client.view().get_health(node);
-        let active_at = sent_at.max(health.replied_at.load(Relaxed));
-        Some(health.overloaded_until.load(Relaxed).max(active_at + SILENCE_TIMEOUT_US))
-    }
-
-    fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
-        self.exchange
-            .calls
-            .iter()
-            .rfind(|call| (call.node, call.purpose) == (node, purpose))
-            .map(|call| call.sent_at)
-    }
-
-    fn select_next_target(&mut self) {
-        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
-        let next = writers.iter().skip_while(|&&node| Some(node) != self.target).nth(1);
-        self.target = next.or(writers.first()).copied();
     }
 
     /// The outer error ends the write. The inner one is this attempt's failure.

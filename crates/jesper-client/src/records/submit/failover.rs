@@ -1,0 +1,113 @@
+//! Decides when a write leaves an unresponsive node, and which node it tries next.
+//!
+//! The first probe of a writer also goes to the next nodes in failover order, and starts their own probes. The timeouts of
+//! the client and of the successor then run concurrently, also for several nodes of one failed machine.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use jesper_types::{
+    KeyRange, NodeId, Timestamp,
+    wire::{MAX_PROBED_WRITERS, Request},
+};
+
+use super::{Purpose, Submission};
+use crate::records::{Environment, liveness::PROBE_TIMEOUT_US};
+
+/// A node that has shown no activity for this time is probed with a small request.
+pub(super) const SILENCE_TIMEOUT_US: u64 = 500_000;
+/// The next node is tried after this time even if the current one is active.
+const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
+/// The probe and attempt timeouts grow by their own length per this many KiB of value.
+const TIMEOUT_SCALE_KIB: u64 = 1024;
+
+impl<E: Environment> Submission<'_, E> {
+    /// Returns when `node` must be probed, or `None` if a probe is outstanding.
+    pub(super) fn probe_if_silent(&mut self, node: NodeId) -> Option<Timestamp> {
+        let (probe_at, now) = (self.get_probe_time(node)?, self.exchange.now);
+        if probe_at > now {
+            return Some(probe_at);
+        }
+        if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
+            let range = KeyRange::point(self.request.key.as_bytes());
+            self.exchange.send_request(
+                node,
+                Request::Freshness { shard: self.request.shard, range },
+                Purpose::Probe,
+            );
+            // The shared timeout does not grow with the value.
+            if !self.is_large_transfer()
+                && self.exchange.client.view().get_health(node).write_liveness.try_start_probe(now)
+            {
+                self.probe_successors(node);
+            }
+        }
+        None
+    }
+
+    /// Returns when the latest open attempt on `node` times out.
+    pub(super) fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
+        let scale_timeout =
+            |timeout: u64| timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB;
+        let (probe_at, sent_at) = (self.get_probe_time(node)?, self.get_send_time(node, Purpose::Attempt)?);
+        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
+        // An attempt on a node that is already silent follows a redirect or has no alternative.
+        let silent_at = self.exchange.client.view().get_health(node).write_liveness.get_silence_time();
+        let timeouts = [
+            Some(sent_at + scale_timeout(MAX_ATTEMPT_TIME_US)),
+            probed_at.map(|time| time + scale_timeout(PROBE_TIMEOUT_US)),
+            silent_at.filter(|&time| time > sent_at && !self.is_large_transfer()),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    /// If the silent node is still the writer, the selected node redirects to it.
+    pub(super) fn skip_silent_target(&mut self) {
+        if self.target.is_some_and(|node| self.is_silent(node)) {
+            let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+            self.target = writers.into_iter().find(|&node| !self.is_silent(node)).or(self.target);
+        }
+    }
+
+    /// Selects the next node in failover order. It skips silent nodes while another one has not failed this write.
+    pub(super) fn select_next_target(&mut self) {
+        let mut writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+        let next_index =
+            writers.iter().position(|&node| Some(node) == self.target).map_or(0, |index| index + 1);
+        writers.rotate_left(next_index);
+        let is_alternative = |&&node: &&NodeId| {
+            Some(node) != self.target && !self.is_silent(node) && self.attempts.find_failure(node).is_none()
+        };
+        self.target = match writers.first() {
+            Some(&next) if self.is_silent(next) => {
+                writers.iter().find(is_alternative).copied().or(Some(next))
+            }
+            next => next.copied(),
+        };
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.exchange.client.view().get_health(node).write_liveness.is_silent(self.exchange.now)
+    }
+
+    fn probe_successors(&mut self, writer: NodeId) {
+        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+        for node in writers.into_iter().take(MAX_PROBED_WRITERS).filter(|&node| node != writer) {
+            self.exchange.client.view().get_health(node).write_liveness.try_start_probe(self.exchange.now);
+            let request = Request::ProbeMembers { shard: self.request.shard, suspect: writer };
+            self.exchange.send_request(node, request, Purpose::Probe);
+        }
+    }
+
+    /// Returns when `node`, which has an open attempt, must be probed. Replies to any write of this lab delay that.
+    fn get_probe_time(&self, node: NodeId) -> Option<Timestamp> {
+        let sent_at = self.get_send_time(node, Purpose::Attempt)?;
+        let health = self.exchange.client.view().get_health(node);
+        let active_at = sent_at.max(health.write_liveness.get_reply_time());
+        Some(health.overloaded_until.load(Relaxed).max(active_at + SILENCE_TIMEOUT_US))
+    }
+
+    fn get_send_time(&self, node: NodeId, purpose: Purpose) -> Option<Timestamp> {
+        let call = self.exchange.calls.iter().rfind(|call| (call.node, call.purpose) == (node, purpose));
+        call.map(|call| call.sent_at)
+    }
+}
