@@ -14,7 +14,7 @@ const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
 
 /// The last state transfer that a learner aborted for lack of space.
 pub(super) struct FailedImport {
-    /// The size of its pages, the refused one included.
+    /// The space that a retry needs: at least the size of its pages, the refused one included.
     byte_count: u64,
     failed_at: Timestamp,
     retry_delay: u64,
@@ -31,8 +31,11 @@ impl LocalShard {
                 .failed_import
                 .as_ref()
                 .map_or(MIN_RETRY_DELAY, |failed| MAX_RETRY_DELAY.min(2 * failed.retry_delay));
-            space.failed_import =
-                Some(FailedImport { byte_count: space.imported_bytes, failed_at: context.now, retry_delay });
+            // Stored pages are larger than transferred ones, so each repeated failure raises the estimate.
+            let min_byte_count =
+                space.failed_import.as_ref().map_or(0, |failed| failed.byte_count + failed.byte_count / 8);
+            let byte_count = min_byte_count.clamp(space.imported_bytes, 2 * space.imported_bytes);
+            space.failed_import = Some(FailedImport { byte_count, failed_at: context.now, retry_delay });
         }
         space.has_space(context, byte_count)
     }
