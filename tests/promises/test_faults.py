@@ -90,6 +90,19 @@ def test_operations_wait_out_a_restart_of_all_nodes(start_pool):
     assert_promises_kept(pool)
 
 
+def test_seals_during_a_status_survey_are_not_reported_as_lost_quorums(start_pool):
+    pool = start_pool(split_record_count=5)
+    problems = []
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(pool.run_load, range(8), duration_seconds=10, key_count=1000)
+        while not load.done():
+            problems += pool.list_problems("no_quorum")
+    load.result()
+    assert problems == []
+    assert pool.get_status()["shard_count"] > 16
+    assert_promises_kept(pool)
+
+
 def test_others_read_while_the_owner_is_offline(start_pool):
     pool = start_pool()
     with pool.run_background_load(duration_seconds=2):

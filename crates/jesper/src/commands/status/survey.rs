@@ -20,11 +20,16 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Below the usual limit of 1,024 open files.
 const MAX_OPEN_CONNECTIONS: usize = 500;
 
+const MAX_RECHECK_COUNT: usize = 3;
+const RECHECK_DELAY: Duration = Duration::from_millis(200);
+
+type NodeStatuses = BTreeMap<NodeId, jesper_client::Result<NodeStatus>>;
+
 pub struct Survey {
     pub membership: Arc<Membership>,
     pub shards: Vec<Arc<Shard>>,
     /// Each node's report without its shards, or the reason why there is none.
-    pub nodes: BTreeMap<NodeId, jesper_client::Result<NodeStatus>>,
+    pub nodes: NodeStatuses,
     /// The possible losses in the lineages of `shards`.
     pub losses: Vec<PossibleLoss>,
     pub evidence: Vec<Verified<Evidence>>,
@@ -51,26 +56,26 @@ impl Survey {
             Some(name) => client.resolve_lab(name).await.map(|lab| (lab, vec![lab]))?,
             None => (client.lab(), membership.list_labs().map(|lab| lab.id).collect()),
         };
-        let range = KeyRange::full();
-        let shards = try_join_all(labs.iter().map(|&lab| client.list_shards(lab, &range))).await?.concat();
-        let losses = client.list_possible_losses(&shards);
+        let shards = list_shards(&client, &labs).await?;
         let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
         let nodes = labs.iter().flat_map(|lab| membership.list_lab_nodes(lab)).chain(replicas);
         let nodes = nodes.filter(|node| !membership.is_retired(node)).collect();
         let (nodes, tier) =
             tokio::join!(query_nodes(context, &membership, nodes), fetch_tier(&client, quota_lab));
-        let mut nodes = nodes?;
-        let mut shard_reports = BTreeMap::<_, Vec<_>>::new();
-        for (&node, status) in
-            nodes.iter_mut().filter_map(|(node, result)| Some((node, result.as_mut().ok()?)))
-        {
-            for report in std::mem::take(&mut status.shards) {
-                shard_reports.entry(report.id).or_default().push((Member { node, ..status.member }, report));
-            }
-        }
         let limit_bytes = tier.map(|tier| membership.get_storage_quota(tier));
         let quota = Quota { lab: membership.get_lab_name(&quota_lab), tier, used_bytes: 0, limit_bytes };
-        let mut survey = Self { membership, shards, nodes, losses, evidence, quota, shard_reports };
+        let mut survey = Self {
+            membership,
+            shards,
+            nodes: BTreeMap::new(),
+            losses: Vec::new(),
+            evidence,
+            quota,
+            shard_reports: BTreeMap::new(),
+        };
+        survey.add_statuses(nodes?, |_| true);
+        survey.recheck_unreported_shards(context, &client).await?;
+        survey.losses = client.list_possible_losses(&survey.shards);
         let owned_shards = survey.shards.iter().filter(|shard| shard.descriptor.owner == quota_lab);
         survey.quota.used_bytes =
             owned_shards.map(|shard| survey.get_median_size(shard)).fold(0, u64::saturating_add);
@@ -92,16 +97,11 @@ impl Survey {
     pub fn list_missing_replicas(&self, shard: &Shard) -> Vec<NodeId> {
         let is_empty = shard.creation.is_none()
             && self.list_member_reports(shard).all(|(_, report)| report.certified_counter.is_none());
-        let has_copy = |replica: &Member| match self
-            .list_member_reports(shard)
-            .find(|(member, _)| member == replica)
-        {
-            Some((_, report)) => report.role == ShardRole::Replica && !report.is_catching_up,
-            None => {
-                is_empty
-                    && matches!(self.nodes.get(&replica.node), Some(Ok(status)) if status.member == *replica)
-            }
-        };
+        let has_copy =
+            |replica: &Member| match self.list_member_reports(shard).find(|(member, _)| member == replica) {
+                Some((_, report)) => report.role == ShardRole::Replica && !report.is_catching_up,
+                None => is_empty && self.has_answered(replica),
+            };
         shard
             .descriptor
             .replicas
@@ -132,17 +132,81 @@ impl Survey {
         sizes.sort_unstable();
         sizes.get(sizes.len() / 2).copied().unwrap_or(0)
     }
+
+    fn add_statuses(&mut self, statuses: NodeStatuses, is_selected: impl Fn(&ShardId) -> bool) {
+        for (node, mut result) in statuses {
+            if let Ok(status) = &mut result {
+                let member = Member { node, ..status.member };
+                for report in
+                    std::mem::take(&mut status.shards).into_iter().filter(|report| is_selected(&report.id))
+                {
+                    self.shard_reports.entry(report.id).or_default().push((member, report));
+                }
+            }
+            self.nodes.insert(node, result);
+        }
+    }
+
+    /// A shard that is sealed during the survey lacks reports, and so does a successor that its replicas have yet to open.
+    async fn recheck_unreported_shards(&mut self, context: &Context, client: &RecordClient) -> Result<()> {
+        for _ in 0..MAX_RECHECK_COUNT {
+            let (unreported, reported): (Vec<_>, Vec<_>) =
+                self.shards.iter().partition(|shard| self.is_unreported(shard));
+            let owners = BTreeSet::from_iter(unreported.iter().map(|shard| shard.descriptor.owner));
+            let reported_ids = BTreeSet::from_iter(reported.iter().map(|shard| shard.id));
+            if owners.is_empty() {
+                break;
+            }
+            tokio::time::sleep(RECHECK_DELAY).await;
+            self.shards.retain(|shard| !owners.contains(&shard.descriptor.owner));
+            self.shards.extend(list_shards(client, &owners).await?);
+            self.shards.sort_by_cached_key(|shard| self.membership.get_lab_name(&shard.descriptor.owner));
+            let pending = self.shards.iter().filter(|shard| !reported_ids.contains(&shard.id));
+            let nodes = pending
+                .flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node))
+                .chain(self.nodes.keys().copied().filter(|node| owners.contains(&node.lab)))
+                .filter(|node| {
+                    !self.membership.is_retired(node) && self.nodes.get(node).is_none_or(Result::is_ok)
+                });
+            let statuses = query_nodes(context, &self.membership, nodes.collect()).await?;
+            self.shard_reports.retain(|id, _| reported_ids.contains(id));
+            self.add_statuses(statuses, |id| !reported_ids.contains(id));
+        }
+        Ok(())
+    }
+
+    /// Returns whether a replica of `shard` answered without mentioning it, although some node has written it.
+    fn is_unreported(&self, shard: &Shard) -> bool {
+        let missing_nodes = self.list_missing_replicas(shard);
+        shard.descriptor.replicas.iter().any(|replica| {
+            missing_nodes.contains(&replica.node)
+                && self.has_answered(replica)
+                && self.list_member_reports(shard).all(|(member, _)| member != replica)
+        })
+    }
+
+    fn has_answered(&self, member: &Member) -> bool {
+        matches!(self.nodes.get(&member.node), Some(Ok(status)) if status.member == *member)
+    }
 }
 
 fn connect(context: &Context) -> Result<RecordClient> {
     Ok(context.connect()?.records().clone().with_timeout(context.timeout.unwrap_or(DEFAULT_TIMEOUT)))
 }
 
+async fn list_shards(
+    client: &RecordClient,
+    owners: impl IntoIterator<Item = &LabId>,
+) -> Result<Vec<Arc<Shard>>> {
+    let range = KeyRange::full();
+    Ok(try_join_all(owners.into_iter().map(|&owner| client.list_shards(owner, &range))).await?.concat())
+}
+
 async fn query_nodes(
     context: &Context,
     membership: &Membership,
     nodes: BTreeSet<NodeId>,
-) -> Result<BTreeMap<NodeId, jesper_client::Result<NodeStatus>>> {
+) -> Result<NodeStatuses> {
     let mut statuses = BTreeMap::new();
     for batch in Vec::from_iter(nodes).chunks(MAX_OPEN_CONNECTIONS) {
         // Dropping the batch's client closes its connections.
