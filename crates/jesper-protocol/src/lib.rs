@@ -10,6 +10,7 @@ mod context;
 mod core;
 mod divergence;
 pub mod gossip;
+mod link_repair;
 mod liveness;
 pub mod message;
 mod owner_loads;
@@ -23,6 +24,7 @@ mod work_shares;
 pub use self::core::Core;
 pub use ages::{AgeMessage, AgeSample};
 pub use context::Output;
+pub use link_repair::LinkMessage;
 pub use message::{PeerMessage, ShardMessage};
 
 /// Durations are microseconds, like timestamps.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_store::TransferPage;
+use jesper_store::{ResumePoint, TransferPage};
 use jesper_types::{status::SuspicionReason, *};
 
 use crate::gossip::GossipMessage;
@@ -35,6 +35,7 @@ pub enum PeerMessage {
     },
     Audit(ShardId, AuditMessage),
     Age(ShardId, crate::AgeMessage),
+    Link(ShardId, crate::LinkMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -118,7 +119,7 @@ pub struct Report {
     pub certified: Option<Arc<CertifiedHead>>,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct FetchRequest {
     pub id: u64,
     /// The length of the requester's settled log.
@@ -126,6 +127,7 @@ pub struct FetchRequest {
     /// The sequence and hash of the requester's last head.
     pub last_entry: Option<(u64, Hash)>,
     pub with_values: bool,
+    pub resume_point: Option<ResumePoint>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -241,7 +243,7 @@ impl PeerMessage {
                 };
                 answers.iter().map(count_bytes).sum::<usize>() > BULK_COMMIT_BYTES
             }
-            Self::Audit(_, AuditMessage::Value(..)) => true,
+            Self::Audit(_, AuditMessage::Value(..)) | Self::Link(_, crate::LinkMessage::Links(_)) => true,
             _ => false,
         }
     }

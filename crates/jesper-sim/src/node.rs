@@ -263,6 +263,12 @@ impl Simulation {
             "Node({index}) took a new incarnation on an intact disk"
         );
         let ledger = process.core.ledger_mut();
+        let has_corrupt_record = ledger.get_statistics().failed_record_read_count > 0;
+        ensure!(
+            !has_corrupt_record || node.has_flipped_bits,
+            Robustness,
+            "Node({index}) read a freed record"
+        );
         for batch in [ledger.take_write_batch(), ledger.take_background_batch()].into_iter().flatten() {
             let latency =
                 self.rng.random_range(self.config.fsync_latency / 2..=2 * self.config.fsync_latency);

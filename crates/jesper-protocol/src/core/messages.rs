@@ -66,6 +66,11 @@ impl Core {
                     self.ages.handle_message(context, &local.shard, from, message);
                 }
             }
+            PeerMessage::Link(id, message) => {
+                if self.shards.contains_key(&id) {
+                    self.link_repair.handle_message(context, id, from, message);
+                }
+            }
             PeerMessage::Audit(id, message) => {
                 if let Some(local) = self.shards.get(&id).filter(|local| {
                     local.descriptor().has_replica_node(&from)

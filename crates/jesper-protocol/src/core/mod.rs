@@ -29,6 +29,7 @@ use crate::{
     balancer::Balancer,
     context::{Context, Output, Statement},
     gossip::Gossip,
+    link_repair::LinkRepair,
     message::{PeerMessage, ShardMessage},
     rollback::RollbackDetector,
     shard::LocalShard,
@@ -50,6 +51,7 @@ pub struct Core {
     gossip: Gossip,
     ages: AgeTracker,
     auditor: Auditor,
+    link_repair: LinkRepair,
     balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
@@ -96,6 +98,7 @@ impl Core {
             context,
             gossip,
             auditor: Auditor::default(),
+            link_repair: LinkRepair::default(),
             balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
             head_exchange: Default::default(),
@@ -308,6 +311,7 @@ impl Core {
         self.rollback.handle_tick(context);
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
+        self.link_repair.handle_tick(context, &self.shards);
         self.balancer.handle_tick(context, &mut self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());

@@ -34,6 +34,8 @@ const FETCH_TIMEOUT: u64 = 2 * SECOND;
 /// A fetch delays a campaign. After one has failed, a candidate waits this long for another source.
 const FAILED_SOURCE_DELAY: u64 = 2 * SECOND;
 const PAGE_TIMEOUT: u64 = 10 * SECOND;
+/// An interrupted transfer's pages are freed after this time, because no purge reaches them.
+const SUSPENSION_TIMEOUT: u64 = 600 * SECOND;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 const MAX_BUFFERED_COMMITS: usize = 1024;
 
@@ -48,6 +50,7 @@ pub(super) struct CatchUp {
     sources: Sources,
     failed_source: Option<NodeId>,
     failed_at: Timestamp,
+    suspended_at: Option<Timestamp>,
     /// True during the replay of commits that another replica has accepted.
     pub is_replaying_replica_tail: bool,
     pub unfinished_replays: UnfinishedReplays,
@@ -216,13 +219,14 @@ impl LocalShard {
 
     /// Sends a further request within the source's turn.
     fn continue_fetch(&mut self, context: &mut Context, source: NodeId) {
-        self.cancel_fetch(context);
+        self.suspend_fetch(context);
         self.settle_tail(context);
         let request = FetchRequest {
             id: context.rng.random(),
             settled_length: self.get_settled_length(context),
             last_entry: self.get_last_entry(context),
             with_values: !self.is_owner(context),
+            resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
         };
         self.catch_up.fetch =
             Some(Fetch { id: request.id, source, sent_at: context.now, next_page_index: 0 });
@@ -289,7 +293,7 @@ impl LocalShard {
             }
         };
         self.replay_buffered_commits(context, gossip);
-        self.cancel_fetch(context);
+        self.suspend_fetch(context);
         if progress == (self.get_last_counter(context), self.get_settled_length(context)) {
             tracing::debug!(shard = ?self.shard.id, source = ?from, ?result, "a fetch made no progress");
             // An ancestor's head that the base does not extend is one side of a fork.
@@ -314,14 +318,26 @@ impl LocalShard {
                 || self.catch_up.sources.poll_timeout(context, self.is_owner(context)))
         {
             (self.catch_up.failed_source, self.catch_up.failed_at) = (Some(source), context.now);
+            self.suspend_fetch(context);
+        }
+        if self.catch_up.suspended_at.take_if(|time| context.has_elapsed(*time, SUSPENSION_TIMEOUT)).is_some()
+            && !self.catch_up.is_importing()
+        {
             self.cancel_fetch(context);
         }
     }
 
     pub(super) fn cancel_fetch(&mut self, context: &mut Context) {
-        if self.catch_up.fetch.take().is_some() {
-            context.ledger.abort_import(&self.shard.id);
-        }
+        (self.catch_up.fetch, self.catch_up.suspended_at) = (None, None);
+        context.ledger.abort_import(&self.shard.id);
+    }
+
+    /// Ends the fetch, and keeps what it has imported for the next one.
+    fn suspend_fetch(&mut self, context: &mut Context) {
+        context.ledger.suspend_import(&self.shard.id);
+        let suspended_at = self.catch_up.is_importing().then_some(context.now).or(self.catch_up.suspended_at);
+        self.catch_up.suspended_at = context.ledger.get_resume_point(&self.shard.id).and(suspended_at);
+        self.catch_up.fetch = None;
     }
 
     /// An import starts from the settled state, so it must end before the log changes.
@@ -341,6 +357,7 @@ impl LocalShard {
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
         if !self.admit_page(context, index, page.byte_count() as u64) {
+            self.cancel_fetch(context);
             return Err(Rejection::DiskFull.to_string());
         }
         // Each page restarts the timeout, so empty ones would keep the fetch, and with it a failover, open forever.

@@ -100,6 +100,14 @@ impl LocalShard {
 
     pub(super) fn handle_fetch(&mut self, context: &mut Context, from: NodeId, request: FetchRequest) {
         self.exports.cancel(context, &from);
+        if request
+            .resume_point
+            .as_ref()
+            .is_some_and(|point| point.sequence >= self.get_settled_length(context))
+            && !self.catch_up.is_fetching()
+        {
+            self.settle_tail(context);
+        }
         let state = self.get_state(context);
         let start = match request.last_entry {
             Some((sequence, hash))
@@ -121,8 +129,9 @@ impl LocalShard {
             _ if !self.has_usable_log(context) => FetchReply::Refused,
             _ if start >= settled_length => self.build_tail_reply(context, start),
             Some(target) if can_export && request.settled_length < settled_length => {
-                let export =
+                let mut export =
                     context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
+                request.resume_point.into_iter().for_each(|point| export.resume_from(point));
                 let transfer = Transfer {
                     id: request.id,
                     export,

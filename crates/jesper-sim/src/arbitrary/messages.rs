@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jesper_protocol::{
-    PeerMessage, ShardMessage,
+    LinkMessage, PeerMessage, ShardMessage,
     gossip::{GossipMessage, ShardSize},
     message::{AuditAnswer, AuditMessage, FetchReply, LogPosition},
 };
@@ -38,6 +38,10 @@ impl Generator<'_> {
                 PeerMessage::CompareHeads(_) => {
                     PeerMessage::CompareHeads(self.generate_list(Self::generate_head))
                 }
+                PeerMessage::Link(_, LinkMessage::Request { hash, with_values, .. }) => {
+                    PeerMessage::Link(id, LinkMessage::Request { key: create_key(0), hash, with_values })
+                }
+                PeerMessage::Link(_, links) => PeerMessage::Link(id, links),
                 mut message => {
                     if let PeerMessage::Position { own, .. } = &mut message {
                         *own = Arc::new(

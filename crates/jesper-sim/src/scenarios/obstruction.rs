@@ -71,7 +71,7 @@ pub fn occupy_all_exports(simulation: &mut Simulation, roles: Roles) -> CheckRes
     let is_outside = |index: &usize| !roles.writers.contains(index) && !roles.replicas.contains(index);
     let lab = simulation.nodes[(0..).find(is_outside).expect("the pool has seven labs")].id.lab;
     let shard = simulation.list_targets()[0].last_head.shard;
-    let request = FetchRequest { id: 0, settled_length: 0, last_entry: None, with_values: false };
+    let request = FetchRequest::default();
     let mut sent_at = 0;
     require_failover(simulation, roles, |simulation| {
         let now = simulation.scheduler.now;
@@ -83,7 +83,11 @@ pub fn occupy_all_exports(simulation: &mut Simulation, roles: Roles) -> CheckRes
             let from = NodeId { lab, key: SecretKey::from_seed([seed; 32]).public_key() };
             for index in roles.replicas {
                 let core = &mut simulation.nodes[index].process.as_mut().expect("the replica runs").core;
-                core.handle_message(now, from, PeerMessage::Shard(shard, ShardMessage::Fetch(request)));
+                core.handle_message(
+                    now,
+                    from,
+                    PeerMessage::Shard(shard, ShardMessage::Fetch(request.clone())),
+                );
             }
         }
     })

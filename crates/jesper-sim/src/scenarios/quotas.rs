@@ -165,7 +165,7 @@ pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: 
     let template = body.mutations()[0].clone();
     writer.append_certified(simulation, body)?;
     simulation.run_for(11 * SECOND)?;
-    let request = FetchRequest { id: 0, settled_length: 0, last_entry: None, with_values: false };
+    let request = FetchRequest::default();
     writer.owner.send_message(simulation, roles.replicas[0], ShardMessage::Fetch(request));
     let mut max_disk_bytes = 0;
     for round in 0..80 {

@@ -50,7 +50,7 @@ pub fn drain_repair_budget(simulation: &mut Simulation, Roles { writers, replica
         false
     }));
     simulation.inject_fault(Fault::EmptyDisk, replicas[0], SECOND)?;
-    let request = FetchRequest { id: 0, settled_length: 0, last_entry: None, with_values: true };
+    let request = FetchRequest { with_values: true, ..FetchRequest::default() };
     let payload = Payload::Peer(PeerMessage::Shard(head.shard, ShardMessage::Fetch(request)));
     for _ in 0..TRANSFER_SECONDS * 50 {
         for destination in replicas.map(Endpoint::Node) {

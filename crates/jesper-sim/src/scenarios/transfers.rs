@@ -1,8 +1,8 @@
-//! Scenarios in which a node is behind, and a fetch would only waste bandwidth.
+//! Scenarios in which a node is behind, and must not waste bandwidth.
 
 use std::{cell::Cell, rc::Rc};
 
-use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
 use jesper_types::{NodeState, Operation};
 
 use super::Roles;
@@ -44,6 +44,36 @@ pub fn delay_large_commits(simulation: &mut Simulation, Roles { writers, replica
         }
         Ok(())
     })
+}
+
+/// Each source is cut off after a third of the shard, and the keys change between the attempts.
+pub fn interrupt_each_transfer(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let (owner, destination) = (simulation.pool.labs[0].id, Endpoint::Node(replicas[0]));
+    let put_value = |simulation: &mut Simulation, index: usize| {
+        let operation = Operation::Put { value: vec![index as u8; 1500].into(), metadata: Vec::new() };
+        let action = Action::Write(Write { operation, ..simulation.create_put(create_key(index * 7 % 30)) });
+        simulation.run_call(0, owner, action).map(drop)
+    };
+    simulation.crash_node(replicas[0], false);
+    (0..90).try_for_each(|index| put_value(simulation, index))?;
+    simulation.run_for(15_000 * MILLISECOND)?;
+    simulation.network.filter = Some(Box::new(move |packet| {
+        let Payload::Peer(PeerMessage::Shard(_, ShardMessage::Fetched { reply, .. })) = &packet.payload
+        else {
+            return false;
+        };
+        packet.destination == destination && matches!(reply, FetchReply::Page { index: 10.., .. })
+    }));
+    simulation.start_node(replicas[0])?;
+    for index in 90..105 {
+        put_value(simulation, index)?;
+        simulation.run_for(5000 * MILLISECOND)?;
+    }
+    let status = simulation.get_core(replicas[0]).expect("the node runs").get_status();
+    let byte_count = status.counters.transferred_bytes;
+    ensure!(status.shards.iter().all(|shard| !shard.is_catching_up), Convergence, "no transfer was resumed");
+    ensure!(byte_count < 2 * 90 * 1500, Convergence, "the node imported {byte_count} bytes");
+    simulation.finish_run()
 }
 
 fn require_no_fetch(

@@ -86,6 +86,13 @@ impl MemoryDisk {
         true
     }
 
+    /// Overwrites `byte_count` bytes from the first occurrence of `pattern`. Returns false if there is none.
+    pub fn overwrite_bytes(&self, pattern: &[u8], byte_count: usize) -> bool {
+        let Some((inode, offset)) = self.find_bytes(pattern) else { return false };
+        inode.lock().bytes[offset..].iter_mut().take(byte_count).for_each(|byte| *byte = 0x55);
+        true
+    }
+
     /// Makes the block around `offset` of the file `name` fail with `EIO` until it is overwritten whole.
     pub fn add_bad_block(&self, name: &str, offset: u64) -> io::Result<()> {
         self.0.lock().get_inode(name)?.lock().bad_blocks.insert(offset / BLOCK_BYTES);

@@ -55,14 +55,16 @@ pub struct StoreStatistics {
     pub deferred_read_count: u64,
     /// The reads that missed the page cache and blocked the caller.
     pub blocking_read_count: u64,
+    /// The reads that found a corrupt record.
+    pub failed_record_read_count: u64,
     pub written_bytes: WrittenBytes,
 }
 
 #[derive(Default)]
 pub(super) struct Background {
     pub last_checkpoint: CheckpointInfo,
-    /// The release queue has freed purged or expired values since the last checkpoint started.
-    pub has_removed_values: bool,
+    /// Since the last checkpoint started, the release queue has freed removed values, or a record was found corrupt.
+    pub needs_checkpoint: bool,
     pub statistics: StoreStatistics,
     task: Option<Task>,
     scrub_ticket: Option<ReadTicket>,
@@ -137,6 +139,7 @@ impl Ledger {
             self.log_settles();
             self.log.refresh_available_space();
             self.measure_log_growth();
+            self.log.store_corrections();
             self.log.misses.handle_tick();
             self.deferred_reads.queue.handle_tick();
         }
@@ -150,7 +153,8 @@ impl Ledger {
         let mut has_more_work = false;
         if !ReadTicket::is_pending(&self.background.release_ticket) {
             self.begin_deferral();
-            has_more_work = self.run_release_step().unwrap_or(false);
+            has_more_work =
+                self.run_release_step().unwrap_or(false) | self.run_damage_search_step().unwrap_or(false);
             self.background.release_ticket = self.end_deferral(ReadAccount::Release, None);
         }
         if self.has_reclaimable_garbage() {
@@ -179,6 +183,7 @@ impl Ledger {
             deferred_read_count: self.deferred_reads.started_count,
             blocking_read_count: self.log.misses.blocking_count.get(),
             written_bytes: self.log.written_bytes(),
+            failed_record_read_count: self.damage_search.failed_read_count.get(),
             ..self.background.statistics
         }
     }
@@ -220,7 +225,7 @@ impl Ledger {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
-            self.background.has_removed_values = false;
+            self.background.needs_checkpoint = false;
             self.background.reclaimable_since = None;
             Task::Checkpoint(self.start_checkpoint())
         })
@@ -243,7 +248,7 @@ impl Ledger {
                 return None;
             }
             (Task::Checkpoint(writer), _) => {
-                self.background.has_removed_values = true;
+                self.background.needs_checkpoint = true;
                 self.abort_checkpoint(writer);
             }
             (Task::Compaction(_), _) => {}
@@ -274,9 +279,7 @@ impl Ledger {
         } else {
             config.segment_bytes / RECLAIM_SEGMENT_DIVISOR
         };
-        self.background.has_removed_values
-            || garbage.has_purged_values
-            || garbage.byte_count > tolerated_bytes
+        self.background.needs_checkpoint || garbage.has_purged_values || garbage.byte_count > tolerated_bytes
     }
 
     fn is_checkpoint_due(&self) -> bool {

@@ -82,6 +82,21 @@ pub(super) fn decode_record(location: RecordLocation, payload: &[u8]) -> Option<
     reader.0.is_empty().then_some(StoredRecord { header, previous, value_location, extent })
 }
 
+/// Returns what the corrupt `payload` of the record with `header` has in the place of its links.
+pub(super) fn salvage_links(
+    location: RecordLocation,
+    header: &RecordHeader,
+    payload: &[u8],
+) -> Option<[Option<u64>; 2]> {
+    let [unlinked, linked] = [None, Some(0)].map(|link| {
+        let mut buffer = Vec::new();
+        encode_record(&mut buffer, 1, header, [link; 2]);
+        buffer
+    });
+    let offset = unlinked.iter().zip(&linked).position(|(first, second)| first != second)?;
+    Some(Reader(payload.get(offset..)?).read_integers()?.map(|distance| resolve_link(location, distance)))
+}
+
 /// Returns whether `commit` has only puts and continues the term of `previous`, as [`encode_put_commit`] requires.
 pub(super) fn is_put_commit(commit: &TailCommit, previous: &Head) -> bool {
     matches!(&commit.body, StoredBody::Write(others) if others.is_empty())

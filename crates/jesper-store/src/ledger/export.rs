@@ -11,7 +11,7 @@ use jesper_tree::{Hash, KeyRange, Proof, Query, Root};
 use jesper_types::wire::Record;
 use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
 
-use super::{Ledger, PrefetchStep, RecordLocation};
+use super::{Ledger, PrefetchStep, RecordLocation, ResumePoint};
 use crate::ReadError;
 
 const MAX_ENTRIES_PER_PROOF: u32 = 1024;
@@ -66,6 +66,8 @@ pub struct Export {
 /// What a transfer contains. The exporter and the importer derive it in the same way.
 pub(super) struct TransferScope {
     next_sequence: u64,
+    /// Those of [`ResumePoint::ranges`] that the transfer has not passed.
+    pub resumed_ranges: VecDeque<(Vec<u8>, u64)>,
     with_values: bool,
     head_timestamp: Timestamp,
     /// Where the next proof starts.
@@ -74,13 +76,25 @@ pub(super) struct TransferScope {
 
 impl TransferScope {
     pub fn new(next_sequence: u64, with_values: bool, head_timestamp: Timestamp) -> Self {
-        Self { next_sequence, with_values, head_timestamp, resume_key: Some(Vec::new()) }
+        Self {
+            next_sequence,
+            resumed_ranges: VecDeque::new(),
+            with_values,
+            head_timestamp,
+            resume_key: Some(Vec::new()),
+        }
     }
 
     pub fn take_query(&mut self) -> Option<Query> {
-        let range = KeyRange { start: self.resume_key.take()?, end: None };
-        let changed_since = self.next_sequence.checked_sub(1);
+        let start = self.resume_key.take().or_else(|| Some(self.resumed_ranges.pop_front()?.0))?;
+        let range = KeyRange { start, end: self.resumed_ranges.front().map(|(end, _)| end.clone()) };
+        let changed_since = self.get_next_sequence().checked_sub(1);
         Some(Query { range, changed_since, include_deleted: true, limit: MAX_ENTRIES_PER_PROOF })
+    }
+
+    /// Returns the first sequence that the receiver lacks for the keys of the latest query.
+    fn get_next_sequence(&self) -> u64 {
+        self.resumed_ranges.front().map_or(self.next_sequence, |(_, sequence)| *sequence)
     }
 
     /// Requests a further proof. A transfer therefore ends with a proof that has no entry.
@@ -96,6 +110,16 @@ impl TransferScope {
     /// old for that, which proves that no younger one was withheld.
     pub fn omits_predecessors(&self, link: &RecordHeader) -> bool {
         !self.with_values && link.timestamp < self.head_timestamp.saturating_sub(REQUEST_ID_RETENTION_US)
+    }
+}
+
+impl Export {
+    /// Omits what the receiver has imported up to `point`, unless that is ahead. Call it before the first page.
+    pub fn resume_from(&mut self, point: ResumePoint) {
+        if point.is_usable(self.remaining_sequences.start, self.remaining_sequences.end) {
+            self.remaining_sequences.start = point.sequence;
+            self.scope.resumed_ranges = point.ranges.into();
+        }
     }
 }
 
@@ -187,7 +211,9 @@ impl Ledger {
         let older_link =
             export.chain.as_ref().map(|(latest, next)| self.read_record(*next).map(|link| (latest, link)));
         let (latest, link) = match older_link.transpose()? {
-            Some((latest, link)) if link.header.counter.commit.sequence >= export.scope.next_sequence => {
+            Some((latest, link))
+                if link.header.counter.commit.sequence >= export.scope.get_next_sequence() =>
+            {
                 (Some(latest), link)
             }
             _ => match export.proved_locations.front() {
@@ -215,8 +241,7 @@ impl Ledger {
     fn export_proof(&self, export: &mut Export) -> Option<Proof> {
         let query = export.scope.take_query()?;
         let (proof, locations) = self.forest.prove_with_locations(export.root, &query);
-
-        export.proved_locations = locations.into();
+        (export.proved_locations, export.chain) = (locations.into(), None);
         Some(proof)
     }
 }

@@ -18,20 +18,22 @@ use super::link_validation::{LinkSummary, check_fields, validate_link, validate_
 use super::record::{append_record, append_value, create_leaf};
 use super::release::{Release, ReleaseWork, RemovedVersions};
 use super::shard::set_last_head;
-use super::{Ledger, RecordLocation, TransferItem, TransferPage};
+use super::{Ledger, RecordLocation, ResumePoint, TransferItem, TransferPage};
 use crate::{ImportError, ReadError};
 
 pub(super) struct Import {
     tree_root: Hash,
     range: KeyRange,
     scope: TransferScope,
-    /// The shard's settled tree, which the import extends.
-    base_root: Root,
-    /// The proved entries whose chains have not been started, with their keys' leaves under `base_root`.
+    resume_point: ResumePoint,
+    is_suspended: bool,
+    /// The proved entries whose chains have not been started, with the leaves that they replace.
     proved_entries: VecDeque<(ProvedEntry, Option<Leaf>)>,
     chain: Option<Chain>,
     /// The leaves that the current page adds to `imported.root`.
     updates: Vec<(Vec<u8>, Leaf)>,
+    /// The leaf of `chain`, if an earlier page has stored its first links.
+    unfinished_leaf: Option<(Vec<u8>, Leaf)>,
     imported: ImportedState,
 }
 
@@ -52,7 +54,7 @@ pub(super) struct ImportedState {
 /// A version chain that is being received, newest link first.
 struct Chain {
     latest: RecordHeader,
-    /// The key's leaf in the settled tree, where the new links end.
+    /// The key's leaf before this transfer, where the new links end.
     base_leaf: Option<Leaf>,
     next_digest: Option<Hash>,
     last_link: Option<LinkSummary>,
@@ -71,21 +73,22 @@ enum Referrer {
 
 impl Ledger {
     /// Starts to import the changes from the settled head to `target`, whose tree has `tree_root`.
+    /// It continues a suspended import if the source does.
     pub fn begin_import(&mut self, shard_id: &ShardId, target: Arc<CertifiedHead>, tree_root: Hash) {
-        self.abort_import(shard_id);
+        let (next_sequence, sequence) =
+            (self.state.shards[shard_id].get_tail_start(), target.head.counter.sequence);
+        if !self.get_resume_point(shard_id).is_some_and(|point| point.is_usable(next_sequence, sequence)) {
+            self.abort_import(shard_id);
+        }
         self.log_settles();
         let shard = &self.state.shards[shard_id];
-        let mut head_log = shard.head_log.clone();
-        head_log.truncate(shard.get_tail_start());
-        let import = Import {
-            tree_root,
-            range: shard.descriptor.range.clone(),
-            scope: TransferScope::new(shard.get_tail_start(), shard.keeps_values, target.head.timestamp),
-            base_root: shard.settled_root,
-            proved_entries: VecDeque::new(),
-            chain: None,
-            updates: Vec::new(),
-            imported: ImportedState {
+        let mut scope = TransferScope::new(next_sequence, shard.keeps_values, target.head.timestamp);
+        let (ranges, imported) = if let Some(suspended) = self.imports.remove(shard_id) {
+            (suspended.resume_point.ranges, ImportedState { target, ..suspended.imported })
+        } else {
+            let mut head_log = shard.head_log.clone();
+            head_log.truncate(next_sequence);
+            let imported = ImportedState {
                 target,
                 head_log,
                 term_heads: Vec::new(),
@@ -93,9 +96,42 @@ impl Ledger {
                 deferred_links: Vec::new(),
                 releases: Vec::new(),
                 root: self.forest.retain(shard.settled_root),
-            },
+            };
+            (Vec::new(), imported)
+        };
+        scope.resumed_ranges = ranges.clone().into();
+        let import = Import {
+            tree_root,
+            range: shard.descriptor.range.clone(),
+            scope,
+            resume_point: ResumePoint { sequence, ranges },
+            is_suspended: false,
+            proved_entries: VecDeque::new(),
+            chain: None,
+            updates: Vec::new(),
+            unfinished_leaf: None,
+            imported,
         };
         self.imports.insert(*shard_id, import);
+    }
+
+    /// Ends the shard's transfer, and keeps its complete keys for the next one. Without any, it aborts the import.
+    pub fn suspend_import(&mut self, shard_id: &ShardId) {
+        let Some(import) = self.imports.get_mut(shard_id) else { return };
+        if import.resume_point.ranges.is_empty() || !import.imported.has_all_head_hashes() {
+            return self.abort_import(shard_id);
+        }
+        (import.is_suspended, import.chain, import.proved_entries) = (true, None, VecDeque::new());
+        if let Some((_, Leaf { location, .. })) = import.unfinished_leaf.take() {
+            // The next transfer stores these values again, and a purge would not find this copy.
+            let values =
+                ReleaseWork::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true };
+            import.imported.releases.extend([values, ReleaseWork::Chains(vec![location])]);
+        }
+    }
+
+    pub fn get_resume_point(&self, shard_id: &ShardId) -> Option<&ResumePoint> {
+        self.imports.get(shard_id).filter(|import| import.is_suspended).map(|import| &import.resume_point)
     }
 
     /// Verifies and stores `page`. Returns true after the last one: the tail is then dropped, and the
@@ -131,6 +167,7 @@ impl Ledger {
 
     pub(super) fn apply_import(&mut self, shard_id: &ShardId, imported: ImportedState) {
         self.apply_truncation(shard_id, 0);
+        self.damage_search.forget_shard(shard_id);
         let sequence = imported.target.head.counter.sequence;
         let releases =
             imported.releases.into_iter().map(|work| Release { shard_id: *shard_id, sequence, work });
@@ -153,10 +190,18 @@ impl Ledger {
             }
         }
         if let Some(mut chain) = import.chain.take() {
+            let is_first_part = matches!(chain.referrer, Referrer::Leaf(_));
             chain.referrer = self.store_links(import, std::mem::take(&mut chain.links), chain.referrer, None);
+            if is_first_part {
+                import.unfinished_leaf = import.updates.pop();
+            }
             import.chain = Some(chain);
         }
         let updates = std::mem::take(&mut import.updates);
+        import.imported.leaf_locations.extend(updates.iter().map(|(_, leaf)| leaf.location));
+        if let Some((last_key, _)) = updates.last() {
+            import.resume_point.add_progress(last_key);
+        }
         let root =
             self.forest.update(import.imported.root, &updates).map_err(|_| ImportError::TreeMismatch)?;
         self.forest.release(std::mem::replace(&mut import.imported.root, root));
@@ -242,6 +287,7 @@ impl Ledger {
             }
             None => {}
         }
+        import.updates.extend(import.unfinished_leaf.take());
         self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
         Ok(())
     }
@@ -265,7 +311,6 @@ impl Ledger {
             Referrer::Link(location) => import.imported.deferred_links.push((location, newest)),
             Referrer::Leaf(entry) => {
                 import.updates.push((entry.key, create_leaf(&links[0].0, entry.digest, newest)));
-                import.imported.leaf_locations.push(newest);
             }
         }
         Referrer::Link(oldest)
@@ -276,12 +321,10 @@ impl Ledger {
         import: &mut Import,
         mut term_heads: Vec<Signed<Head>>,
     ) -> Result<(), ImportError> {
-        let ImportedState { target, head_log, root, .. } = &mut import.imported;
-        if head_log.get_length() != target.head.counter.sequence
-            || head_log.compute_root() != target.head.log_root
-        {
+        if !import.imported.has_all_head_hashes() {
             return Err(ImportError::LogMismatch);
         }
+        let ImportedState { target, head_log, root, .. } = &mut import.imported;
         if import.chain.is_some() || !import.proved_entries.is_empty() || import.scope.take_query().is_some()
         {
             return Err(ImportError::Incomplete);
@@ -310,6 +353,13 @@ impl Ledger {
     }
 }
 
+impl ImportedState {
+    fn has_all_head_hashes(&self) -> bool {
+        let head = &self.target.head;
+        (self.head_log.get_length(), self.head_log.compute_root()) == (head.counter.sequence, head.log_root)
+    }
+}
+
 impl Import {
     fn accept_proof(&mut self, forest: &Forest, proof: &Proof) -> Result<(), ImportError> {
         let is_expected = self.chain.is_none() && self.proved_entries.is_empty();
@@ -319,7 +369,7 @@ impl Import {
             self.scope.resume_after(&last.key);
         }
         let keys = Vec::from_iter(proved.entries().iter().map(|entry| &entry.key));
-        let base_leaves = forest.get_many(self.base_root, &keys);
+        let base_leaves = forest.get_many(self.imported.root, &keys);
         self.proved_entries = proved.into_entries().into_iter().zip(base_leaves).collect();
         Ok(())
     }

@@ -52,6 +52,7 @@ impl Ledger {
         let parent = self.state.shards.remove(parent_id).expect("the shard is held");
         self.exports.retain(|_, (shard_id, _)| shard_id != parent_id);
         self.scrubber.forget_chain();
+        self.damage_search.forget_shard(parent_id);
 
         successors.retain(|descriptor| self.get_shard(&descriptor.compute_id()).is_none());
         successors.sort_by(|first, second| first.range.start.cmp(&second.range.start));

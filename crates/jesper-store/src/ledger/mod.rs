@@ -11,6 +11,7 @@ mod archive;
 mod background;
 mod chain_walk;
 mod checkpoint;
+mod damage_search;
 mod deferral;
 mod encoding;
 mod event;
@@ -18,6 +19,7 @@ mod export;
 mod head_log;
 mod import;
 mod lifecycle;
+mod link_repair;
 mod link_validation;
 mod page_reader;
 mod query;
@@ -25,6 +27,7 @@ mod read_queue;
 mod record;
 mod recovery;
 mod release;
+mod resumption;
 mod scrub;
 mod shard;
 mod stage;
@@ -38,6 +41,7 @@ use std::ops::Bound;
 pub use background::{LOG_BYTES_PER_CHECKPOINT_BYTE, StoreStatistics};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use chain_walk::ExpiryWalks;
+pub use damage_search::ChainLink;
 pub use deferral::{PrefetchStep, ReadTicket};
 pub use export::{Export, MAX_ITEMS_PER_PAGE, TransferItem, TransferPage};
 use jesper_tree::Forest;
@@ -45,6 +49,7 @@ use jesper_types::ShardId;
 pub use page_reader::PageReader;
 pub use read_queue::ReadAccount;
 pub use record::{RecordLocation, StoredRecord};
+pub use resumption::ResumePoint;
 pub use shard::ShardState;
 pub use stage::StagedCommit;
 pub use tail::AppliedBatch;
@@ -66,6 +71,8 @@ pub struct Ledger {
     background: background::Background,
     scrubber: scrub::Scrubber,
     deferred_reads: deferral::DeferredReads,
+    damage_search: damage_search::DamageSearch,
+    relocations: link_repair::Relocations,
     work_meter: work_meter::WorkMeter,
     /// The first error that no retry can remove. It ends the ledger's use.
     damage: OnceCell<StoreError>,

@@ -10,7 +10,8 @@ use jesper_types::LabId;
 
 /// The limit for replication, and also for all other accounts together.
 const MAX_DEPTH: usize = 8;
-const MIN_DEPTH: usize = 1;
+/// With one read in flight, the disk would idle until the core thread submits the next one (journal/disk-reads.md).
+const MIN_DEPTH: usize = 2;
 /// A slower read lowers the depth, and a faster one raises it.
 const TARGET_LATENCY: Duration = Duration::from_millis(3);
 /// The reads of [`ReadAccount::Verification`] per tick, without and with other use of the disk.
@@ -162,7 +163,7 @@ mod tests {
     fn depth_follows_the_latency() {
         let mut queue = create_queue(&[(Query(LABS[0]), 1000)]);
         let depths = [2, 2, 0, 0, 0, 0].map(|factor| run_reads(&mut queue, TARGET_LATENCY * factor).len());
-        assert_eq!(depths, [8, 1, 1, 2, 4, 8]);
+        assert_eq!(depths, [8, 2, 2, 4, 8, 8]);
     }
 
     #[test]

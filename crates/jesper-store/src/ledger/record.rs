@@ -7,7 +7,9 @@ use jesper_types::RecordHeader;
 use super::Ledger;
 use super::encoding::{decode_record, encode_record};
 use crate::log::frame::decode_payload;
-use crate::log::{EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_undecodable_entry};
+use crate::log::{
+    EntryKind, Extent, FRAME_HEADER_BYTES, SegmentLog, describe_corrupt_entry, describe_undecodable_entry,
+};
 use crate::{ReadError, StoreError};
 
 /// Covers a record with a key and metadata of about 250 bytes. A longer one takes a second read.
@@ -75,11 +77,15 @@ impl Ledger {
     }
 
     pub(super) fn load_record(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
-        self.read_record_entry(location).inspect_err(|error| self.note_damage(error))
+        self.read_record_entry(location).inspect_err(|error| match error {
+            StoreError::Damaged(_) => self.damage_search.report_location(location),
+            error => self.note_damage(error),
+        })
     }
 
     /// As [`Self::load_record`], but an error does not count as damage.
     pub(super) fn read_record_entry(&self, location: RecordLocation) -> Result<StoredRecord, StoreError> {
+        let location = self.relocations.get(&location).copied().unwrap_or(location);
         let mut frame = [0; RECORD_FRAME_HINT];
         if self.log.read_around(location, 0, &mut frame).is_ok()
             && let Some(payload) = decode_payload(&frame, location, EntryKind::Record)
@@ -88,7 +94,9 @@ impl Ledger {
             return Ok(record);
         }
         let payload = self.log.read_entry(location, EntryKind::Record, LONG_RECORD_HINT)?;
-        self.decode_record(location, &payload).ok_or_else(|| describe_undecodable_entry(location))
+        let describe_error =
+            if payload.is_empty() { describe_corrupt_entry } else { describe_undecodable_entry };
+        self.decode_record(location, &payload).ok_or_else(|| describe_error(location))
     }
 
     /// Reads the records of one commit.
@@ -106,6 +114,7 @@ impl Ledger {
         self.work_meter.add_read(payload.len());
         let mut record = decode_record(location, payload)?;
         record.previous = record.previous.or_else(|| self.state.deferred_links.get(&location).copied());
+        record.previous.inspect(|previous| self.damage_search.get_successor_slot(*previous).set(location));
         Some(record)
     }
 }

@@ -72,11 +72,14 @@ impl Ledger {
             background: Background::new(checkpoint, identity.salt),
             scrubber: Default::default(),
             deferred_reads: Default::default(),
+            damage_search: Default::default(),
+            relocations: Default::default(),
             work_meter: Default::default(),
             damage: Default::default(),
         };
         ledger.replay_events(checkpoint.position)?;
         ledger.rebuild_tails()?;
+        ledger.load_relocations()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.log.finish_recovery(recovery)?;
         ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));

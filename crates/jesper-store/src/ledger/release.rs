@@ -43,10 +43,15 @@ pub(super) struct RemovedVersions(Vec<std::ops::Range<u64>>);
 impl RemovedVersions {
     /// Returns the versions that `later` lists as removed and `earlier` does not.
     pub fn from_difference(earlier: &RecordHeader, later: &RecordHeader) -> Self {
-        let list_ranges = |header: &RecordHeader| -> Vec<_> {
-            header.removed.iter().map(|range| range.first.max(1)..range.last.saturating_add(1)).collect()
-        };
-        Self(subtract_extents(&list_ranges(later), &list_ranges(earlier)))
+        Self(subtract_extents(&Self::from_header(later).0, &Self::from_header(earlier).0))
+    }
+
+    pub fn new_full() -> Self {
+        Self(std::iter::once(1..u64::MAX).collect())
+    }
+
+    pub fn from_header(header: &RecordHeader) -> Self {
+        Self(header.removed.iter().map(|range| range.first.max(1)..range.last.saturating_add(1)).collect())
     }
 
     /// Returns whether `link` stored the value of one of the versions.
@@ -67,10 +72,14 @@ impl Ledger {
         for _ in 0..MAX_READS_PER_STEP {
             index += self.state.releases.range(index..).take_while(|release| self.is_pinned(release)).count();
             let Some(mut release) = self.state.releases.remove(index) else { return Ok(false) };
-            self.background.has_removed_values |= matches!(release.work, ReleaseWork::Values { .. });
+            self.background.needs_checkpoint |= matches!(release.work, ReleaseWork::Values { .. });
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
-            let is_finished = self.advance_release(&mut release.work);
+            let is_finished = match self.advance_release(&mut release.work) {
+                // The link's repair releases the rest.
+                Err(StoreError::Damaged(_)) => Ok(true),
+                result => result,
+            };
             if !matches!(is_finished, Ok(true)) {
                 self.state.releases.insert(index, release);
             }
@@ -122,7 +131,11 @@ impl Ledger {
             }
             ReleaseWork::Chains(locations) => {
                 let Some(&location) = locations.last() else { return Ok(true) };
-                let link = self.load_record(location)?;
+                let link = match self.load_record(location) {
+                    // The rest of this chain is unreachable, and stays on the disk.
+                    Err(StoreError::Damaged(_)) => return Ok(locations.pop().is_none()),
+                    result => result?,
+                };
                 self.log.free_extent(link.get_value_extent().unwrap_or_default());
                 self.log.free_extent(link.extent);
                 self.state.deferred_links.remove(&location);

@@ -124,6 +124,9 @@ impl Ledger {
         let link = self.read_record(location)?;
         self.scrubber.next_link = link.previous;
         if link.value_location.is_none() {
+            if link.location() != location && self.lacks_retained_value(shard_id, &link) {
+                self.damage_search.report_location(location);
+            }
             return Ok(());
         }
         let latest = self.find_record(shard_id, &link.header.key)?;

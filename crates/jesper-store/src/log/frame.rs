@@ -128,6 +128,14 @@ pub(crate) fn repair_flipped_bit(bytes: &mut [u8], position: u64) -> Option<usiz
     None
 }
 
+/// Returns whether the corrupt frame at the start of `bytes` had `payload`: it has kept the checksum, or only its
+/// header is corrupt.
+pub(crate) fn is_original_payload(bytes: &[u8], position: u64, payload: &[u8]) -> bool {
+    let Some((header, rest)) = bytes.split_at_checked(FRAME_HEADER_BYTES) else { return false };
+    header[..CHECKED_HEADER_BYTES].ends_with(&crc64_nvme(payload).to_le_bytes())
+        || rest.starts_with(payload) && FrameHeader::decode(header, position).is_none()
+}
+
 pub(crate) fn append_sync_marker(buffer: &mut Vec<u8>, position: u64, salt: u64) {
     append_frame(buffer, position, EntryKind::SyncMarker, |payload| append_encoded(payload, &salt));
 }

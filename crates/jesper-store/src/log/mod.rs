@@ -8,6 +8,7 @@ mod append;
 mod batch;
 mod cache_misses;
 mod compaction;
+mod flipped_bits;
 pub(crate) mod frame;
 mod garbage;
 mod holes;
@@ -22,7 +23,7 @@ mod space;
 mod torn_tail;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use batch::{WriteBatch, WriteResult};
@@ -35,7 +36,7 @@ pub use identity::{FORMAT_VERSION, format_disk};
 use jesper_types::status::QuarantinedData;
 pub(crate) use operation::FileOperation;
 pub use quarantine::quarantine_store;
-pub(crate) use read::describe_undecodable_entry;
+pub(crate) use read::{describe_corrupt_entry, describe_undecodable_entry};
 pub use replay::ReplayCursor;
 pub use segment::Extent;
 pub(crate) use segment::{SegmentName, normalize_extents, subtract_extents};
@@ -60,6 +61,8 @@ pub struct SegmentLog {
     can_punch_holes: bool,
     open_files: RefCell<read::FileCache>,
     read_error_count: Cell<u64>,
+    /// By position.
+    corrected_bytes: RefCell<BTreeMap<u64, u8>>,
     pub(crate) misses: cache_misses::CacheMisses,
     quarantine: quarantine::Quarantine,
     durable_position: u64,
@@ -141,7 +144,7 @@ impl SegmentLog {
         self.is_append_in_flight
     }
 
-    /// The reads that found an unreadable block since the log was opened.
+    /// The reads that found an unreadable block or a flipped bit since the log was opened.
     pub fn read_error_count(&self) -> u64 {
         self.read_error_count.get()
     }

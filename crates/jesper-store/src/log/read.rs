@@ -26,6 +26,22 @@ impl SegmentLog {
         kind: EntryKind,
         length_hint: usize,
     ) -> Result<Bytes, StoreError> {
+        match self.read_intact_entry(location, kind, length_hint) {
+            // Another replica supplies a corrupt value.
+            Err(error @ StoreError::Damaged(_)) if kind != EntryKind::Value => {
+                self.correct_entry(location, error)?;
+                self.read_intact_entry(location, kind, length_hint)
+            }
+            result => result,
+        }
+    }
+
+    fn read_intact_entry(
+        &self,
+        location: u64,
+        kind: EntryKind,
+        length_hint: usize,
+    ) -> Result<Bytes, StoreError> {
         let mut frame = Vec::new();
         self.read_bytes(location, FRAME_HEADER_BYTES + length_hint, &mut frame)?;
         let header = decode_header(&frame, location)?;
@@ -52,9 +68,15 @@ impl SegmentLog {
         let mut location = extent.start;
         while location < extent.end {
             let frame = bytes.get((location - extent.start) as usize..).unwrap_or_default();
-            let header = decode_header(frame, location)?;
-            if header.kind == kind {
-                let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
+            let (header, payload) = match decode_frame(frame, location, |other| other == kind) {
+                Ok(decoded) => decoded,
+                Err(error) => {
+                    self.correct_entry(location, error)?;
+                    self.apply_corrections(&(extent.start..extent.start + bytes.len() as u64), &mut bytes);
+                    continue;
+                }
+            };
+            if let Some(payload) = payload {
                 entries.push(
                     decode_entry(location, payload).ok_or_else(|| describe_undecodable_entry(location))?,
                 );
@@ -67,10 +89,15 @@ impl SegmentLog {
     /// Overwrites a corrupt entry with its original `payload`. Returns false if no file holds it.
     /// The write is not synced: if it is lost, the corruption is found again.
     pub fn restore_entry(&self, location: u64, kind: EntryKind, payload: &[u8]) -> std::io::Result<bool> {
-        let Some(segment) = self.segments.get(self.find_segment_index(location)) else { return Ok(false) };
-        let Some((_, offset)) = segment.locate_position(location) else { return Ok(false) };
         let mut frame = Vec::new();
         append_frame(&mut frame, location, kind, |buffer| buffer.extend_from_slice(payload));
+        self.overwrite_bytes(location, &frame)
+    }
+
+    /// Returns false if no file holds `position`.
+    pub(crate) fn overwrite_bytes(&self, position: u64, bytes: &[u8]) -> std::io::Result<bool> {
+        let Some(segment) = self.segments.get(self.find_segment_index(position)) else { return Ok(false) };
+        let Some((_, offset)) = segment.locate_position(position) else { return Ok(false) };
         let mut open_files = self.open_files.borrow_mut();
         let file = open_files.open_file(segment.name, |name| self.disk.open_file(name))?;
         // A batch may be writing past the end of a plain segment.
@@ -78,16 +105,26 @@ impl SegmentLog {
             SegmentName::Plain { start } => segment.end - start,
             SegmentName::Packed { .. } => segment.file_length,
         };
-        for edge_offset in [offset, offset + frame.len() as u64 - 1] {
+        for edge_offset in [offset, offset + bytes.len() as u64 - 1] {
             replace_bad_block(file, edge_offset, stored_length)?;
         }
-        file.write_at(&frame, offset)?;
+        file.write_at(bytes, offset)?;
         Ok(true)
     }
 
     /// Fills `output` with the bytes from `lookback_bytes` before `position`, and returns their extent. That
     /// is cut off at the bounds of a buffer or a stored extent, which are always bounds of entries.
     pub(crate) fn read_around(
+        &self,
+        position: u64,
+        lookback_bytes: usize,
+        output: &mut [u8],
+    ) -> Result<Extent, StoreError> {
+        self.read_stored_bytes(position, lookback_bytes, output)
+            .inspect(|extent| self.apply_corrections(extent, output))
+    }
+
+    fn read_stored_bytes(
         &self,
         position: u64,
         lookback_bytes: usize,
@@ -136,7 +173,7 @@ impl SegmentLog {
     }
 
     /// Replaces `output` with up to `max_length` bytes from `position`.
-    pub(super) fn read_bytes(
+    pub(crate) fn read_bytes(
         &self,
         position: u64,
         max_length: usize,
@@ -161,6 +198,17 @@ pub(super) fn describe_read_error(segment_name: &str, error: std::io::Error) -> 
     }
 }
 
+/// Decodes the frame at the start of `bytes`. Checks and returns its payload only if its kind `is_needed`.
+pub(super) fn decode_frame(
+    bytes: &[u8],
+    location: u64,
+    is_needed: impl Fn(EntryKind) -> bool,
+) -> Result<(FrameHeader, Option<&[u8]>), StoreError> {
+    let header = decode_header(bytes, location)?;
+    let check_payload = || header.check_payload(bytes).ok_or_else(|| describe_corrupt_entry(location));
+    Ok((header, is_needed(header.kind).then(check_payload).transpose()?))
+}
+
 pub(super) fn decode_header(bytes: &[u8], location: u64) -> Result<FrameHeader, StoreError> {
     FrameHeader::decode(bytes, location).ok_or_else(|| match has_unknown_kind(bytes, location) {
         true => describe_undecodable_entry(location),
@@ -172,7 +220,7 @@ pub(crate) fn describe_undecodable_entry(location: u64) -> StoreError {
     StoreError::Undecodable(format!("the log entry at position {location}"))
 }
 
-pub(super) fn describe_corrupt_entry(location: u64) -> StoreError {
+pub(crate) fn describe_corrupt_entry(location: u64) -> StoreError {
     StoreError::Damaged(format!("the log entry at position {location} is corrupt or missing"))
 }
 

@@ -53,6 +53,7 @@ impl SegmentLog {
             can_punch_holes: true,
             open_files: Default::default(),
             misses: Default::default(),
+            corrected_bytes: Default::default(),
             read_error_count: Default::default(),
             quarantine: Default::default(),
             durable_position: 0,

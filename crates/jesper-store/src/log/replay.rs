@@ -1,8 +1,8 @@
 //! Reads the events that recovery replays.
 
 use super::SegmentLog;
-use super::frame::{EntryKind, FRAME_HEADER_BYTES};
-use super::read::{decode_header, describe_corrupt_entry};
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader};
+use super::read::{decode_frame, decode_header};
 use super::segment::Extent;
 use crate::StoreError;
 
@@ -26,7 +26,11 @@ impl ReplayCursor {
     pub fn read_next(&mut self, log: &mut SegmentLog) -> Result<Option<ReplayedEvent<'_>>, StoreError> {
         while self.position < log.appended_position() {
             let location = self.position;
-            let header = decode_header(self.load_bytes(log, location, FRAME_HEADER_BYTES)?, location)?;
+            let header = self.check_entry(log).or_else(|error| {
+                log.correct_entry(location, error)?;
+                self.block.clear();
+                self.check_entry(log)
+            })?;
             self.position += header.get_frame_length() as u64;
             let extent = location..self.position;
             if header.kind == EntryKind::SyncMarker || header.kind.is_event() {
@@ -34,11 +38,23 @@ impl ReplayCursor {
             }
             if header.kind.is_event() {
                 let frame = self.load_bytes(log, location, header.get_frame_length())?;
-                let payload = header.check_payload(frame).ok_or_else(|| describe_corrupt_entry(location))?;
-                return Ok(Some((extent, header.kind, payload)));
+                return Ok(Some((
+                    extent,
+                    header.kind,
+                    &frame[FRAME_HEADER_BYTES..header.get_frame_length()],
+                )));
             }
         }
         Ok(None)
+    }
+
+    fn check_entry(&mut self, log: &SegmentLog) -> Result<FrameHeader, StoreError> {
+        let location = self.position;
+        let header = decode_header(self.load_bytes(log, location, FRAME_HEADER_BYTES)?, location)?;
+        if header.kind.is_event() {
+            decode_frame(self.load_bytes(log, location, header.get_frame_length())?, location, |_| true)?;
+        }
+        Ok(header)
     }
 
     fn load_bytes(&mut self, log: &SegmentLog, position: u64, length: usize) -> Result<&[u8], StoreError> {

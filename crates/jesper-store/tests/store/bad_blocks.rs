@@ -3,6 +3,7 @@
 use jesper_store::{Disk, StoreError};
 use jesper_types::{Operation, ShardId};
 
+use crate::corrupt_records::repair_link;
 use crate::harness::*;
 
 const VALUE_BYTES: usize = 9000;
@@ -46,6 +47,7 @@ fn every_bad_block_is_repaired_or_causes_a_new_incarnation() {
             disk.add_bad_block(&file.name, offset).unwrap();
             match TestNode::open(disk).and_then(|mut node| Ok((repair_values(&mut node)?, node))) {
                 Ok((repair_count, mut node)) => {
+                    while repair_link(&mut node, &original, |_| ()) {}
                     node.restart_after_power_loss();
                     assert_eq!(node.verify_contents(), expected, "{} at {offset}", file.name);
                     assert!(node.ledger.get_metadata(b"promise").is_some() || node.ledger.incarnation() > 0);

@@ -2,6 +2,7 @@
 
 mod bad_blocks;
 mod commits;
+mod corrupt_records;
 mod crashes;
 mod deferred_reads;
 mod disks;

@@ -225,3 +225,56 @@ fn an_authenticated_header_that_no_mutation_yields_is_refused() {
         );
     }
 }
+
+#[test]
+fn an_interrupted_transfer_resumes_at_later_heads() {
+    for page_count in 1..6 {
+        let (mut source, shard_id) = TestNode::with_shard(true);
+        let put_value = |source: &mut TestNode, index: u64| {
+            source.commit(
+                &shard_id,
+                vec![create_put(&format!("key-{}", index * 7 % 40), generate_value(index, 300))],
+            );
+        };
+        (0..120).for_each(|index| put_value(&mut source, index));
+        let (mut learner, _) = TestNode::with_shard(true);
+        let max_attempts = 3 * source.export_to(&learner, &shard_id).1.len() as u64 / page_count;
+        let is_complete = (0..max_attempts).any(|attempt| {
+            if attempt % 4 == 1 {
+                put_value(&mut source, 120 + attempt);
+                source.commit(
+                    &shard_id,
+                    vec![create_put("key-0", "x"), create_mutation("key-0", Operation::Purge)],
+                );
+            }
+            let mut export = source.ledger.begin_export(&shard_id, 0, true);
+            learner
+                .ledger
+                .get_resume_point(&shard_id)
+                .into_iter()
+                .for_each(|point| export.resume_from(point.clone()));
+            let target = source.ledger.get_shard(&shard_id).unwrap().settled().unwrap().clone();
+            learner.import(&shard_id, &target, &[]).unwrap();
+            let is_complete = (0..=page_count).any(|_| {
+                learner
+                    .ledger
+                    .import_page(&shard_id, source.ledger.export_page(&mut export).unwrap())
+                    .unwrap()
+            });
+            source.ledger.end_export(export);
+            learner.ledger.suspend_import(&shard_id);
+            learner.run_for_seconds(attempt % 2);
+            is_complete
+        });
+        assert!(is_complete, "page_count is {page_count}");
+        learner.flush();
+        learner.restart_after_power_loss();
+        assert_eq!(learner.verify_contents(), source.verify_contents());
+        learner.commit(
+            &shard_id,
+            (1..40).map(|index| create_mutation(&format!("key-{index}"), Operation::Purge)).collect(),
+        );
+        learner.run_for_seconds(3);
+        assert!(!(0..120).any(|index| learner.disk.contains_bytes(&generate_value(index, 300))));
+    }
+}

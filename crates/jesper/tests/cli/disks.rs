@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
@@ -72,6 +73,30 @@ fn a_damaged_store_stays_quarantined_and_reported_until_the_operator_deletes_it(
     assert!(fs::read(quarantine.join(segment_name)).unwrap() == segment);
     fs::remove_dir_all(quarantine).unwrap();
     wait_until_healthy(&pool);
+}
+
+#[test]
+fn a_corrupt_record_header_is_fetched_again_without_a_quarantine() {
+    let pool = start_pool_with_value(&DevLayout::new(6, 1));
+    let node = pool.locate_replicas(ADDRESS)[0];
+    let path = node.data_directory.join("0000000000000000.segment");
+    let find_header = || {
+        let value_hash = jesper_types::hash_value(&[1; 5000]);
+        fs::read(&path).unwrap().windows(value_hash.len()).position(|window| window == value_hash)
+    };
+    // A purge settles the header and causes a checkpoint, after which a restart does not replay it.
+    pool.run_with_stdin(0, &["put", "-", "lab-00:raw/purged"], b"").assert_success();
+    pool.run(0, &["rm", "--purge", "lab-00:raw/purged"]).assert_success();
+    wait_until("the node has a checkpoint", || node.data_directory.join("checkpoint").exists());
+    node.stop().unwrap();
+    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+    file.write_all_at(&[0x55; 20], find_header().unwrap() as u64).unwrap();
+    pool.start_nodes([node]).unwrap();
+
+    pool.run_with_stdin(0, &["put", "-", ADDRESS], b"second").assert_success();
+    wait_until("the header is restored", || find_header().is_some());
+    wait_until_healthy(&pool);
+    assert!(!node.data_directory.join("quarantine").exists());
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! Scenarios in which stored record headers are corrupt.
+
+use jesper_types::Operation;
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::{Action, Write},
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// The writer and four replicas each lose one link of a key. Short damage is restored in place, and long damage by a copy.
+pub fn overwrite_record_headers(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let mut value_hashes = Vec::new();
+    for index in 0..12 {
+        let operation = Operation::Put { value: vec![index; 1000].into(), metadata: Vec::new() };
+        let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
+        let call = simulation.run_call(0, simulation.pool.labs[0].id, action)?;
+        value_hashes.extend(call.get_saved_write().map(|saved| saved.header.value_hash));
+    }
+    simulation.run_for(15 * SECOND)?;
+    let damages = [
+        (writers[0], 11, 110),
+        (replicas[0], 11, 110),
+        (replicas[1], 11, 8),
+        (replicas[2], 7, 110),
+        (replicas[3], 3, 8),
+    ];
+    for (index, link_index, byte_count) in damages {
+        let node = &mut simulation.nodes[index];
+        node.has_flipped_bits = node.disk.overwrite_bytes(&value_hashes[link_index], byte_count);
+    }
+    simulation.require_put()?;
+    simulation.run_for(30 * SECOND)?;
+    for (index, ..) in damages {
+        let counters = simulation.get_core(index).map(|core| core.get_status().counters).unwrap_or_default();
+        ensure!(counters.repaired_values > 0, Durability, "Node({index}) has repaired no record");
+        simulation.restart_immediately(index)?;
+    }
+    simulation.finish_run()
+}
