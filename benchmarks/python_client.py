@@ -101,6 +101,10 @@ def measure_many_keys(pool: Pool, client: jesper.Client, arguments: argparse.Nam
         assert all(len(result.value) == VALUE_BYTES for result in client.get_many(addresses, snapshot="all"))
     measure_call("fsspec cat", lambda: len(filesystem.cat(list(addresses))) == len(addresses), len(addresses))
     measure_call("watch", lambda: sum(1 for _ in client.watch("lab-00:data", once=True)) == key_count, key_count)
+    changes, changed_addresses = client.watch("lab-00:data", from_now=True), list(addresses)[:100]
+    with measure_block("put_many of 100 values, until a watch has seen them"):
+        client.put_many((address, os.urandom(VALUE_BYTES)) for address in changed_addresses)
+        assert {next(changes).address for _ in changed_addresses} == set(changed_addresses)
     measure_call("delete_many", lambda: client.delete_many(addresses), len(addresses))
     measure_call("restore_prefix", lambda: client.restore_prefix("lab-00:data/7/"), len(addresses))
     with measure_block("fsspec rm", directory_key_count):
