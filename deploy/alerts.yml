@@ -40,6 +40,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A replica fails storage audits. Run `jesper status`."
+      - alert: JesperNodeFailsAudits
+        expr: increase(jesper_own_failed_audits_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} failed a storage audit. Check its log and its disk."
+      - alert: JesperSlowNode
+        expr: jesper_slow_nodes > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} stalls or waits for a slow replica. Run `jesper status`."
       - alert: JesperCatchUpStalled
         expr: jesper_catching_up_shards > 0
         for: 1h

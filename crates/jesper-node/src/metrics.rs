@@ -1,5 +1,7 @@
 //! Prometheus metrics and the HTTP server for them. `docs/monitoring.md` lists them.
 
+mod lab_histograms;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -105,6 +107,11 @@ impl Metrics {
             "Requests and messages that wait for their lab's share",
             own.admission_queue_length,
         );
+        registry.register(
+            "peer_receipt_seconds",
+            "Time from a commit to a peer lab's receipt",
+            lab_histograms::LabHistograms(status.receipt_latencies.clone()),
+        );
         registry.register("core_rounds", "Rounds of the event loop", own.rounds);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
         for (name, help, value) in
@@ -176,6 +183,8 @@ fn list_counters(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
         ("transferred_bytes", "Bytes of catch-up and repair", counters.transferred_bytes),
         ("passed_audits", "Audits that peers passed", counters.passed_audits),
         ("failed_audits", "Audits that peers failed", counters.failed_audits),
+        ("own_failed_audits", "Audits that this node failed", counters.own_failed_audits),
+        ("corrupt_values", "Corrupt local values found", counters.corrupt_values),
         ("repaired_values", "Corrupt local values fetched again", counters.repaired_values),
         ("disk_read_errors", "Reads that found an unreadable block", counters.disk_read_errors),
         ("checkpoints", "Checkpoints written", counters.checkpoints),
@@ -226,6 +235,7 @@ fn list_gauges(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
             "Size of the quarantine",
             status.quarantine.iter().map(|entry| entry.byte_count).sum(),
         ),
+        ("slow_nodes", "Slow replicas, and this node if it stalls", status.slow_nodes.len() as u64),
         ("evidence", "Pieces of evidence held", status.evidence.len() as u64),
         ("unreachable_peers", "Shard members that fail probes", count_peers(SuspicionReason::Unreachable)),
         ("audit_failing_peers", "Shard members that fail audits", count_peers(SuspicionReason::FailedAudit)),

@@ -22,6 +22,7 @@ use crate::{
     liveness::{Liveness, Urgency},
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
+    peer_latency::PeerLatencies,
     receipt_cache::ReceiptCache,
     shard::ImportCredit,
     transfer_budget::TransferBudget,
@@ -61,6 +62,7 @@ pub(crate) struct Context {
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
+    pub peer_latencies: PeerLatencies,
     pub peer_clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
     pub compared_peers: foldhash::HashSet<NodeId>,
@@ -120,6 +122,7 @@ impl Context {
             ledger,
             receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),
+            peer_latencies: PeerLatencies::default(),
             peer_clocks: PeerClocks::default(),
             compared_peers: Default::default(),
             counters: Counters::default(),

@@ -14,6 +14,7 @@ mod link_repair;
 mod liveness;
 pub mod message;
 mod owner_loads;
+mod peer_latency;
 mod receipt_cache;
 mod rollback;
 mod shard;

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Counter, Hash, KeyRange, LabId, Member, NodeId, ShardId, Timestamp};
 
+const LATENCY_BUCKET_COUNT: usize = 15;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct NodeStatus {
     pub member: Member,
@@ -23,6 +25,45 @@ pub struct NodeStatus {
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: Vec<LabId>,
     pub counters: Counters,
+    /// The version of the node's software.
+    pub version: String,
+    /// The other members of this node's shards.
+    pub peers: Vec<NodeId>,
+    /// The replicas whose recent receipts were late, and this node if its process stalls.
+    pub slow_nodes: Vec<SlowNode>,
+    /// By lab name, the times from this node's commits to their receipts.
+    pub receipt_latencies: Vec<(String, LatencyHistogram)>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SlowNode {
+    pub node: NodeId,
+    /// The mean of the slow samples.
+    pub latency_us: u64,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LatencyHistogram {
+    pub bucket_counts: [u64; LATENCY_BUCKET_COUNT],
+    pub sum_us: u64,
+}
+
+impl LatencyHistogram {
+    /// Returns the highest latency of a bucket in microseconds, or `None` for the last one.
+    pub fn get_upper_bound(bucket_index: usize) -> Option<u64> {
+        (bucket_index + 1 < LATENCY_BUCKET_COUNT).then(|| 1000 << bucket_index)
+    }
+
+    pub fn add_sample(&mut self, latency_us: u64) {
+        let bounds = (0..).map_while(Self::get_upper_bound);
+        self.bucket_counts[bounds.take_while(|&bound| bound < latency_us).count()] += 1;
+        self.sum_us = self.sum_us.saturating_add(latency_us);
+    }
+
+    pub fn add_histogram(&mut self, other: &Self) {
+        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(count, added)| *count += added);
+        self.sum_us = self.sum_us.saturating_add(other.sum_us);
+    }
 }
 
 /// Data that the node cannot use and that only its operator deletes.
@@ -92,6 +133,9 @@ pub struct Counters {
     pub transferred_bytes: u64,
     pub passed_audits: u64,
     pub failed_audits: u64,
+    /// The audits that this node failed, according to its auditors.
+    pub own_failed_audits: u64,
+    pub corrupt_values: u64,
     pub repaired_values: u64,
     pub disk_read_errors: u64,
     pub checkpoints: u64,

@@ -19,6 +19,8 @@ pub const MAX_PAGE_ENTRIES: u32 = 1000;
 pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
 /// The most successions in one response.
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
+/// The longest time for which a replica holds a [`Request::WaitForChange`].
+pub const CHANGE_WAIT_US: u64 = 30_000_000;
 /// An unresponsive writer causes probes of at most this many nodes, from the start of the failover order.
 pub const MAX_PROBED_WRITERS: usize = 8;
 
@@ -94,6 +96,13 @@ pub enum Request {
     ProbeMembers {
         shard: ShardId,
         suspect: NodeId,
+    },
+    /// To a replica. Answered by `Done` once `range` has changed after `sequence`, the shard has ended, or
+    /// [`CHANGE_WAIT_US`] have passed.
+    WaitForChange {
+        shard: ShardId,
+        range: KeyRange,
+        sequence: u64,
     },
 }
 

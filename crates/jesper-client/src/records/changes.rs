@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::select_all;
 use jesper_types::{
-    Counter, Hash, KeyRange, LabId, Query, Shard,
-    wire::{Content, MAX_PAGE_ENTRIES, Record, Request, Response},
+    Counter, Hash, KeyRange, LabId, Member, Query, Shard,
+    wire::{CHANGE_WAIT_US, Content, MAX_PAGE_ENTRIES, Record, Refusal, Request, Response},
 };
 
 use super::{Consistency, Environment, ProvedPage, ReadOptions, RecordClient, read::Read};
@@ -12,6 +12,9 @@ use crate::{Answer, Result, Verified, Violation, range_marks::RangeMarks};
 
 /// This many replicas include an honest one.
 const CREDIBLE_REPLICA_COUNT: usize = 2;
+/// Bounds a change feed's read rate per shard, whatever replicas answer.
+const MIN_WAIT_US: u64 = 50_000;
+/// A change feed reads this often while two replicas do not hold its requests.
 const POLL_INTERVAL_US: u64 = 500_000;
 
 /// For each key range of one owner, the sequence up to which the caller has seen every change.
@@ -89,7 +92,7 @@ impl<E: Environment> RecordClient<E> {
                     return Ok(true);
                 }
                 Ok(Response::LogPath(path)) if path.is_empty() && later_sequence > 1 => {
-                    Answer::Refused(jesper_types::wire::Refusal::CatchingUp)
+                    Answer::Refused(Refusal::CatchingUp)
                 }
                 Ok(_) => {
                     mismatch_count += 1;
@@ -102,9 +105,26 @@ impl<E: Environment> RecordClient<E> {
         Ok(false)
     }
 
-    /// Returns when `range` of `shard` may have changed after `sequence`.
-    pub(crate) async fn wait_for_change(&self, _shard: &Shard, _range: &KeyRange, _sequence: u64) {
-        self.environment().sleep_until(self.environment().get_time() + POLL_INTERVAL_US).await;
+    /// Returns when `range` of `shard` may have changed after `sequence`. Three replicas hold each saved write, so
+    /// one liar can neither delay nor cause a return.
+    pub(crate) async fn wait_for_change(&self, shard: &Shard, range: &KeyRange, sequence: u64) {
+        let started_at = self.environment().get_time();
+        let request = Request::WaitForChange { shard: shard.id, range: range.clone(), sequence };
+        let call_replica = |replica: Member| {
+            Box::pin(self.call_until(replica.node, request.clone(), started_at + CHANGE_WAIT_US))
+        };
+        let mut calls = Vec::from(shard.descriptor.replicas.map(call_replica));
+        let (mut change_count, mut failure_count) = (0, 0);
+        while change_count.max(failure_count) < CREDIBLE_REPLICA_COUNT {
+            let result;
+            (result, _, calls) = select_all(calls).await;
+            match result {
+                Ok(_) | Err(Answer::Refused(Refusal::Moved(_))) => change_count += 1,
+                Err(_) => failure_count += 1,
+            }
+        }
+        let interval = if change_count > failure_count { MIN_WAIT_US } else { POLL_INTERVAL_US };
+        self.environment().sleep_until(started_at + interval).await;
     }
 }
 

@@ -50,7 +50,7 @@ pub fn estimate_response_cost(response: &Response) -> u64 {
 fn estimate_request_cost(request: &Request) -> u64 {
     match request {
         Request::Write(_) => MUTATION_US,
-        Request::Read(_) => PROOF_US,
+        Request::Read(_) | Request::WaitForChange { .. } => PROOF_US,
         // Services have their own thread and their own limits per lab.
         Request::Freshness { .. }
         | Request::SavedFreshness { .. }

@@ -79,7 +79,7 @@ impl Auditor {
         context.withheld_transfers.retain(|_, time| now.abs_diff(*time) < AUDIT_DEADLINE / 3);
         if context.poll_interval(&mut self.retried_at, RETRY_INTERVAL) {
             for (shard, header) in context.ledger.take_corrupt_values() {
-                self.schedule_repair(shard, get_address(&header));
+                self.schedule_repair(context, shard, get_address(&header));
             }
             self.retry_challenges(context, shards);
             self.repairs.retain(|(shard, address)| {
@@ -137,6 +137,17 @@ impl Auditor {
             AuditMessage::Withhold { lab, records } => {
                 if local.descriptor().replicas.iter().any(|replica| replica.node.lab == lab) {
                     self.withhold_records(context, (shard, lab, from), records);
+                }
+            }
+            AuditMessage::Recheck { node, .. } if node == context.me.node => {
+                if let Some(total_count) = count_logged_event(&mut context.counters.own_failed_audits) {
+                    let auditor = context.membership.get_node_name(&from);
+                    tracing::warn!(
+                        auditor,
+                        ?shard,
+                        total_count,
+                        "this node failed a storage audit; check the disk"
+                    );
                 }
             }
             AuditMessage::Recheck { node, record } => {
@@ -262,7 +273,7 @@ impl Auditor {
 
     fn answer_challenge(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         shard: &ShardId,
         nonce: u64,
         records: Vec<RecordAddress>,
@@ -283,7 +294,7 @@ impl Auditor {
                     Ok(value)
                 }
                 Some((_, None)) => {
-                    self.schedule_repair(*shard, address);
+                    self.schedule_repair(context, *shard, address);
                     Err(AuditAnswer::Lost)
                 }
                 None => Err(AuditAnswer::NotHeld),
@@ -342,10 +353,17 @@ impl Auditor {
         self.challenges.remove(&key);
     }
 
-    fn schedule_repair(&mut self, shard: ShardId, address: RecordAddress) {
+    fn schedule_repair(&mut self, context: &mut Context, shard: ShardId, address: RecordAddress) {
         let repair = (shard, address);
         if self.repairs.len() < MAX_PENDING_REPAIRS && !self.repairs.contains(&repair) {
             self.repairs.push(repair);
+            if let Some(total_count) = count_logged_event(&mut context.counters.corrupt_values) {
+                tracing::warn!(
+                    ?shard,
+                    total_count,
+                    "a stored value is corrupt, so it is fetched again; check the disk"
+                );
+            }
         }
     }
 }
@@ -362,13 +380,19 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
             "a replica failed a storage audit"
         );
         context.failed_audits.insert(node, suspicion);
-        for peer in local.list_peers(context).into_iter().filter(|peer| *peer != node) {
+        for peer in local.list_peers(context) {
             context.send(
                 peer,
                 PeerMessage::Audit(shard, AuditMessage::Recheck { node, record: get_address(header) }),
             );
         }
     }
+}
+
+/// Increments `count`. Returns it only at powers of two, so that no peer or failing disk can fill the log.
+fn count_logged_event(count: &mut u64) -> Option<u64> {
+    *count += 1;
+    count.is_power_of_two().then_some(*count)
 }
 
 /// Returns the local shard that holds `key` of shard `id`. A seal must not end a challenge, because a peer can cause one.

@@ -1,6 +1,7 @@
 //! The node's event loop body. Inputs only record state; [`Core::flush`] then verifies, commits and
 //! signs in batches across all shards.
 
+mod change_waiters;
 mod deferred_input;
 mod head_exchange;
 mod invitations;
@@ -55,6 +56,7 @@ pub struct Core {
     balancer: Balancer,
     rollback: RollbackDetector,
     lifecycle: Lifecycle,
+    change_waiters: change_waiters::ChangeWaiters,
     head_exchange: head_exchange::HeadExchange,
     shards: BTreeMap<ShardId, LocalShard>,
     inbox: Vec<(NodeId, PeerMessage)>,
@@ -101,6 +103,7 @@ impl Core {
             link_repair: LinkRepair::default(),
             balancer: Balancer::default(),
             lifecycle: Lifecycle::default(),
+            change_waiters: Default::default(),
             head_exchange: Default::default(),
             shards: BTreeMap::new(),
             inbox: Vec::new(),
@@ -128,6 +131,7 @@ impl Core {
 
     pub fn handle_link_down(&mut self, now: Timestamp, node: NodeId) {
         self.context.liveness.record_failure(node, now);
+        self.context.peer_latencies.record_link_down(node);
     }
 
     /// Processes all input, timers and finished writes. Call it before polling for output.
@@ -271,7 +275,15 @@ impl Core {
         let mut suspicions: Vec<_> = suspicions.into_values().collect();
         suspicions.sort_by_key(|suspicion| suspicion.since);
         let statistics = context.ledger.get_statistics();
+        let last_heads = self.shards.keys().filter_map(|id| context.ledger.get_shard(id)?.last_head());
+        let mut peers = BTreeSet::from_iter(last_heads.map(|head| head.signer.node));
+        peers.extend(self.shards.values().flat_map(|local| local.list_peers(context)));
+        peers.remove(&context.me.node);
         NodeStatus {
+            version: env!("CARGO_PKG_VERSION").into(),
+            peers: peers.into_iter().collect(),
+            slow_nodes: context.peer_latencies.list_slow_nodes(),
+            receipt_latencies: context.peer_latencies.list_lab_histograms(&context.membership),
             member: context.me,
             wall_time: context.now,
             disk_bytes: context.ledger.disk_bytes(),
@@ -309,6 +321,8 @@ impl Core {
         self.gossip.handle_tick(context);
         context.receipt_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
+        context.peer_latencies.handle_tick(context.me.node, &context.membership, context.now);
+        self.change_waiters.handle_tick(context, &self.shards);
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
         self.link_repair.handle_tick(context, &self.shards);

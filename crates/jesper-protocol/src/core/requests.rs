@@ -4,7 +4,7 @@ use std::{fmt::Display, sync::Arc};
 
 use jesper_types::{wire::*, *};
 
-use super::Core;
+use super::{Core, change_waiters::ChangeWaiter};
 use crate::{
     context::Context,
     gossip::Gossip,
@@ -85,6 +85,14 @@ impl Core {
             Request::SavedFreshness { shard, range } => {
                 let (local, context) = self.find_voting_shard(principal, &shard, &range)?;
                 Some(Response::Freshness(local.get_saved_freshness(context, &range)?))
+            }
+            Request::WaitForChange { shard, range, sequence } => {
+                let started_at = self.find_voting_shard(principal, &shard, &range)?.1.now;
+                self.change_waiters.add_waiter(
+                    principal.lab(),
+                    ChangeWaiter { token, shard, range, sequence, started_at },
+                )?;
+                None
             }
             Request::LogPath { shard, sequence, later_sequence } => {
                 self.shards.get(&shard).ok_or(Refusal::UnknownShard)?;

@@ -134,6 +134,7 @@ impl LocalShard {
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, notice),
             ShardMessage::Receipt { counter, receipt } => {
+                context.peer_latencies.record_receipt(from, self.shard.id, counter.sequence, context.now);
                 self.handle_receipt(from, counter, receipt);
             }
             ShardMessage::RequestCertificate { sequence } => {

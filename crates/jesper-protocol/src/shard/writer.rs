@@ -13,6 +13,7 @@ use crate::{
     MILLISECOND, SECOND,
     context::Context,
     message::{CertificateNotice, ShardMessage},
+    peer_latency::MAX_TIMED_COMMIT_BYTES,
     work_shares::CONTINUATION_DELAY,
 };
 
@@ -182,6 +183,7 @@ impl LocalShard {
     pub fn publish_commit(&mut self, context: &mut Context, unsigned: UnsignedCommit, signature: Signature) {
         let UnsignedCommit { staged, body, tokens } = unsigned;
         let commit = Arc::new(Commit { head: Signed { payload: staged.head.clone(), signature }, body });
+        let sequence = commit.head.counter.sequence;
         let batch = context.ledger.append_staged(staged, &commit);
         self.receipt_last_head(context);
         let required_count = match &commit.body {
@@ -207,6 +209,9 @@ impl LocalShard {
         });
         context.pending_write_bytes += byte_count;
         context.counters.signed_commits += 1;
+        for replica in self.descriptor().replicas.iter().filter(|_| byte_count < MAX_TIMED_COMMIT_BYTES) {
+            context.peer_latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
+        }
         self.send_to_peers(context, &message);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
             self.send(context, learner, message.clone());

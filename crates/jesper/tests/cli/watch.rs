@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Client, WatchStart, WriteOptions};
 use jesper_types::{Key, KeyRange, Operation, VersionRange};
 
+use crate::diagnosis::read_metric;
 use crate::harness::{Output, TestPool};
 
 const WATCH_ONCE: [&str; 6] = ["watch", "lab-00:raw/run/", "--cursor", "cursor", "--once", "--json"];
@@ -88,6 +89,31 @@ async fn a_running_feed_reports_several_pages_of_changes_across_a_split() {
             split_before(&writer, "0600").await;
         }
     }
+}
+
+#[tokio::test]
+async fn an_idle_feed_reads_nothing_and_wakes_with_a_replica_paused() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let [watched, other] = ["run/a", "other"].map(|name| Key::new("raw", name).unwrap());
+    client.put(&other, "value").await.unwrap();
+    let replicas = pool.locate_replicas("lab-00:raw/run/a");
+    let count_reads =
+        || replicas.iter().map(|node| read_metric(node, "jesper_served_reads_total")).sum::<f64>();
+    let mut feed = client.watch(client.lab(), KeyRange::prefix("raw\0run/"), WatchStart::Beginning);
+    feed.try_next().await.unwrap();
+    let mut wait_for_batch =
+        async |seconds| tokio::time::timeout(Duration::from_secs(seconds), feed.try_next()).await;
+    assert!(wait_for_batch(1).await.is_err());
+    let read_count = count_reads();
+    client.put(&other, "value").await.unwrap();
+    assert!(wait_for_batch(2).await.is_err());
+    assert_eq!(count_reads(), read_count);
+
+    replicas[0].pause().unwrap();
+    client.put(&watched, "value").await.unwrap();
+    // Without a notice from the replicas, the next read would follow after 30 s.
+    assert_eq!(wait_for_batch(20).await.unwrap().unwrap().unwrap().changes[0].info.key(), &watched);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `jesper status`: the pool's health, with a next step for each problem.
 
 mod node_reports;
+mod peer_reports;
 mod problems;
 mod survey;
 
@@ -17,6 +18,8 @@ use crate::output::{escape_control_characters, format_bytes};
 
 /// The text output shows this many problems of each kind. The JSON output shows all.
 const MAX_PRINTED_PROBLEMS_PER_KIND: usize = 10;
+/// Bounds the output that a lying node causes.
+const MAX_VERSION_LENGTH: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,6 +39,7 @@ struct Report<'a> {
     health: &'static str,
     node_count: usize,
     reachable_node_count: usize,
+    nodes: Vec<NodeVersion>,
     shard_count: usize,
     /// The number of shards by the number of replicas that report a current copy.
     copy_counts: BTreeMap<usize, usize>,
@@ -47,6 +51,13 @@ struct Report<'a> {
     quota: &'a Quota,
     evidence_count: usize,
     problems: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+struct NodeVersion {
+    node: String,
+    /// `None` if the node is not reachable.
+    version: Option<String>,
 }
 
 impl<'a> Report<'a> {
@@ -64,6 +75,17 @@ impl<'a> Report<'a> {
             },
             node_count: survey.nodes.len(),
             reachable_node_count: survey.nodes.values().flatten().count(),
+            nodes: survey
+                .nodes
+                .iter()
+                .map(|(node, result)| NodeVersion {
+                    node: survey.membership.get_node_name(node),
+                    version: result
+                        .as_ref()
+                        .ok()
+                        .map(|status| status.version.chars().take(MAX_VERSION_LENGTH).collect()),
+                })
+                .collect(),
             shard_count: survey.shards.len(),
             copy_counts,
             learner_count: survey.shards.iter().map(|shard| survey.list_learners(shard).len()).sum(),
@@ -74,6 +96,21 @@ impl<'a> Report<'a> {
             evidence_count: survey.evidence.len(),
             problems,
         }
+    }
+
+    /// Counts the nodes of the most common version, and names those of every other one.
+    fn format_versions(&self) -> String {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for NodeVersion { node, version } in &self.nodes {
+            version.iter().for_each(|version| groups.entry(version).or_default().push(node.as_str()));
+        }
+        let mut groups = Vec::from_iter(groups);
+        groups.sort_by_key(|(_, nodes)| std::cmp::Reverse(nodes.len()));
+        let texts = groups.iter().enumerate().map(|(index, (version, nodes))| match index {
+            0 => format!("{version} on {} nodes", nodes.len()),
+            _ => format!("{version} on {}", nodes.join(", ")),
+        });
+        escape_control_characters(&Vec::from_iter(texts).join("; ")).into()
     }
 }
 
@@ -88,6 +125,7 @@ impl fmt::Display for Report<'_> {
         let Quota { lab, tier, used_bytes, limit_bytes } = self.quota;
         writeln!(formatter, "Health    {}", self.health)?;
         writeln!(formatter, "Nodes     {} of {} reachable", self.reachable_node_count, self.node_count)?;
+        writeln!(formatter, "Versions  {}", self.format_versions())?;
         writeln!(formatter, "Shards    {}", copy_counts.join(", "))?;
         writeln!(
             formatter,

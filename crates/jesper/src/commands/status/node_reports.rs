@@ -28,6 +28,12 @@ pub fn list_reported_problems(status: &NodeStatus) -> Vec<(ProblemKind, String)>
             format!("has had {error_count} disk read errors since it started"),
         ));
     }
+    if let value_count @ 1.. = status.counters.corrupt_values {
+        problems.push((
+            ProblemKind::DiskReadErrors,
+            format!("has found {value_count} corrupt values since it started"),
+        ));
+    }
     if status.has_clone {
         problems.push((ProblemKind::ClonedNode, "has a clone: another process uses its key".into()));
     }

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::status::{ShardStatus, SuspicionReason};
+use jesper_types::status::ShardStatus;
 use jesper_types::{Descriptor, Evidence, Member, NodeId, QUORUM_SIZE, REPLICA_COUNT, Shard};
 use serde::Serialize;
 
 use super::node_reports::list_reported_problems;
+use super::peer_reports::list_peer_problems;
 use super::survey::Survey;
 use crate::commands::evidence::{EvidenceSummary, format_timestamp, name_fork_signers};
 use crate::output::format_bytes;
@@ -42,6 +43,7 @@ pub enum ProblemKind {
     NoQuorum,
     UnreachableNode,
     MissingCopies,
+    SlowNode,
     DiskFull,
     QuarantinedData,
     ClonedNode,
@@ -65,7 +67,9 @@ pub fn list_problems(survey: &Survey) -> Vec<Problem> {
     finder.check_nodes();
     finder.check_clocks();
     finder.check_learners();
-    finder.check_audits();
+    for (kind, node, description) in list_peer_problems(survey) {
+        finder.add_node_problem(kind, &node, description);
+    }
     finder.check_labs();
     finder.problems.sort_by_key(|problem| (Reverse(problem.severity), problem.kind));
     finder.problems
@@ -131,6 +135,9 @@ impl ProblemKind {
             }
             Self::QuarantinedData => {
                 "The node's lab checks its disk. Once no shard lacks copies or reports a possible loss, it deletes that subdirectory of the data directory."
+            }
+            Self::SlowNode => {
+                "The node's lab checks that machine's CPU, disk (jesper_disk_write_seconds) and network, or runs `jesper node drain NAME`. If one node waits for all its replicas, check that node's network first."
             }
             Self::ClonedNode => "The node's lab stops every copy of the node's directory but one.",
             Self::DiskReadErrors => {
@@ -318,24 +325,6 @@ impl ProblemFinder<'_> {
         for (node, shard_count) in shard_counts {
             let description = format!("has no space for {shard_count} of the shards that must move to it");
             self.add_node_problem(ProblemKind::DiskFull, &node, description);
-        }
-    }
-
-    fn check_audits(&mut self) {
-        let mut auditors = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for (auditor, result) in &self.survey.nodes {
-            for suspicion in result.iter().flat_map(|status| &status.suspicions) {
-                if suspicion.reason == SuspicionReason::FailedAudit {
-                    auditors.entry(suspicion.node).or_default().insert(*auditor);
-                }
-            }
-        }
-        for (node, auditors) in auditors {
-            self.add_node_problem(
-                ProblemKind::FailedAudit,
-                &node,
-                format!("failed storage audits by {}", self.join_node_names(&auditors)),
-            );
         }
     }
 

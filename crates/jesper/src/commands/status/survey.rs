@@ -30,6 +30,8 @@ pub struct Survey {
     pub shards: Vec<Arc<Shard>>,
     /// Each node's report without its shards, or the reason why there is none.
     pub nodes: NodeStatuses,
+    /// The reports of the other nodes that share a shard with a node of the selected lab, and so audit or time it.
+    pub peers: BTreeMap<NodeId, NodeStatus>,
     /// The possible losses in the lineages of `shards`.
     pub losses: Vec<PossibleLoss>,
     pub evidence: Vec<Verified<Evidence>>,
@@ -68,6 +70,7 @@ impl Survey {
             membership,
             shards,
             nodes: BTreeMap::new(),
+            peers: BTreeMap::new(),
             losses: Vec::new(),
             evidence,
             quota,
@@ -75,6 +78,7 @@ impl Survey {
         };
         survey.add_statuses(nodes?, |_| true);
         survey.recheck_unreported_shards(context, &client).await?;
+        survey.peers = survey.query_peers(context, quota_lab).await?;
         survey.losses = client.list_possible_losses(&survey.shards);
         let owned_shards = survey.shards.iter().filter(|shard| shard.descriptor.owner == quota_lab);
         survey.quota.used_bytes =
@@ -131,6 +135,18 @@ impl Survey {
         let mut sizes: Vec<_> = reports.map(|(_, report)| report.byte_count).collect();
         sizes.sort_unstable();
         sizes.get(sizes.len() / 2).copied().unwrap_or(0)
+    }
+
+    async fn query_peers(&self, context: &Context, lab: LabId) -> Result<BTreeMap<NodeId, NodeStatus>> {
+        let statuses = self.nodes.iter().filter(|(node, _)| node.lab == lab).flat_map(|(_, result)| result);
+        let mut peers = BTreeSet::from_iter(statuses.flat_map(|status| status.peers.iter().copied()));
+        peers.retain(|peer| {
+            !self.nodes.contains_key(peer)
+                && self.membership.is_known_node(peer)
+                && !self.membership.is_retired(peer)
+        });
+        let results = query_nodes(context, &self.membership, peers).await?;
+        Ok(results.into_iter().filter_map(|(node, result)| Some((node, result.ok()?))).collect())
     }
 
     fn add_statuses(&mut self, statuses: NodeStatuses, is_selected: impl Fn(&ShardId) -> bool) {
