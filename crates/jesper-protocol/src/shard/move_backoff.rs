@@ -20,11 +20,13 @@ impl LocalShard {
         context.has_elapsed(self.opened_at, self.compute_move_delay(context, lab))
     }
 
+    /// Counts the moves in this group or of this range, so only a split can reset the delay. Splits are limited.
     pub(super) fn compute_move_delay(&self, context: &Context, lab: &LabId) -> u64 {
         let (mut shard, mut move_count) = (self.shard.clone(), 0);
         while let Some(parent) =
             shard.descriptor.origin.and_then(|origin| context.directory.get_shard(&origin.parent))
-            && parent.descriptor.slot.id == shard.descriptor.slot.id
+            && (parent.descriptor.slot.id == self.descriptor().slot.id
+                || parent.descriptor.range == self.descriptor().range)
         {
             let member = shard.descriptor.replicas.iter().find(|member| member.node.lab == *lab);
             move_count +=

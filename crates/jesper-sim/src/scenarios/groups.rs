@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use jesper_types::{KeyRange, Shard, Slot};
+use jesper_types::{KeyRange, Shard, ShardId, Slot};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Roles, balancing::split_at_every_key};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Config,
+    faults::Fault,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
@@ -83,16 +84,47 @@ pub fn change_group_repeatedly(simulation: &mut Simulation, Roles { writers, .. 
     simulation.finish_run()
 }
 
+/// A group change does not reset the delay of repeated moves to one lab.
+pub fn take_incarnations_between_group_changes(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    super::seals::split_first_shard(simulation, writers[0])?;
+    let (owner, node) = (simulation.pool.labs[0].id, simulation.nodes[replicas[0]].id);
+    let has_node =
+        |group: &Slot| simulation.membership.place_replicas(&owner, *group, &|_| false).contains(&node);
+    for group in Vec::from_iter((1..).map(Slot::from_group).filter(has_node).take(6)) {
+        let id = simulation.merge_directories()?.find_shard_id(&owner, &[]).expect("lab 0 has a shard");
+        simulation.change_group(id, group);
+        for _ in 0..6 {
+            simulation.run_for(5 * SECOND)?;
+            simulation.inject_fault(Fault::EmptyDisk, replicas[0], SECOND)?;
+        }
+    }
+    let directory = simulation.merge_directories()?;
+    let lineage = directory.get_lineage(&directory.find_shard_id(&owner, &[]).expect("lab 0 has a shard"));
+    let members = lineage.iter().flat_map(|succession| succession.seal.successors[0].replicas);
+    let mut incarnations = Vec::from_iter(members.filter(|member| member.node == node));
+    incarnations.dedup();
+    ensure!(incarnations.len() < 20, Robustness, "one replica joined a range {} times", incarnations.len());
+    simulation.run_for(300 * SECOND)?;
+    simulation.finish_run()
+}
+
 impl Simulation {
     /// Asks the writer of one of lab 0's shards to change its group.
     pub fn change_random_group(&mut self) -> CheckResult {
         let shards = Vec::from_iter(list_groups(self)?.into_values().flatten());
         let id = shards.choose(&mut self.rng).expect("lab 0 has a shard").id;
         let group = Slot::from_group(self.rng.random_range(0..8));
+        self.change_group(id, group);
+        Ok(())
+    }
+
+    fn change_group(&mut self, id: ShardId, group: Slot) {
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
             process.core.request_group_change(&id, group);
         }
-        Ok(())
     }
 }
 

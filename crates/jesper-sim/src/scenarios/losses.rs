@@ -107,14 +107,15 @@ pub fn refuse_after_loss_through_split_and_move(
     simulation.run_for(20 * SECOND)?;
     let directory = simulation.merge_directories()?;
     let current = directory.find_shard_id(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard");
-    let successor_counts = Vec::from_iter(
-        directory.get_lineage(&current).iter().map(|succession| succession.seal.successors.len()),
-    );
-    ensure!(
-        successor_counts.contains(&2) && successor_counts.ends_with(&[1]),
-        Convergence,
-        "successor_counts is {successor_counts:?}"
-    );
+    let lineage = directory.get_lineage(&current);
+    let split = lineage.iter().rfind(|succession| succession.seal.successors.len() == 2);
+    let is_split = split.is_some_and(|split| {
+        lineage.iter().take_while(|earlier| earlier != &split).any(|earlier| earlier.is_forced())
+    });
+    let replica_sets =
+        [split, lineage.last()].map(|succession| Some(succession?.seal.successors[0].replicas));
+    let is_moved = replica_sets[0] != replica_sets[1];
+    ensure!(is_split && is_moved, Convergence, "is_split is {is_split}, and is_moved is {is_moved}");
     simulation.require_forced_seal()
 }
 
