@@ -1,152 +1,54 @@
-//! The Ed25519 verification equation under the ZIP 215 rules, which give single and batch
-//! verification the same result, so evidence transfers. Keys of small order are also rejected.
+//! Ed25519 verification by ed25519-zebra. Its ZIP 215 rules give single and batch verification the same result, so
+//! evidence transfers. Keys of small order are also rejected.
 
-use std::sync::LazyLock;
-
-use curve25519_dalek::{
-    EdwardsPoint, Scalar,
-    constants::ED25519_BASEPOINT_POINT,
-    edwards::{CompressedEdwardsY, VartimeEdwardsPrecomputation},
-    scalar::HalfWidthScalar,
-    traits::{VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul},
-};
-use sha2::{Digest, Sha512};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{VerificationKey, batch};
 
 use crate::{Hash, PublicKey};
-
-/// From this many terms on, curve25519-dalek sums by Pippenger's method, which needs no tables.
-const MIN_PIPPENGER_TERMS: usize = 190;
-/// With more terms, cache misses on their lookup tables cost more than the doublings of a second sum.
-const MAX_STRAUS_TERMS: usize = 64;
-
-static BASEPOINT_TABLE: LazyLock<VartimeEdwardsPrecomputation> =
-    LazyLock::new(|| VartimeEdwardsPrecomputation::new([ED25519_BASEPOINT_POINT]));
-
-/// A public key `A` as a curve point.
-#[derive(Clone, Copy)]
-pub(crate) struct KeyPoints {
-    point: EdwardsPoint,
-    /// `2^128 * A`, which halves the doublings of a single verification.
-    shifted_point: EdwardsPoint,
-}
-
-/// The terms of one signature's equation `8 * (R + k * A - s * B) = 0`.
-pub(crate) struct Equation {
-    key: PublicKey,
-    /// `R`
-    commitment: EdwardsPoint,
-    /// `k`
-    challenge: Scalar,
-    /// `s`
-    response: Scalar,
-}
 
 impl PublicKey {
     /// Returns false for encodings that are no curve point and for small-order keys, which accept forgeries.
     pub fn is_valid(&self) -> bool {
-        self.decompress().is_some()
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
     }
 
-    fn decompress(&self) -> Option<EdwardsPoint> {
-        CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
-    }
-}
-
-impl KeyPoints {
-    /// Returns `None` unless `key` is valid.
-    pub fn new(key: &PublicKey) -> Option<Self> {
-        let point = key.decompress()?;
-        let half = HalfWidthScalar::from_bytes((1u128 << 127).to_le_bytes());
-        let shifted_point =
-            EdwardsPoint::vartime_triple_scalar_mul_basepoint(&half, &point, &half, &point, &Scalar::ZERO);
-        Some(Self { point, shifted_point })
+    /// Returns `None` unless the key is valid.
+    pub(crate) fn decompress(&self) -> Option<VerificationKey> {
+        VerificationKey::try_from(self.0).ok().filter(|_| self.is_valid())
     }
 }
 
-impl Equation {
-    /// Returns `None` if `R` is no curve point or `s` is not canonical.
-    pub fn parse(key: PublicKey, message: &Hash, signature: &[u8; 64]) -> Option<Self> {
-        let commitment = CompressedEdwardsY(*signature.first_chunk()?);
-        let response = Option::from(Scalar::from_canonical_bytes(*signature.last_chunk()?))?;
-        let hash = Sha512::new().chain_update(commitment.0).chain_update(key.0).chain_update(message);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        Some(Self { key, commitment: commitment.decompress()?, challenge, response })
-    }
-
-    fn compute_residual(&self, key: &KeyPoints) -> EdwardsPoint {
-        let halves = self.challenge.as_bytes().as_chunks().0;
-        self.commitment
-            + EdwardsPoint::vartime_triple_scalar_mul_basepoint(
-                &HalfWidthScalar::from_bytes(halves[0]),
-                &key.point,
-                &HalfWidthScalar::from_bytes(halves[1]),
-                &key.shifted_point,
-                &-self.response,
-            )
-    }
-}
-
-/// Returns whether all `equations` hold. Adjacent equations with one key share its term.
-pub(crate) fn check_equations(
-    equations: &[Equation],
-    get_key_points: impl Fn(&PublicKey) -> Option<KeyPoints>,
+/// Returns whether each key in `items` signed its message. `decompress_key` is a cached [`PublicKey::decompress`].
+pub(crate) fn verify_signatures(
+    mut items: impl ExactSizeIterator<Item = (PublicKey, Hash, [u8; 64])>,
+    decompress_key: impl Fn(&PublicKey) -> Option<VerificationKey>,
 ) -> bool {
-    let residual = match equations {
-        [] => return true,
-        [equation] => get_key_points(&equation.key).map(|key| equation.compute_residual(&key)),
-        _ => sum_weighted_residuals(equations, get_key_points),
-    };
-    residual.is_some_and(|residual| residual.is_small_order())
-}
-
-/// The first weight is 1, which saves a term: its residual can cancel only against a randomly weighted one.
-fn sum_weighted_residuals(
-    equations: &[Equation],
-    get_key_points: impl Fn(&PublicKey) -> Option<KeyPoints>,
-) -> Option<EdwardsPoint> {
-    let mut weights =
-        std::iter::once(1).chain(std::iter::repeat_with(rand::random::<u128>)).map(Scalar::from);
-    let mut scalars = Vec::with_capacity(2 * equations.len());
-    let mut points = Vec::with_capacity(2 * equations.len());
-    let mut basepoint_scalar = Scalar::ZERO;
-    for group in equations.chunk_by(|first, second| first.key == second.key) {
-        let mut key_scalar = Scalar::ZERO;
-        for (equation, weight) in group.iter().zip(&mut weights) {
-            basepoint_scalar -= weight * equation.response;
-            key_scalar += weight * equation.challenge;
-            scalars.push(weight);
-            points.push(equation.commitment);
-        }
-        scalars.push(key_scalar);
-        points.push(get_key_points(&group[0].key)?.point);
+    if items.len() <= 1 {
+        return items.all(|(key, message, signature)| {
+            decompress_key(&key).is_some_and(|key| key.verify(&signature.into(), &message).is_ok())
+        });
     }
-    Some(points[0] + sum_terms(basepoint_scalar, &scalars[1..], &points[1..]))
-}
-
-fn sum_terms(basepoint_scalar: Scalar, scalars: &[Scalar], points: &[EdwardsPoint]) -> EdwardsPoint {
-    if scalars.len() >= MIN_PIPPENGER_TERMS {
-        return EdwardsPoint::vartime_multiscalar_mul(
-            scalars.iter().chain([&basepoint_scalar]),
-            points.iter().chain([&ED25519_BASEPOINT_POINT]),
-        );
+    let mut verifier = batch::Verifier::new();
+    for (key, message, signature) in items {
+        let Some(key) = decompress_key(&key) else { return false };
+        verifier.queue((key.into(), signature.into(), &message));
     }
-    if scalars.len() <= MAX_STRAUS_TERMS {
-        return BASEPOINT_TABLE.vartime_mixed_multiscalar_mul([basepoint_scalar], scalars, points);
-    }
-    let middle = scalars.len() / 2;
-    sum_terms(basepoint_scalar, &scalars[..middle], &points[..middle])
-        + sum_terms(Scalar::ZERO, &scalars[middle..], &points[middle..])
+    verifier.verify(rand_0_10::rng()).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::{
+        EdwardsPoint, Scalar,
+        constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
+    };
+    use sha2::{Digest, Sha512};
 
     use super::*;
 
     const MESSAGE: Hash = [7; 32];
-    /// Reach the single equation, one table sum, a divided table sum and Pippenger's method.
-    const BATCH_SIZES: [usize; 4] = [1, 2, MAX_STRAUS_TERMS, MIN_PIPPENGER_TERMS];
+    /// Single verification, and batches that are summed by Straus's and by Pippenger's method.
+    const BATCH_SIZES: [usize; 4] = [1, 2, 64, 190];
 
     type Case = (PublicKey, [u8; 64]);
 
@@ -170,16 +72,14 @@ mod tests {
     }
 
     fn verify_cases(cases: &[Case]) -> bool {
-        let equations: Option<Vec<_>> =
-            cases.iter().map(|(key, signature)| Equation::parse(*key, &MESSAGE, signature)).collect();
-        equations.is_some_and(|equations| check_equations(&equations, KeyPoints::new))
+        verify_signatures(
+            cases.iter().map(|&(key, signature)| (key, MESSAGE, signature)),
+            PublicKey::decompress,
+        )
     }
 
-    /// Verifies `case` with ed25519-zebra, and as the first and the last of each of `batch_sizes`.
+    /// Verifies `case` as the first and the last of each of `batch_sizes`.
     fn assert_result(case: Case, expected: bool, batch_sizes: &[usize]) {
-        let reference_result = ed25519_zebra::VerificationKey::try_from(case.0.0)
-            .and_then(|key| key.verify(&case.1.into(), &MESSAGE));
-        assert_eq!(reference_result.is_ok(), expected);
         for &batch_size in batch_sizes {
             let mut cases: Vec<_> =
                 (2..=batch_size as u64).map(|index| create_valid_case(index / 2)).collect();

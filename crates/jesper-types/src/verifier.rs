@@ -1,13 +1,13 @@
 //! Verification of signed payloads, singly and in batches. Decompressed keys and valid signatures are cached.
 
+use ed25519_zebra::VerificationKey;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use sha2::{Digest, Sha256};
 
 use crate::{
     Hash, MAX_PAYLOADS_PER_SIGNATURE, MAX_SIGNATURE_PATH_LENGTH, PoolId, PublicKey, SecretKey, Signable,
-    Signature, Signed, VerifyError,
-    ed25519::{Equation, KeyPoints, check_equations},
+    Signature, Signed, VerifyError, ed25519::verify_signatures,
 };
 
 const ROOT_CACHE_SIZE: usize = 1 << 15;
@@ -21,7 +21,7 @@ pub struct Verifier {
     pool: PoolId,
     /// A direct-mapped cache of the fingerprints of valid claims, in pages that are empty until their first use.
     verified: Box<[Mutex<Vec<Hash>>]>,
-    points: RwLock<HashMap<PublicKey, KeyPoints>>,
+    keys: RwLock<HashMap<PublicKey, VerificationKey>>,
 }
 
 /// The statement that `key` signed a batch root.
@@ -38,7 +38,7 @@ impl Verifier {
         let cache_size =
             if crate::sabotage::is_simulated() { SIMULATED_ROOT_CACHE_SIZE } else { ROOT_CACHE_SIZE };
         let verified = (0..cache_size / CACHE_PAGE_LENGTH).map(|_| Mutex::default()).collect();
-        Self { pool, verified, points: RwLock::default() }
+        Self { pool, verified, keys: RwLock::default() }
     }
 
     pub fn pool(&self) -> &PoolId {
@@ -77,10 +77,8 @@ impl Verifier {
         }
         claims.sort_unstable();
         claims.dedup();
-        let equations: Option<Vec<_>> =
-            claims.iter().map(|claim| Equation::parse(claim.key, &claim.root, &claim.bytes)).collect();
-        let is_valid =
-            equations.is_some_and(|equations| check_equations(&equations, |key| self.get_key_points(key)));
+        let items = claims.iter().map(|claim| (claim.key, claim.root, claim.bytes));
+        let is_valid = verify_signatures(items, |key| self.decompress_key(key));
         if is_valid {
             claims.iter().for_each(|claim| self.cache_claim(claim));
         }
@@ -96,7 +94,7 @@ impl Verifier {
     /// Frees the memory of both caches.
     pub fn clear_caches(&self) {
         self.verified.iter().for_each(|page| *page.lock() = Vec::new());
-        *self.points.write() = HashMap::default();
+        *self.keys.write() = HashMap::default();
     }
 
     /// Like [`SecretKey::sign_digests`], and caches the signatures, which peers return in certificates.
@@ -124,17 +122,17 @@ impl Verifier {
         (&self.verified[index / CACHE_PAGE_LENGTH % self.verified.len()], index % CACHE_PAGE_LENGTH)
     }
 
-    fn get_key_points(&self, key: &PublicKey) -> Option<KeyPoints> {
-        if let Some(point) = self.points.read().get(key) {
-            return Some(*point);
+    fn decompress_key(&self, key: &PublicKey) -> Option<VerificationKey> {
+        if let Some(decompressed) = self.keys.read().get(key) {
+            return Some(*decompressed);
         }
-        let point = KeyPoints::new(key)?;
-        let mut points = self.points.write();
-        if points.len() >= MAX_CACHED_KEYS {
-            points.clear();
+        let decompressed = key.decompress()?;
+        let mut keys = self.keys.write();
+        if keys.len() >= MAX_CACHED_KEYS {
+            keys.clear();
         }
-        points.insert(*key, point);
-        Some(point)
+        keys.insert(*key, decompressed);
+        Some(decompressed)
     }
 }
 
