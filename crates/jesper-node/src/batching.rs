@@ -34,6 +34,8 @@ const MIN_SENDER_COUNT: u32 = 8;
 const MAX_BYTES_PER_EVENT: u64 = 16 << 10;
 
 pub struct BatchPacer {
+    /// False on a machine with one core, where the thread waits only for the node's other threads.
+    is_enabled: bool,
     window_started_at: Instant,
     event_count: u64,
     /// One bit per sender, chosen by its key. Collisions only underestimate the count.
@@ -52,7 +54,12 @@ pub struct Totals {
 
 impl BatchPacer {
     pub fn new(now: Instant) -> Self {
+        Self::with_core_count(now, std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn with_core_count(now: Instant, core_count: usize) -> Self {
         Self {
+            is_enabled: core_count > 1,
             window_started_at: now,
             event_count: 0,
             sender_bits: 0,
@@ -74,7 +81,7 @@ impl BatchPacer {
         read_totals: impl FnOnce() -> Totals,
     ) -> Duration {
         let elapsed = now - self.window_started_at;
-        if elapsed < MEASUREMENT_WINDOW {
+        if !self.is_enabled || elapsed < MEASUREMENT_WINDOW {
             return self.round_interval;
         }
         let event_rate = self.event_count as f64 / elapsed.as_secs_f64();
@@ -101,7 +108,8 @@ impl BatchPacer {
                 (self.round_interval + INTERVAL_OFFSET).mul_f64(factor).saturating_sub(INTERVAL_OFFSET);
             round_interval = scaled.min(MAX_ROUND_INTERVAL.mul_f64(load));
         }
-        *self = Self { totals, round_interval, ..Self::new(now) };
+        *self =
+            Self { window_started_at: now, event_count: 0, sender_bits: 0, totals, round_interval, ..*self };
         round_interval
     }
 }
@@ -122,9 +130,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn machine_with_one_core_adds_no_delay() {
+        for (core_count, expected) in [(1, Duration::ZERO), (2, MAX_ROUND_INTERVAL)] {
+            let started_at = Instant::now();
+            let mut pacer = BatchPacer::with_core_count(started_at, core_count);
+            for elapsed in (1..30).map(|index| MEASUREMENT_WINDOW * index) {
+                (0..=u8::MAX).for_each(|byte| pacer.record_event(&PublicKey([byte; 32])));
+                let totals = Totals { cpu_wait: elapsed / 2, network_bytes: 0 };
+                pacer.compute_round_interval(started_at + elapsed, 100, || totals);
+            }
+            assert_eq!(pacer.round_interval, expected, "core_count {core_count}");
+        }
+    }
+
+    #[test]
     fn only_frequent_small_events_from_many_senders_on_a_contended_cpu_add_delay() {
         let (mut now, mut totals) = (Instant::now(), Totals::default());
-        let mut pacer = BatchPacer::new(now);
+        let mut pacer = BatchPacer::with_core_count(now, 2);
         let mut run_windows =
             |event_count: u64, sender_count: u64, event_bytes: u64, cpu_wait_ms: u64, cpu_percent: u8| {
                 for _ in 0..30 {
