@@ -10,6 +10,8 @@ mod context;
 mod core;
 mod divergence;
 pub mod gossip;
+mod gossip_message;
+mod import_credit;
 mod link_repair;
 mod liveness;
 pub mod message;
@@ -23,10 +25,8 @@ mod unlogged_heads;
 mod work_shares;
 
 pub use self::core::Core;
-pub use ages::{AgeMessage, AgeSample};
 pub use context::Output;
-pub use link_repair::LinkMessage;
-pub use message::{PeerMessage, ShardMessage};
+pub use message::{AgeMessage, AgeSample, LinkMessage, PeerMessage, ShardMessage};
 
 /// Durations are microseconds, like timestamps.
 const MILLISECOND: u64 = 1000;

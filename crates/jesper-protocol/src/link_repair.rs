@@ -2,30 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_store::{ChainLink, MAX_ITEMS_PER_PAGE, PrefetchStep, ReadAccount, ReadTicket, RecordLocation};
 use jesper_types::{wire::Record, *};
 use rand::seq::IteratorRandom;
 
 use crate::{
-    SECOND, context::Context, message::PeerMessage, shard::LocalShard, work_shares::get_encoded_length,
+    SECOND,
+    context::Context,
+    message::{LinkMessage, PeerMessage},
+    shard::LocalShard,
+    work_shares::get_encoded_length,
 };
 
 /// After this time, the next damaged link and another source get their turn.
 const TURN_DURATION: u64 = SECOND;
 const SEARCH_LIFETIME: u64 = 60 * SECOND;
 const MAX_SEARCHES_PER_LAB: usize = 32;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum LinkMessage {
-    Request {
-        key: Key,
-        hash: Hash,
-        with_values: bool,
-    },
-    /// The requested link and some predecessors. It is empty if the search needs a further request.
-    Links(#[borsh(deserialize_with = "decode_bounded_list::<MAX_ITEMS_PER_PAGE, Record, _>")] Vec<Record>),
-}
 
 #[derive(Default)]
 pub(crate) struct LinkRepair {

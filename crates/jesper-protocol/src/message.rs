@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use jesper_store::{ResumePoint, TransferPage};
-use jesper_types::{status::SuspicionReason, *};
+use jesper_store::{MAX_ITEMS_PER_PAGE, ResumePoint, TransferPage};
+use jesper_types::{status::SuspicionReason, wire::Record, *};
 
-use crate::gossip::GossipMessage;
+use crate::gossip_message::GossipMessage;
 
 /// Commits with more bytes than this use the bulk lane.
 const BULK_COMMIT_BYTES: usize = 256 << 10;
@@ -34,8 +34,8 @@ pub enum PeerMessage {
         remembered: Option<Arc<Signed<LogPosition>>>,
     },
     Audit(ShardId, AuditMessage),
-    Age(ShardId, crate::AgeMessage),
-    Link(ShardId, crate::LinkMessage),
+    Age(ShardId, AgeMessage),
+    Link(ShardId, LinkMessage),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -176,6 +176,30 @@ pub struct RecordAddress {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum AgeMessage {
+    Request,
+    Report(Vec<AgeSample>),
+}
+
+/// States that the commits up to `counter` have been certified for at least `age` microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AgeSample {
+    pub age: u64,
+    pub counter: Counter,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LinkMessage {
+    Request {
+        key: Key,
+        hash: Hash,
+        with_values: bool,
+    },
+    /// The requested link and some predecessors. It is empty if the search needs a further request.
+    Links(#[borsh(deserialize_with = "decode_bounded_list::<MAX_ITEMS_PER_PAGE, Record, _>")] Vec<Record>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum AuditMessage {
     Challenge {
         nonce: u64,
@@ -243,7 +267,7 @@ impl PeerMessage {
                 };
                 answers.iter().map(count_bytes).sum::<usize>() > BULK_COMMIT_BYTES
             }
-            Self::Audit(_, AuditMessage::Value(..)) | Self::Link(_, crate::LinkMessage::Links(_)) => true,
+            Self::Audit(_, AuditMessage::Value(..)) | Self::Link(_, LinkMessage::Links(_)) => true,
             _ => false,
         }
     }

@@ -5,18 +5,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::Counter;
 
+use crate::message::AgeSample;
+
 /// Downsampling lowers a commit's age by at most that age divided by this.
 const PRECISION_DIVISOR: u64 = 32;
 
 /// Microseconds of a node's uptime. It is negative for a commit that peers have held for longer.
 pub(super) type Uptime = i64;
-
-/// States that the commits up to `counter` have been certified for at least `age` microseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AgeSample {
-    pub age: u64,
-    pub counter: Counter,
-}
 
 /// Samples of the certified counter. Times and counters both ascend.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

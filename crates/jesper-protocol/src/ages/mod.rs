@@ -8,16 +8,20 @@ mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use jesper_store::Ledger;
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     *,
 };
 
-pub use self::log::AgeSample;
 use self::log::{AgeLog, Uptime, compute_age};
-use crate::{SECOND, context::Context, message::PeerMessage, shard::LocalShard};
+use crate::{
+    SECOND,
+    context::Context,
+    message::{AgeMessage, AgeSample, PeerMessage},
+    shard::LocalShard,
+};
 
 const UPTIME_KEY: &[u8] = b"uptime";
 const SAMPLE_INTERVAL: u64 = SECOND;
@@ -33,12 +37,6 @@ const MAX_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
 const MIN_REPORT_COUNT: usize = 3;
 /// A century of commits needs fewer than 1,400 samples.
 const MAX_REPORT_SAMPLES: usize = 2048;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum AgeMessage {
-    Request,
-    Report(Vec<AgeSample>),
-}
 
 /// The ages of the commits of every open shard.
 pub(crate) struct AgeTracker {

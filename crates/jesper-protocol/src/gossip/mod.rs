@@ -26,12 +26,12 @@ use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::ForwardedMembership;
-pub use self::message::{Checksums, GossipMessage, ShardSize};
 use self::message::{send_batches, send_message};
 use self::overlay::{Group, Overlay};
 use self::sizes::SizeTable;
 use self::usage::{SizeReports, TableRefill};
 use crate::context::Context;
+pub use crate::gossip_message::{Checksums, GossipMessage, ShardSize};
 
 const ROUND_INTERVAL_US: u64 = 1_000_000;
 /// A lab gets this many requests per round, whatever other labs have caused: one of each kind, and eight owners' routes.

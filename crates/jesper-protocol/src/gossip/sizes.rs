@@ -7,8 +7,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{Counter, Hash, LabId, Query, ShardId, SpillFile, Spillable, VerifyError, decode, encode};
 
-use super::message::{ShardSize, compute_checksum};
+use super::message::compute_checksum;
 use crate::context::Context;
+use crate::gossip_message::ShardSize;
 
 const METADATA_PREFIX: &[u8] = b"size/";
 

@@ -15,11 +15,12 @@ use jesper_types::{
     CertifiedHead, Counter, LabId, NodeId, Shard, ShardId, Term, VerifyError, decode, encode,
 };
 
-use super::message::{ShardSize, compute_checksum, send_batches, send_message};
+use super::message::{compute_checksum, send_batches, send_message};
 use super::overlay::{Group, is_directory_node};
 use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
+use crate::gossip_message::ShardSize;
 
 /// Holds the totals of a node that has no size table.
 const METADATA_KEY: &[u8] = b"usage";

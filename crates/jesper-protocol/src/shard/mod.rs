@@ -49,9 +49,7 @@ use self::{
     reads::WaitingReads, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
     writer::Writer,
 };
-pub(crate) use self::{
-    forks::compare_with_unlogged_heads, sources::ImportCredit, write_queue::MAX_COMMIT_MUTATIONS,
-};
+pub(crate) use self::{forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {

@@ -5,29 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use jesper_store::TransferPage;
 use jesper_types::*;
 use rand::Rng;
 
 use crate::{SECOND, context::Context};
 
-/// The first allowance for an index is this, plus [`TIME_PER_INDEX_ITEM`] for each record or head that has arrived.
+/// The first allowance for an index is this, plus the [`ImportCredit`] since the start of the turn.
 const INDEX_ALLOWANCE: u64 = SECOND / 2;
 /// Covers dialing a distant source. A standby lacks too few records to get more.
 const MIN_ALLOWANCE: u64 = SECOND;
-const TIME_PER_INDEX_ITEM: u64 = 25;
-/// The first allowance for values is this, plus their time at `repair_bytes_per_second` over [`VALUE_RATE_DIVISOR`].
+/// The same for values.
 const VALUE_ALLOWANCE: u64 = 10 * SECOND;
-const VALUE_RATE_DIVISOR: u64 = 64;
 const ALLOWANCE_FACTOR: u64 = 4;
-
-/// The time that all pages which this node has imported add to allowances. Transfers of other shards count too,
-/// because they compete for this node's CPU and links.
-#[derive(Default)]
-pub(crate) struct ImportCredit {
-    index: u64,
-    values: u64,
-}
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -38,22 +27,6 @@ pub(super) struct Sources {
     timeout_count: u32,
     /// The highest certified counter up to which a transfer has started.
     pub target: Option<Counter>,
-}
-
-impl ImportCredit {
-    pub fn add_page(&mut self, page: &TransferPage, is_index: bool, limits: &Limits) {
-        if is_index {
-            self.index += (page.items.len() + page.head_hashes.len()) as u64 * TIME_PER_INDEX_ITEM;
-        } else {
-            let time =
-                page.byte_count() as u64 * VALUE_RATE_DIVISOR * SECOND / limits.repair_bytes_per_second;
-            self.values = self.values.wrapping_add(time);
-        }
-    }
-
-    fn get_total(&self, is_index: bool) -> u64 {
-        if is_index { self.index } else { self.values }
-    }
 }
 
 impl Sources {
