@@ -25,6 +25,7 @@ use crate::{
     owner_loads::OwnerLoads,
     peer_latency::PeerLatencies,
     receipt_cache::ReceiptCache,
+    timer,
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
     work_shares::WorkShares,
@@ -148,16 +149,12 @@ impl Context {
 
     /// Returns whether `duration` has passed since `start`. A clock that jumps back also expires timers.
     pub fn has_elapsed(&self, start: Timestamp, duration: u64) -> bool {
-        self.now.abs_diff(start) >= duration
+        timer::has_elapsed(self.now, start, duration)
     }
 
     /// Returns whether `interval` has passed since `last_run`, and if so restarts the interval.
     pub fn poll_interval(&self, last_run: &mut Timestamp, interval: u64) -> bool {
-        let is_due = self.has_elapsed(*last_run, interval);
-        if is_due {
-            *last_run = self.now;
-        }
-        is_due
+        timer::poll_interval(self.now, last_run, interval)
     }
 
     pub fn get_commit_clock(&mut self, descriptor: &Descriptor) -> &mut CommitClock {

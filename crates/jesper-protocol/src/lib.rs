@@ -20,6 +20,7 @@ mod peer_latency;
 mod receipt_cache;
 mod rollback;
 mod shard;
+mod timer;
 mod transfer_budget;
 mod unlogged_heads;
 mod work_shares;

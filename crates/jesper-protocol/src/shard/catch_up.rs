@@ -147,7 +147,7 @@ impl LocalShard {
     pub(super) fn start_fetch(&mut self, context: &mut Context) {
         let Some((counter, noticed_at)) = self.catch_up.gap else { return };
         let last_counter = self.get_last_counter(context);
-        if Some(counter) <= last_counter || self.writer.is_some() || self.lacks_import_space(context) {
+        if Some(counter) <= last_counter || self.role.is_writer() || self.lacks_import_space(context) {
             self.catch_up.gap = None;
             return;
         }
@@ -174,7 +174,7 @@ impl LocalShard {
                 || self.comparison.reports[node].0.get_certified_counter() <= last_counter
         };
         sources.retain(|node| !context.is_down(node) && (self.is_owner(context) || has_values(node)));
-        if self.candidate.as_ref().is_some_and(|candidate| candidate.ignores_owner_heads) {
+        if self.role.as_candidate().is_some_and(|election| election.ignores_owner_heads) {
             sources.retain(|node| node.lab != context.me.node.lab);
         }
         if sources.is_empty() {
@@ -195,7 +195,7 @@ impl LocalShard {
 
     /// Prefers a node of this lab, which saves wide-area round trips, unless a fetch has just failed.
     pub(super) fn select_source(&self, context: &mut Context, sources: &[NodeId]) -> Option<NodeId> {
-        if self.candidate.is_some()
+        if self.role.is_candidate()
             && self.catch_up.failed_source.is_some_and(|node| sources == [node])
             && !context.has_elapsed(self.catch_up.failed_at, FAILED_SOURCE_DELAY)
         {

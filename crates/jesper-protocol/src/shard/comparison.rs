@@ -218,7 +218,7 @@ impl LocalShard {
         if self.awaits_resumption(context) {
             return self.probe_members(context);
         }
-        if self.is_owner(context) && (self.writer.is_none() || is_changing) {
+        if self.is_owner(context) && (!self.role.is_writer() || is_changing) {
             return;
         }
         self.monitor_replicas(context);
@@ -306,7 +306,7 @@ impl LocalShard {
     /// Returns whether this node keeps its copy up to date.
     pub(super) fn is_following(&self, context: &Context) -> bool {
         self.descriptor().has_replica_node(&context.me.node)
-            || self.candidate.is_some()
+            || self.role.is_candidate()
             || self.awaits_resumption(context)
             || (self.comparison.has_learn_request || self.is_owner(context))
                 && !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
@@ -374,7 +374,7 @@ impl LocalShard {
     ) -> Option<Counter> {
         let counter = certified.head.counter;
         if self.has_head(context, &certified.head) {
-            if self.writer.is_some() {
+            if self.role.is_writer() {
                 self.adopt_certificate(context, certified);
             } else if Some(counter) > self.get_certified_counter(context) {
                 self.accept_certificate(context, certified);

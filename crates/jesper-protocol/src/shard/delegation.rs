@@ -45,7 +45,7 @@ impl LocalShard {
 
     pub(super) fn tick_delegation(&mut self, context: &mut Context) {
         let Some(mut delegation) = self.delegation else { return };
-        let is_writing = delegation.node == context.me.node && self.writer.is_some();
+        let is_writing = delegation.node == context.me.node && self.role.is_writer();
         if is_writing
             && self.has_recent_writes(context)
             && context.poll_interval(&mut delegation.renewed_at, RENEWAL_INTERVAL)

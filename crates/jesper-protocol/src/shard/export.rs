@@ -170,7 +170,7 @@ impl LocalShard {
 
     /// Returns whether a stalled writer cannot read an uncertified commit, of which it may hold the only copy.
     pub(super) fn has_unrepairable_tail(&self, context: &Context) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.is_stalled(context))
+        self.role.as_writer().is_some_and(|writer| writer.is_stalled(context))
             && self.list_tail_heads(context).any(|head| self.read_tail_commit(context, head).is_none())
     }
 

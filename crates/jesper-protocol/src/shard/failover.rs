@@ -1,68 +1,28 @@
 //! A candidate's campaign: check that a quorum is reachable and copy the index (pre-vote), collect
 //! promises, catch up to the highest promised head, and open the term.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use jesper_types::{
     sabotage::{Rule, is_enforced},
     *,
 };
 use rand::Rng;
 
-use super::{LocalShard, placement::is_gone, resumption::LogEntry, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, context::Context, gossip::Gossip, message::ShardMessage};
+use super::{
+    LocalShard,
+    election::{Election, list_named_writers, remove_contested_promises, select_term_number},
+    placement::is_gone,
+    resumption::LogEntry,
+    validation::REPLICA_MAJORITY,
+};
+use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
-const RESEND_INTERVAL: u64 = 300 * MILLISECOND;
-const FETCH_INTERVAL: u64 = 100 * MILLISECOND;
-/// Limits how far one lying replica can raise the term number per campaign.
-const MAX_TERM_STEP: u64 = 1000;
 /// A term start cites up to five promises, and must fit in one message.
 const MAX_PROMISE_BYTES: usize = 256 << 10;
 
-pub(super) struct Candidate {
-    /// `None` during the pre-vote.
-    pub term: Option<Term>,
-    pub promises: BTreeMap<Member, Signed<Promise>>,
-    /// The nodes that have been sent a `Prepare`.
-    prepared_nodes: BTreeSet<NodeId>,
-    /// The latest answer of each directory node that knows no seal of the shard.
-    pub witnesses: BTreeMap<NodeId, Signed<Witness>>,
-    pub started_at: Timestamp,
-    /// When the latest promise arrived, or else `started_at`.
-    pub promised_at: Timestamp,
-    sent_at: Timestamp,
-    fetched_at: Timestamp,
-    /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
-    fetched_after: Option<Counter>,
-    /// The highest counter that two replicas had reported as certified when the pre-vote first had a quorum.
-    index_target: Option<Counter>,
-    /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
-    pub ignores_owner_heads: bool,
-}
-
-impl Candidate {
-    pub fn new(now: Timestamp) -> Self {
-        Self {
-            term: None,
-            promises: BTreeMap::new(),
-            prepared_nodes: BTreeSet::new(),
-            witnesses: BTreeMap::new(),
-            started_at: now,
-            promised_at: now,
-            sent_at: now,
-            fetched_at: 0,
-            fetched_after: None,
-            index_target: None,
-            ignores_owner_heads: false,
-        }
-    }
-}
-
 impl LocalShard {
     pub fn handle_promise(&mut self, context: &mut Context, gossip: &mut Gossip, promise: Signed<Promise>) {
-        let is_expected = self.candidate.as_ref().is_some_and(|candidate| {
-            candidate.term == Some(promise.term) && !candidate.promises.contains_key(&promise.member)
-        }) && (promise.shard, promise.candidate) == (self.shard.id, context.me)
+        let is_expected = self.role.as_candidate().is_some_and(|election| election.expects_promise(&promise))
+            && (promise.shard, promise.candidate) == (self.shard.id, context.me)
             && borsh::object_length(&promise).is_ok_and(|length| length <= MAX_PROMISE_BYTES)
             && (promise.member.node.lab == self.descriptor().owner
                 || self.descriptor().replicas.contains(&promise.member))
@@ -81,18 +41,9 @@ impl LocalShard {
             }
             self.compare_head(context, gossip, head);
         }
-        // The owner's vote needs the promises of every node that this promise names.
-        let last_term = promise.last_head.as_ref().map(|head| head.counter.term);
-        let named = promise
-            .earlier_terms
-            .iter()
-            .filter(|(_, term)| Some(*term) > last_term)
-            .map(|(member, _)| member.node);
-        let named: Vec<_> = named.chain(promise.last_head.as_ref().map(|head| head.signer.node)).collect();
-        self.send_prepares(context, named);
-        if let Some(candidate) = &mut self.candidate {
-            candidate.promises.insert(promise.member, promise);
-            candidate.promised_at = context.now;
+        self.send_prepares(context, list_named_writers(&promise));
+        if let Some(election) = self.role.as_candidate_mut() {
+            election.add_promise(context.now, promise);
         }
     }
 
@@ -101,12 +52,12 @@ impl LocalShard {
         if self.catch_up.is_fetching() && self.has_log_of_quorum(context) {
             self.cancel_fetch(context);
         }
-        let candidate = self.candidate.as_ref()?;
+        let election = self.role.as_candidate()?;
         if self.catch_up.is_fetching() || !self.has_usable_log(context) || self.is_recovering() {
             return None;
         }
-        let Some(term) = candidate.term else {
-            self.finish_pre_vote(context, candidate.started_at);
+        let Some(term) = election.term() else {
+            self.finish_pre_vote(context, election.started_at());
             return None;
         };
         // The term was selected before the evidence or the request to resume arrived.
@@ -115,17 +66,17 @@ impl LocalShard {
             return None;
         }
         // The candidate's own promise shows that it is durable.
-        candidate.promises.get(&context.me)?;
-        if self.awaits_latest_copy(context, candidate) || self.awaits_witnesses(context, candidate) {
+        election.promises().get(&context.me)?;
+        if self.awaits_latest_copy(context, election) || self.awaits_witnesses(context, election) {
             return None;
         }
         if self.discard_lost_commits(context) {
-            self.candidate.as_mut()?.ignores_owner_heads = true;
+            self.role.as_candidate_mut()?.ignores_owner_heads = true;
             self.probe_members(context);
             return None;
         }
-        let candidate = self.candidate.as_ref()?;
-        match self.select_resumed_head(context, candidate) {
+        let election = self.role.as_candidate()?;
+        match self.select_resumed_head(context, election) {
             Ok(Some(entry)) if self.get_last_entry(context) != Some(entry) => {
                 self.switch_branch(context, entry);
                 return None;
@@ -137,13 +88,13 @@ impl LocalShard {
             }
         }
         let body = self
-            .build_term_start(context, candidate)
-            .filter(|_| !candidate.ignores_owner_heads && !self.must_repeat_forced_seal(context))
-            .or_else(|| self.build_forced_seal(context, candidate));
+            .build_term_start(context, election)
+            .filter(|_| !election.ignores_owner_heads && !self.must_repeat_forced_seal(context))
+            .or_else(|| self.build_forced_seal(context, election));
         if body.is_some() {
             tracing::debug!(shard = ?self.shard.id, term = term.number, "starting a term");
             context.counters.started_terms += 1;
-            self.witnesses = self.select_witnesses(context, candidate);
+            self.witnesses = self.select_witnesses(context, election);
             self.start_writer(context, term);
         } else {
             self.fetch_promised_head(context, None);
@@ -154,28 +105,21 @@ impl LocalShard {
     /// Returns whether this candidate holds the last heads of four replicas. It then needs nothing from the fifth, which
     /// could otherwise delay the campaign once for each unsaved commit that it holds or claims.
     pub(super) fn has_log_of_quorum(&self, context: &Context) -> bool {
-        let Some(candidate) = self.candidate.as_ref().filter(|_| self.resume_requests.is_empty()) else {
+        let Some(election) = self.role.as_candidate().filter(|_| self.resume_requests.is_empty()) else {
             return false;
         };
-        let find_last_head = |replica: &Member| match candidate.term {
-            Some(_) => candidate.promises.get(replica)?.last_head.as_ref(),
-            None => self.get_report_since(replica, candidate.started_at)?.last_head.as_ref(),
+        let find_last_head = |replica: &Member| match election.term() {
+            Some(_) => election.promises().get(replica)?.last_head.as_ref(),
+            None => self.get_report_since(replica, election.started_at())?.last_head.as_ref(),
         };
         let heads = self.descriptor().replicas.iter().filter_map(find_last_head);
         self.has_base(context) && heads.filter(|head| self.has_head(context, head)).count() >= QUORUM_SIZE
     }
 
     pub(super) fn tick_candidate(&mut self, context: &mut Context) {
-        let Some(candidate) = &mut self.candidate else { return };
-        if !context.poll_interval(&mut candidate.sent_at, RESEND_INTERVAL) {
-            return;
-        }
-        let term = candidate.term;
-        let promises = &candidate.promises;
-        let silent = candidate
-            .prepared_nodes
-            .extract_if(.., |node| promises.keys().all(|member| member.node != *node))
-            .collect();
+        let Some(election) = self.role.as_candidate_mut() else { return };
+        let Some(silent) = election.poll_resend(context.now) else { return };
+        let term = election.term();
         if !self.catch_up.is_fetching() && self.has_campaign_ended(context) {
             return self.abandon_campaign(context);
         }
@@ -203,18 +147,15 @@ impl LocalShard {
         if self.awaits_index(context) {
             return;
         }
-        let mut numbers = Vec::from_iter(self.list_promised_terms().map(|(_, term)| term.number));
-        numbers.sort_unstable();
-        let highest = numbers.pop().unwrap_or(0);
-        let credible = self.skip_forked_eras(numbers.pop().unwrap_or(0).max(self.vote.term().number));
+        let number = select_term_number(
+            self.list_promised_terms().map(|(_, term)| term.number).collect(),
+            self.vote.term().number,
+            self.may_have_lost_values(context),
+            |number| self.skip_forked_eras(number),
+        );
         let nonce = if is_enforced(Rule::FreshTermNonce) { context.rng.random() } else { 0 };
-        // If every member of a quorum may be gone, nobody reports its terms, but clients may have seen them.
-        let step = if self.may_have_lost_values(context) { MAX_TERM_STEP } else { 1 };
-        let term = Term {
-            number: highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(step),
-            nonce,
-        };
-        self.candidate = Some(Candidate { term: Some(term), ..Candidate::new(context.now) });
+        let term = Term { number, nonce };
+        self.role.start_election(Election::start_for_term(context.now, term));
         self.handle_prepare(context, context.me, term);
         let nodes = self.list_peers(context).into_iter().chain(signer.map(|member| member.node)).collect();
         self.send_prepares(context, nodes);
@@ -231,9 +172,7 @@ impl LocalShard {
         };
         let (last_counter, may_have_lost_values) =
             (self.get_last_counter(context), self.may_have_lost_values(context));
-        self.candidate
-            .as_mut()
-            .is_some_and(|candidate| Some(*candidate.index_target.get_or_insert(counter)) > last_counter)
+        self.role.as_candidate_mut().is_some_and(|election| election.lacks_index(counter, last_counter))
             && context.liveness.has_answered(&signer.node)
             && self.resume_requests.is_empty()
             && !may_have_lost_values
@@ -241,13 +180,12 @@ impl LocalShard {
 
     fn send_prepares(&mut self, context: &mut Context, mut nodes: Vec<NodeId>) {
         nodes.retain(|node| self.is_member_node(node) && context.membership.is_known_node(node));
-        let Some(Candidate { term: Some(term), prepared_nodes, .. }) = &mut self.candidate else { return };
-        for node in nodes.into_iter().filter(|node| prepared_nodes.insert(*node)) {
-            context.send_shard_message(
-                node,
-                self.shard.id,
-                ShardMessage::Prepare { term: *term, incarnation: context.me.incarnation },
-            );
+        let Some(election) = self.role.as_candidate_mut() else { return };
+        for node in nodes {
+            if let Some(term) = election.poll_prepare(node) {
+                let prepare = ShardMessage::Prepare { term, incarnation: context.me.incarnation };
+                context.send_shard_message(node, self.shard.id, prepare);
+            }
         }
     }
 
@@ -255,12 +193,12 @@ impl LocalShard {
     pub(super) fn list_covered_promises<'a>(
         &self,
         context: &Context,
-        candidate: &'a Candidate,
+        election: &'a Election,
     ) -> Vec<&'a Signed<Promise>> {
         let adopted = self.get_last_counter(context);
         // No saved head lies above the one that a resumption has selected.
-        if matches!(self.select_resumed_head(context, candidate), Ok(Some(_))) {
-            return candidate.promises.values().collect();
+        if matches!(self.select_resumed_head(context, election), Ok(Some(_))) {
+            return election.promises().values().collect();
         }
         let is_covered = |promise: &&Signed<Promise>| {
             let counter = promise.last_head.as_ref().map(|head| head.counter);
@@ -269,41 +207,23 @@ impl LocalShard {
                 Some(counter.term) == adopted.map(|last| last.term) && self.find_fork(counter.term).is_some()
             });
             let is_ignored =
-                candidate.ignores_owner_heads && promise.member.node.lab == self.descriptor().owner;
+                election.ignores_owner_heads && promise.member.node.lab == self.descriptor().owner;
             counter <= adopted || is_forked || is_ignored || !is_enforced(Rule::AdoptHighestHead)
         };
-        candidate.promises.values().filter(is_covered).collect()
+        election.promises().values().filter(is_covered).collect()
     }
 
-    /// Removes the promises that name a node with a term above the adopted head's, unless that
-    /// node's own promise remains or `is_excused` holds for it. Such a node may hold a saved write.
-    pub(super) fn remove_contested_promises(
-        &self,
-        context: &Context,
-        promises: &mut Vec<&Signed<Promise>>,
-        is_excused: impl Fn(&Member) -> bool,
-    ) {
-        let adopted_term = self.get_last_counter(context).map(|counter| counter.term);
-        while is_enforced(Rule::OwnerVote) {
-            let members: Vec<_> = promises.iter().map(|promise| promise.member).collect();
-            promises.retain(|promise| {
-                promise.earlier_terms.iter().all(|(member, term)| {
-                    Some(*term) <= adopted_term || members.contains(member) || is_excused(member)
-                })
-            });
-            if promises.len() == members.len() {
-                return;
-            }
-        }
+    pub(super) fn get_last_term(&self, context: &Context) -> Option<Term> {
+        self.get_last_counter(context).map(|counter| counter.term)
     }
 
-    fn build_term_start(&self, context: &Context, candidate: &Candidate) -> Option<CommitBody> {
+    fn build_term_start(&self, context: &Context, election: &Election) -> Option<CommitBody> {
         let is_replica =
             |promise: &&Signed<Promise>| self.descriptor().find_replica_index(&promise.member).is_some();
-        let mut promises = self.list_covered_promises(context, candidate);
+        let mut promises = self.list_covered_promises(context, election);
         let required_count = if is_enforced(Rule::FourPromises) { QUORUM_SIZE } else { REPLICA_MAJORITY };
         if promises.iter().copied().filter(is_replica).count() < required_count {
-            self.remove_contested_promises(context, &mut promises, |_| false);
+            remove_contested_promises(&mut promises, self.get_last_term(context), |_| false);
             let signer = self.get_state(context).last_head()?.signer;
             promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerVote))?;
         }
@@ -332,18 +252,17 @@ impl LocalShard {
     /// Fetches from a member whose promise reports a needed head, on a branch with `branch_hash` if that is given.
     fn fetch_promised_head(&mut self, context: &mut Context, branch_hash: Option<Hash>) {
         let last_counter = self.get_last_counter(context);
-        let Some(candidate) = self.candidate.as_ref().filter(|candidate| {
-            last_counter > candidate.fetched_after
-                || context.has_elapsed(candidate.fetched_at, FETCH_INTERVAL)
-        }) else {
+        let Some(election) =
+            self.role.as_candidate().filter(|election| election.is_fetch_due(context.now, last_counter))
+        else {
             return;
         };
         let is_resuming = !self.resume_requests.is_empty();
         let is_needed = |head: &Signed<Head>| {
             Some(head.counter) > last_counter || (is_resuming && !self.has_head(context, head))
         };
-        let sources = candidate.promises.values().filter(|promise| {
-            let is_ignored = candidate.ignores_owner_heads && promise.member.node.lab == context.me.node.lab;
+        let sources = election.promises().values().filter(|promise| {
+            let is_ignored = election.ignores_owner_heads && promise.member.node.lab == context.me.node.lab;
             promise.member != context.me
                 && !is_ignored
                 && promise.last_head.as_ref().is_some_and(is_needed)
@@ -351,8 +270,8 @@ impl LocalShard {
         });
         let sources: Vec<_> = sources.map(|promise| promise.member.node).collect();
         let Some(source) = self.select_source(context, &sources) else { return };
-        if let Some(candidate) = &mut self.candidate {
-            (candidate.fetched_at, candidate.fetched_after) = (context.now, last_counter);
+        if let Some(election) = self.role.as_candidate_mut() {
+            election.record_fetch(context.now, last_counter);
         }
         if is_resuming {
             // This node may hold the branch that the replicas do not support.

@@ -10,7 +10,10 @@ use jesper_types::{
 };
 
 use super::{
-    LocalShard, ancestor_state::find_predecessors, failover::Candidate, placement::is_gone,
+    LocalShard,
+    ancestor_state::find_predecessors,
+    election::{Election, remove_contested_promises},
+    placement::is_gone,
     validation::REPLICA_MAJORITY,
 };
 use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
@@ -37,9 +40,9 @@ impl LocalShard {
     pub(super) fn list_remaining_promises<'a>(
         &self,
         context: &Context,
-        candidate: &'a Candidate,
+        election: &'a Election,
     ) -> Option<Vec<&'a Signed<Promise>>> {
-        self.list_remaining_replicas(context).map(|member| candidate.promises.get(&member)).collect()
+        self.list_remaining_replicas(context).map(|member| election.promises().get(&member)).collect()
     }
 
     /// Returns the other nodes that may hold a copy, if the remaining replicas may have none with the base.
@@ -66,8 +69,8 @@ impl LocalShard {
     }
 
     /// Returns whether a donor or a remaining replica may hold a later state than this candidate would adopt.
-    pub(super) fn awaits_latest_copy(&self, context: &Context, candidate: &Candidate) -> bool {
-        let adopted = match self.list_remaining_promises(context, candidate) {
+    pub(super) fn awaits_latest_copy(&self, context: &Context, election: &Election) -> bool {
+        let adopted = match self.list_remaining_promises(context, election) {
             None => return self.may_have_lost_base(context),
             Some(promises) if promises.is_empty() => self.get_last_counter(context),
             Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
@@ -91,7 +94,7 @@ impl LocalShard {
     /// Removes from this candidate's log what no remaining replica can replay. Returns whether there was any.
     pub(super) fn discard_lost_commits(&mut self, context: &mut Context) -> bool {
         let promises =
-            self.candidate.as_ref().and_then(|candidate| self.list_remaining_promises(context, candidate));
+            self.role.as_candidate().and_then(|election| self.list_remaining_promises(context, election));
         let Some(promises) =
             promises.filter(|promises| !promises.is_empty() && self.may_have_lost_values(context))
         else {
@@ -115,7 +118,7 @@ impl LocalShard {
     pub(super) fn has_unreplayable_log(&self, context: &Context) -> bool {
         let settled = self.get_state(context).settled().map(|settled| settled.head.counter);
         let overdue =
-            self.writer.as_ref().filter(|writer| context.has_elapsed(writer.started_at, SEAL_TIMEOUT));
+            self.role.as_writer().filter(|writer| context.has_elapsed(writer.started_at, SEAL_TIMEOUT));
         let overdue_seal =
             self.get_last_counter(context).filter(|_| overdue.is_some() && self.is_sealed(context));
         let cannot_replay = |report: &Report| {
@@ -160,12 +163,8 @@ impl LocalShard {
     }
 
     /// Returns a forced seal if all remaining members have promised, and their promises permit one.
-    pub(super) fn build_forced_seal(
-        &self,
-        context: &mut Context,
-        candidate: &Candidate,
-    ) -> Option<CommitBody> {
-        let promises = self.list_remaining_promises(context, candidate)?;
+    pub(super) fn build_forced_seal(&self, context: &mut Context, election: &Election) -> Option<CommitBody> {
+        let promises = self.list_remaining_promises(context, election)?;
         // An empty range proves its saved keys absent, so only the operator can choose that over refusing reads.
         if self.get_state(context).last_head().is_none()
             && self.may_have_lost_values(context)
@@ -173,13 +172,13 @@ impl LocalShard {
         {
             self.resume_requests.find_forced()?;
         }
-        let mut covered = self.list_covered_promises(context, candidate);
+        let mut covered = self.list_covered_promises(context, election);
         // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
         let is_excused = |member: &Member| {
             is_gone(context, member)
-                || candidate.promises.keys().any(|other| other.node == member.node && other != member)
+                || election.promises().keys().any(|other| other.node == member.node && other != member)
         };
-        self.remove_contested_promises(context, &mut covered, is_excused);
+        remove_contested_promises(&mut covered, self.get_last_term(context), is_excused);
         let signer =
             self.get_voting_head(context).map(|head| head.signer).filter(|signer| !is_excused(signer));
         let writers =
@@ -199,7 +198,7 @@ impl LocalShard {
         // An earlier seal's successors may already run, so this commit then only certifies that seal.
         if !self.is_sealed(context) {
             let plan = self.plan_forced_replacement(context)?;
-            seal.successors = self.build_successors(context, candidate.term?, &plan, None);
+            seal.successors = self.build_successors(context, election.term()?, &plan, None);
             seal.excluded = plan.excluded;
         }
         Some(CommitBody::Seal(seal))

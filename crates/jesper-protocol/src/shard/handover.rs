@@ -22,7 +22,7 @@ impl DeferredPrepare {
 impl LocalShard {
     /// A writer with commits in flight starts no more, and promises after at most one certification latency.
     pub(super) fn handle_or_defer_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        if let Some(writer) = &mut self.writer
+        if let Some(writer) = self.role.as_writer_mut()
             && term > writer.term
             && writer.deferred_prepare.is_none()
             && writer.has_commits_in_flight()
@@ -37,7 +37,7 @@ impl LocalShard {
     }
 
     pub(super) fn advance_handover(&mut self, context: &mut Context) {
-        let Some(writer) = &mut self.writer else { return };
+        let Some(writer) = self.role.as_writer_mut() else { return };
         let is_drained = !writer.has_commits_in_flight();
         let is_due = |prepare: &mut DeferredPrepare| {
             is_drained || context.has_elapsed(prepare.received_at, prepare.timeout)

@@ -4,17 +4,10 @@
 use jesper_types::{wire::*, *};
 use rand::Rng;
 
-use super::{LocalShard, failover::Candidate};
+use super::{LocalShard, election::Election};
 use crate::{MILLISECOND, SECOND, context::Context};
 
 const CAMPAIGN_DELAY: std::ops::Range<u64> = 100 * MILLISECOND..600 * MILLISECOND;
-/// A campaign ends this long after its start or its latest promise.
-const CAMPAIGN_TIMEOUT: u64 = 5 * SECOND;
-/// The same while a reachable node has not promised yet. Its disk may be slow, and a new term would wait for it again.
-const PROMISE_TIMEOUT: u64 = 30 * SECOND;
-/// One replica's claim of a higher promise may be a lie, so it ends no campaign before this time.
-const MIN_CAMPAIGN_DURATION: u64 = SECOND;
-const OVERDUE_PROMISE_FACTOR: u64 = 4;
 /// A node whose writes have waited this long for a sign of the writer copies the index, in case that one is down.
 const PREFETCH_DELAY: u64 = 100 * MILLISECOND;
 /// One replica's claim of a higher promise may be a lie, so it restarts a working term this rarely.
@@ -54,7 +47,7 @@ impl LocalShard {
 
     /// On a node of the owner that is not the writer: campaigns, or redirects the queued writes.
     pub(super) fn route_writes(&mut self, context: &mut Context) {
-        if self.writer.is_some() && !context.is_stopping {
+        if self.role.is_writer() && !context.is_stopping {
             return;
         }
         let delegate = self.get_delegate(context);
@@ -86,62 +79,37 @@ impl LocalShard {
         let is_eligible =
             !self.resume_requests.is_empty() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
-            self.candidate = None;
+            self.role.end_election();
             if !context.is_stopping
                 && self.queue.has_waited(context, PREFETCH_DELAY)
                 && !self.is_following(context)
             {
                 self.handle_learn(context);
             }
-        } else if self.candidate.is_none()
+        } else if !self.role.is_candidate()
             && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1)
         {
-            self.candidate = Some(Candidate::new(context.now));
+            self.role.start_election(Election::start_pre_vote(context.now));
             self.probe_members(context);
         }
     }
 
     /// Returns whether the campaign is superseded or has timed out.
     pub(super) fn has_campaign_ended(&self, context: &Context) -> bool {
-        let Some(candidate @ &Candidate { term, started_at, .. }) = self.candidate.as_ref() else {
-            return false;
-        };
-        let mut nodes = self
+        let Some(election) = self.role.as_candidate() else { return false };
+        let nodes = self
             .list_remaining_replicas(context)
             .chain([context.me])
             .map(|member| member.node)
             .chain(self.get_voting_head(context).map(|head| head.signer.node));
-        let awaits_promise = term.is_some()
-            && nodes.any(|node| {
-                !context.is_down(&node) && candidate.promises.keys().all(|member| member.node != node)
-            });
-        if context.has_elapsed(
-            candidate.promised_at,
-            if awaits_promise { PROMISE_TIMEOUT } else { CAMPAIGN_TIMEOUT },
-        ) {
-            return true;
-        }
-        // The other promises show how slow disks are. A much later fourth one may never come.
-        let promise_count = self
-            .descriptor()
-            .replicas
-            .iter()
-            .filter(|replica| candidate.promises.contains_key(replica))
-            .count();
-        let is_overdue = promise_count + 1 == QUORUM_SIZE
-            && context
-                .has_elapsed(started_at, OVERDUE_PROMISE_FACTOR * candidate.promised_at.abs_diff(started_at));
-        let mut claims =
-            self.list_promised_terms().filter(|(_, promised)| term.is_some_and(|term| *promised > term));
-        claims.next().is_some_and(|(claimant, _)| {
-            claims.next().is_some()
-                || context.has_elapsed(started_at, MIN_CAMPAIGN_DURATION)
-                    && (is_overdue || self.count_other_voters(context, claimant) < QUORUM_SIZE)
-        })
+        let has_quorum_without = |node| self.count_other_voters(context, node) >= QUORUM_SIZE;
+        let replicas = &self.descriptor().replicas;
+        election.has_timed_out(context.now, nodes.filter(|node| !context.is_down(node)))
+            || election.is_superseded(context.now, replicas, self.list_promised_terms(), has_quorum_without)
     }
 
     pub(super) fn abandon_campaign(&mut self, context: &mut Context) {
-        self.candidate = None;
+        self.role.end_election();
         self.delay_campaign(context);
     }
 
@@ -151,7 +119,7 @@ impl LocalShard {
 
     /// Stops the writer if replicas no longer receipt, because they promised a higher term or are gone.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
-        let Some(writer) = &self.writer else { return };
+        let Some(writer) = self.role.as_writer() else { return };
         let is_superseded = |replica: &&Member| {
             self.get_report(replica).is_some_and(|report| report.promised_term > writer.term)
         };

@@ -6,6 +6,7 @@ mod ancestor_state;
 mod catch_up;
 mod comparison;
 mod delegation;
+mod election;
 mod export;
 mod failover;
 mod forced_seal;
@@ -25,8 +26,11 @@ mod replica;
 mod replica_certificate;
 mod resumption;
 mod retries;
+mod role;
 mod sources;
 mod term_opening;
+#[cfg(test)]
+mod test_values;
 mod unfinished_replays;
 mod validation;
 mod vote;
@@ -45,9 +49,8 @@ use jesper_types::{
 };
 
 use self::{
-    catch_up::CatchUp, comparison::Comparison, export::Exports, failover::Candidate, leadership::Leadership,
-    reads::WaitingReads, replica::Tail, resumption::ResumeRequests, vote::Vote, write_queue::WriteQueue,
-    writer::Writer,
+    catch_up::CatchUp, comparison::Comparison, export::Exports, leadership::Leadership, reads::WaitingReads,
+    replica::Tail, resumption::ResumeRequests, role::Role, vote::Vote, write_queue::WriteQueue,
 };
 pub(crate) use self::{forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
@@ -73,10 +76,9 @@ pub(crate) struct LocalShard {
     /// The requests for which this node knows neither a cause nor that the shard is running.
     unconfirmed_resume_requests: ResumeRequests,
     queue: WriteQueue,
-    candidate: Option<Candidate>,
+    role: Role,
     /// The witnesses that this node collected before its latest term.
     witnesses: Vec<Signed<Witness>>,
-    writer: Option<Box<Writer>>,
 }
 
 impl LocalShard {
@@ -102,9 +104,8 @@ impl LocalShard {
             resume_requests: ResumeRequests::default(),
             unconfirmed_resume_requests: ResumeRequests::default(),
             queue: WriteQueue::default(),
-            candidate: None,
+            role: Role::Follower,
             witnesses: Vec::new(),
-            writer: None,
             shard,
         };
         gossip.list_evidence().for_each(|(evidence, _)| local.add_evidence(context, evidence));
@@ -205,7 +206,7 @@ impl LocalShard {
 
     pub fn get_status(&self, context: &Context) -> ShardStatus {
         let summary = context.ledger.get_summary(&self.shard.id);
-        let role = match (self.is_owner(context), self.writer.is_some(), self.get_replica_index(context)) {
+        let role = match (self.is_owner(context), self.role.is_writer(), self.get_replica_index(context)) {
             (true, true, _) => ShardRole::Writer,
             (true, false, _) => ShardRole::Standby,
             (false, _, Some(_)) => ShardRole::Replica,

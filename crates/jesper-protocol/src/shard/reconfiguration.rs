@@ -51,7 +51,7 @@ impl LocalShard {
     /// Starts a split before `key`, or at the median.
     pub fn request_split(&mut self, context: &Context, key: Option<Vec<u8>>) -> Result<(), Refusal> {
         let hint = self.select_writer(context);
-        let writer = self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?;
+        let writer = self.role.as_writer_mut().ok_or(Refusal::NotWriter { hint })?;
         let range = &self.shard.descriptor.range;
         let is_inside =
             |key: &Vec<u8>| range.contains(key) && *key != range.start && key.len() <= MAX_TREE_KEY_BYTES;
@@ -70,34 +70,35 @@ impl LocalShard {
             return Err(Refusal::Invalid("the shard's lineage has no unaccepted loss".into()));
         }
         let hint = self.select_writer(context);
-        let state = &mut self.writer.as_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration;
+        let state = &mut self.role.as_writer_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration;
         (state.is_acceptance_requested, state.reviewed_at) = (true, 0);
         Ok(())
     }
 
     pub fn request_group_change(&mut self, group: Slot) {
-        if let Some(writer) = self.writer.as_mut().filter(|_| group != self.shard.descriptor.slot) {
+        if let Some(writer) = self.role.as_writer_mut().filter(|_| group != self.shard.descriptor.slot) {
             (writer.reconfiguration.next_group, writer.reconfiguration.reviewed_at) = (Some(group), 0);
         }
     }
 
     /// Returns whether this node, as the writer, is bringing the shard to other replicas.
     pub fn is_moving(&self, context: &Context) -> bool {
-        self.writer.iter().map(|writer| &writer.reconfiguration).any(|state| {
+        self.role.as_writer().into_iter().map(|writer| &writer.reconfiguration).any(|state| {
             state.next_group.is_some() || state.learners.iter().any(|learner| !context.is_down(&learner.node))
         })
     }
 
     pub(super) fn list_learners(&self) -> Vec<NodeId> {
-        self.writer
-            .iter()
+        self.role
+            .as_writer()
+            .into_iter()
             .flat_map(|writer| &writer.reconfiguration.learners)
             .map(|member| member.node)
             .collect()
     }
 
     pub(super) fn list_full_learners(&self) -> Vec<NodeId> {
-        let learners = self.writer.iter().flat_map(|writer| &writer.reconfiguration.learners);
+        let learners = self.role.as_writer().into_iter().flat_map(|writer| &writer.reconfiguration.learners);
         learners.filter(|learner| self.has_full_disk(learner)).map(|learner| learner.node).collect()
     }
 
@@ -112,7 +113,7 @@ impl LocalShard {
             return;
         }
         context.probe(node);
-        if let Some(writer) = self.writer.as_mut().filter(|_| from.lab != context.me.node.lab) {
+        if let Some(writer) = self.role.as_writer_mut().filter(|_| from.lab != context.me.node.lab) {
             writer
                 .reconfiguration
                 .complaints
@@ -130,7 +131,7 @@ impl LocalShard {
 
     pub(super) fn handle_move_request(&mut self, context: &mut Context, from: NodeId, node: NodeId) {
         context.move_request_times.retain(|_, time| context.now.abs_diff(*time) < MOVE_REQUEST_INTERVAL);
-        if let Some(writer) = &mut self.writer
+        if let Some(writer) = self.role.as_writer_mut()
             && self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
             && let Entry::Vacant(entry) =
@@ -143,7 +144,7 @@ impl LocalShard {
 
     pub(super) fn handle_approval(&mut self, context: &Context, approval: Receipt) {
         if let Some((plan, approvals)) =
-            self.writer.as_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
+            self.role.as_writer_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
             && let Err(index) =
                 approvals.binary_search_by_key(&approval.member_index, |known| known.member_index)
             && approvals.len() < REPLICA_MAJORITY
@@ -155,7 +156,7 @@ impl LocalShard {
 
     /// Returns the seal once a plan is approved.
     pub(super) fn advance_reconfiguration(&mut self, context: &mut Context) -> Option<Seal> {
-        let writer = self.writer.as_mut().filter(|_| !context.is_stopping)?;
+        let writer = self.role.as_writer_mut().filter(|_| !context.is_stopping)?;
         let (term, update_count) = (writer.term, writer.update_count);
         let state = &mut writer.reconfiguration;
         if let Some((plan, approvals)) =
@@ -182,7 +183,7 @@ impl LocalShard {
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
                 state.proposal.get_or_insert((plan, Vec::new()));
             }
-            self.writer.as_mut()?.reconfiguration = state;
+            self.role.as_writer_mut()?.reconfiguration = state;
         }
         None
     }

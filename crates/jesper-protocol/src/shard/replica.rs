@@ -115,12 +115,12 @@ impl LocalShard {
             && (counter.term >= self.vote.term() || !is_enforced(Rule::HonorPromise))
             && context.ledger.get_head_hash(&self.shard.id, counter.sequence) == Some(*head_hash);
         let writer_index =
-            self.writer.as_ref().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
+            self.role.as_writer().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
         writer_index.or(self.get_replica_index(context)).filter(|_| is_allowed)
     }
 
     pub fn handle_own_receipt(&mut self, context: &mut Context, counter: Counter, receipt: Receipt) {
-        if let Some(writer) = &mut self.writer {
+        if let Some(writer) = self.role.as_writer_mut() {
             return writer.add_receipt(counter, receipt);
         }
         self.tail.last_receipt = Some((counter, receipt.clone()));
@@ -348,7 +348,7 @@ impl LocalShard {
     }
 
     pub(super) fn tick_tail(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        let is_member = self.writer.is_some() || self.get_replica_index(context).is_some();
+        let is_member = self.role.is_writer() || self.get_replica_index(context).is_some();
         if is_member
             && context.poll_interval(&mut self.tail.size_reported_at, SIZE_REPORT_INTERVAL)
             // With an unverified certificate, the owner could make directory nodes reject every size.

@@ -9,7 +9,7 @@ use crate::context::Context;
 
 impl LocalShard {
     pub(super) fn certify_without_writer(&mut self, context: &mut Context) {
-        let Some(head) = self.get_state(context).last_head().filter(|_| self.writer.is_none()) else {
+        let Some(head) = self.get_state(context).last_head().filter(|_| !self.role.is_writer()) else {
             return;
         };
         if Some(head.counter) <= self.get_certified_counter(context) {

@@ -6,7 +6,7 @@ use jesper_types::{
     *,
 };
 
-use super::{LocalShard, failover::Candidate, validation::REPLICA_MAJORITY};
+use super::{LocalShard, election::Election, validation::REPLICA_MAJORITY};
 use crate::{SECOND, context::Context};
 
 const RESUME_TIMEOUT: u64 = 10 * SECOND;
@@ -70,7 +70,7 @@ impl LocalShard {
         };
         // This node's last head may start a later term that no quorum ever accepted.
         let era = self.get_certified_counter(context).map_or(0, |counter| counter.term.era());
-        let may_be_stopped = self.writer.is_none() && self.list_forked_terms().any(|term| term.era() >= era);
+        let may_be_stopped = !self.role.is_writer() && self.list_forked_terms().any(|term| term.era() >= era);
         if may_be_stopped || self.may_have_lost_values(context) {
             self.resume_requests.0.append(&mut self.unconfirmed_resume_requests.0);
         } else if self.descriptor().replicas.iter().filter(is_running).count() >= REPLICA_MAJORITY {
@@ -117,9 +117,9 @@ impl LocalShard {
     pub(super) fn select_resumed_head(
         &self,
         context: &Context,
-        candidate: &Candidate,
+        election: &Election,
     ) -> Result<Option<LogEntry>, Refusal> {
-        let Some(promises) = self.list_remaining_promises(context, candidate) else { return Ok(None) };
+        let Some(promises) = self.list_remaining_promises(context, election) else { return Ok(None) };
         let branches = list_possibly_saved(&promises);
         let forced = self.resume_requests.find_forced();
         if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
@@ -133,11 +133,11 @@ impl LocalShard {
         if self.find_reached_fork(context, |term| Some(term) >= certified_term).is_none() {
             return Ok(None);
         }
-        let certified = candidate.promises.values().filter_map(|promise| promise.branch.first().copied());
+        let certified = election.promises().values().filter_map(|promise| promise.branch.first().copied());
         let saved_hashes = Vec::from_iter(certified.chain(forced.flatten()));
         let get_priority = |branch: &LogSuffix| {
             let (_, hash) = branch.get_last_entry();
-            let promises = candidate.promises.values();
+            let promises = election.promises().values();
             let mut heads = promises.clone().filter_map(|promise| promise.last_head.as_ref());
             (
                 saved_hashes.iter().filter_map(|saved| branch.find_sequence(saved)).max(),

@@ -48,7 +48,7 @@ impl LocalShard {
             let replay = &self.catch_up.unfinished_replays.0[&lab];
             let (commit, anchor_term) = (replay.commit.clone(), replay.anchor_term);
             let mut is_unfinished = commit.head.counter.sequence == self.get_state(context).next_sequence()
-                && self.writer.is_none()
+                && !self.role.is_writer()
                 && self.has_usable_log(context);
             if is_unfinished && context.has_work_share(account) {
                 let previous = context.switch_account(Some(account));

@@ -110,7 +110,7 @@ impl LocalShard {
         }
         // Replicas also replay commits of format version 1, whose receipts have no proof of their workers.
         let verify_record =
-            if self.writer.is_some() { work::verify_new_receipt_record } else { work::verify_receipt_record };
+            if self.role.is_writer() { work::verify_new_receipt_record } else { work::verify_receipt_record };
         verify_record(
             &self.descriptor().owner,
             &mutation.key,

@@ -60,7 +60,7 @@ impl LocalShard {
         // During its pre-vote, a candidate learns the failed writer's term by replaying its commits.
         let is_superseded =
             |own_term: Option<Term>| own_term.map_or(!context.is_down(&writer.node), |own| own != term);
-        if self.candidate.as_ref().is_some_and(|candidate| is_superseded(candidate.term)) {
+        if self.role.as_candidate().is_some_and(|election| is_superseded(election.term())) {
             self.abandon_campaign(context);
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use jesper_types::*;
 
-use super::{LocalShard, failover::Candidate, placement::is_gone};
+use super::{LocalShard, election::Election, placement::is_gone};
 use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
@@ -27,18 +27,21 @@ impl LocalShard {
     }
 
     pub(super) fn handle_witness(&mut self, context: &Context, from: NodeId, witness: Signed<Witness>) {
-        if let Some(candidate) = &mut self.candidate
+        if let Some(election) = self.role.as_candidate_mut()
             && (witness.node, witness.shard) == (from, self.shard.id)
             && context.verifier.verify(&from.key, &witness).is_ok()
         {
-            candidate.witnesses.insert(from, witness);
+            election.add_witness(witness);
         }
     }
 
     pub(super) fn request_witnesses(&self, context: &mut Context) {
-        let Some(candidate) = &self.candidate else { return };
+        let Some(election) = self.role.as_candidate() else { return };
         for node in self.list_consulted_directories(context) {
-            if !candidate.witnesses.get(&node).is_some_and(|witness| self.is_usable_witness(context, witness))
+            if !election
+                .witnesses()
+                .get(&node)
+                .is_some_and(|witness| self.is_usable_witness(context, witness))
             {
                 context.probe(node);
                 self.send(context, node, ShardMessage::RequestWitness);
@@ -47,24 +50,24 @@ impl LocalShard {
     }
 
     /// Returns whether a directory node may know a seal whose holders are all gone. A second seal would contradict it.
-    pub(super) fn awaits_witnesses(&self, context: &Context, candidate: &Candidate) -> bool {
+    pub(super) fn awaits_witnesses(&self, context: &Context, election: &Election) -> bool {
         let nodes = self.list_consulted_directories(context);
-        let silent = Vec::from_iter(nodes.iter().filter(|node| !candidate.witnesses.contains_key(node)));
+        let silent = Vec::from_iter(nodes.iter().filter(|node| !election.witnesses().contains_key(node)));
         let reachable_labs =
             BTreeSet::from_iter(silent.iter().filter(|node| !context.is_down(node)).map(|node| node.lab));
         // A lab that answers pings but not this request must not block the repair.
-        let tolerated_count = usize::from(context.has_elapsed(candidate.started_at, WITNESS_TIMEOUT));
+        let tolerated_count = usize::from(context.has_elapsed(election.started_at(), WITNESS_TIMEOUT));
         !nodes.is_empty()
             && (2 * silent.len() > nodes.len()
                 || reachable_labs.len() > tolerated_count
-                || self.select_witnesses(context, candidate).len()
+                || self.select_witnesses(context, election).len()
                     < context.membership.count_required_witnesses())
     }
 
     /// Returns usable witnesses of distinct other labs, at most as many as a forced seal needs.
-    pub(super) fn select_witnesses(&self, context: &Context, candidate: &Candidate) -> Vec<Signed<Witness>> {
+    pub(super) fn select_witnesses(&self, context: &Context, election: &Election) -> Vec<Signed<Witness>> {
         let mut labs = BTreeSet::from([self.descriptor().owner]);
-        let usable = candidate.witnesses.values().filter(|witness| self.is_usable_witness(context, witness));
+        let usable = election.witnesses().values().filter(|witness| self.is_usable_witness(context, witness));
         usable
             .filter(|witness| labs.insert(witness.node.lab))
             .take(context.membership.count_required_witnesses())

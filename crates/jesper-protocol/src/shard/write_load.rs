@@ -58,7 +58,7 @@ impl WriteLoad {
 impl LocalShard {
     /// Returns the updates per second that this node receives as the writer.
     pub fn get_update_rate(&self) -> u64 {
-        if self.writer.is_some() { self.write_load.update_rate } else { 0 }
+        if self.role.is_writer() { self.write_load.update_rate } else { 0 }
     }
 
     pub(super) fn has_recent_writes(&self, context: &Context) -> bool {
@@ -76,7 +76,7 @@ impl LocalShard {
         load.update_rate = window.update_count * SECOND / context.now.abs_diff(started_at);
         let is_hot = load.update_rate > context.membership.limits().split_updates_per_second;
         load.split_key = is_hot.then(|| find_balancing_key(&window.keys)).flatten().cloned();
-        for replica in self.descriptor().replicas.iter().filter(|_| self.writer.is_some()) {
+        for replica in self.descriptor().replicas.iter().filter(|_| self.role.is_writer()) {
             let contact = context.liveness.get_last_contact(&replica.node);
             if contact.is_none_or(|time| context.has_elapsed(time, REPLICA_SILENCE_TIMEOUT)) {
                 context.probe(replica.node);

@@ -157,8 +157,8 @@ impl LocalShard {
         let mut key_hashes = HashSet::with_capacity(self.queue.0.len().min(MAX_COMMIT_MUTATIONS));
         let mut request_ids = HashSet::with_capacity(key_hashes.capacity());
         let mut search = self
-            .writer
-            .as_mut()
+            .role
+            .as_writer_mut()
             .map(|writer| std::mem::take(&mut writer.recent_requests.chain_search))
             .unwrap_or_default();
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
@@ -174,8 +174,8 @@ impl LocalShard {
             let key_hash =
                 std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), &mutation.key);
             let may_be_retry = self
-                .writer
-                .as_ref()
+                .role
+                .as_writer()
                 .is_none_or(|writer| writer.recent_requests.may_contain(&mutation.request_id));
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
             let is_conditional =
@@ -205,7 +205,7 @@ impl LocalShard {
                 context.reply(write.token, response);
                 continue;
             }
-            if let Some(writer) = &mut self.writer {
+            if let Some(writer) = self.role.as_writer_mut() {
                 writer.recent_requests.insert(mutation.request_id);
             }
             key_hashes.insert(key_hash);
@@ -214,7 +214,7 @@ impl LocalShard {
             tokens.push(write.token);
             mutations.push(write.mutation);
         }
-        if let Some(writer) = &mut self.writer {
+        if let Some(writer) = self.role.as_writer_mut() {
             writer.recent_requests.chain_search = search;
         }
         for write in deferred.into_iter().rev() {
@@ -238,7 +238,7 @@ impl LocalShard {
 
     /// Returns how long a write may stay queued, and how long it may stay uncertified.
     pub(super) fn get_write_timeout(&self, context: &Context) -> u64 {
-        match (self.writer.is_some(), self.count_writable_replicas(context)) {
+        match (self.role.is_writer(), self.count_writable_replicas(context)) {
             (true, replica_count) if replica_count + 1 >= QUORUM_SIZE => SLOW_WRITE_TIMEOUT,
             (false, QUORUM_SIZE..) => FAILOVER_TIMEOUT,
             _ => NO_QUORUM_TIMEOUT,

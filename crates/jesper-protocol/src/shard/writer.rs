@@ -8,6 +8,7 @@ use jesper_types::{wire::*, *};
 
 use super::{
     LocalShard, handover::DeferredPrepare, reconfiguration::Reconfiguration, retries::RecentRequests,
+    role::Role,
 };
 use crate::{
     MILLISECOND, SECOND,
@@ -107,8 +108,7 @@ impl PendingCommit {
 impl LocalShard {
     pub fn start_writer(&mut self, context: &mut Context, term: Term) {
         self.cancel_fetch(context);
-        self.candidate = None;
-        self.writer = Some(Box::new(Writer {
+        self.role = Role::Writer(Box::new(Writer {
             term,
             started_at: context.now,
             recent_requests: RecentRequests::new(
@@ -126,12 +126,12 @@ impl LocalShard {
     }
 
     pub fn get_writer_term(&self) -> Option<Term> {
-        self.writer.as_ref().map(|writer| writer.term)
+        self.role.as_writer().map(|writer| writer.term)
     }
 
     pub fn has_pending_writes(&self) -> bool {
         !self.queue.is_empty()
-            || self.writer.as_ref().is_some_and(|writer| {
+            || self.role.as_writer().is_some_and(|writer| {
                 writer.unfinished_commit.is_some()
                     || writer.pipeline.iter().any(|pending| !pending.tokens.is_empty())
             })
@@ -139,10 +139,10 @@ impl LocalShard {
 
     /// Returns when the queued writes may be committed, unless they wait for a certificate, or when a handover ends.
     pub fn get_commit_deadline(&self, context: &Context) -> Option<Timestamp> {
-        if let Some(prepare) = &self.writer.as_ref()?.deferred_prepare {
+        if let Some(prepare) = &self.role.as_writer()?.deferred_prepare {
             return Some(prepare.get_deadline());
         }
-        if self.writer.as_ref()?.unfinished_commit.is_some() {
+        if self.role.as_writer()?.unfinished_commit.is_some() {
             return Some(context.now + CONTINUATION_DELAY);
         }
         if !self.queue.has_ready_write() || !self.can_commit(context) {
@@ -155,7 +155,9 @@ impl LocalShard {
 
     /// Sends the latest certificate, unless a commit has carried it.
     pub fn send_unsent_certificate(&mut self, context: &mut Context) {
-        if let Some((notice, _)) = self.writer.as_mut().and_then(|writer| writer.unsent_certificate.take()) {
+        if let Some((notice, _)) =
+            self.role.as_writer_mut().and_then(|writer| writer.unsent_certificate.take())
+        {
             self.send_to_peers(context, &ShardMessage::Certificate(notice));
         }
     }
@@ -168,7 +170,7 @@ impl LocalShard {
         if !self.can_commit(context) {
             return None;
         }
-        if let Some((body, tokens, walks)) = self.writer.as_mut()?.unfinished_commit.take() {
+        if let Some((body, tokens, walks)) = self.role.as_writer_mut()?.unfinished_commit.take() {
             return self.stage_body(context, body, tokens, walks);
         }
         if let Some(seal) = self.advance_reconfiguration(context) {
@@ -193,7 +195,7 @@ impl LocalShard {
             _ => get_required_receipt_count(),
         };
         let learners = self.list_learners();
-        let writer = self.writer.as_mut().expect("a staged commit is published before any other input");
+        let writer = self.role.as_writer_mut().expect("a staged commit is published before any other input");
         let certificate = writer.unsent_certificate.take().map(|(notice, _)| notice);
         let (byte_count, head_hash) = (commit.count_bytes(), commit.head.compute_hash());
         let message = ShardMessage::Append { commit: commit.clone(), certificate };
@@ -220,7 +222,7 @@ impl LocalShard {
 
     /// Adds the signatures that [`Self::certify_commits`] will verify.
     pub fn collect_receipt_claims(&self, context: &Context, claims: &mut Vec<Claim>) {
-        if let Some(writer) = &self.writer
+        if let Some(writer) = self.role.as_writer()
             && let Some(index) = writer.find_certifiable()
         {
             let signatures = writer.pipeline[index].list_signatures(self.descriptor());
@@ -231,7 +233,7 @@ impl LocalShard {
     }
 
     pub fn certify_commits(&mut self, context: &mut Context) {
-        while let Some(writer) = &mut self.writer
+        while let Some(writer) = self.role.as_writer_mut()
             && let Some(index) = writer.find_certifiable()
         {
             let pending = &mut writer.pipeline[index];
@@ -265,7 +267,7 @@ impl LocalShard {
 
     pub(super) fn handle_receipt(&mut self, from: NodeId, counter: Counter, receipt: Receipt) {
         let is_from_signer = self.find_node_index(&from) == Some(receipt.member_index.into());
-        if is_from_signer && let Some(writer) = &mut self.writer {
+        if is_from_signer && let Some(writer) = self.role.as_writer_mut() {
             writer.add_receipt(counter, receipt);
         }
     }
@@ -278,13 +280,13 @@ impl LocalShard {
             self.get_certified(context).filter(|certified| certified.head.counter.sequence >= sequence)
         {
             self.send(context, from, ShardMessage::Certificate(CertificateNotice::from(&**certified)));
-        } else if let Some(writer) = &mut self.writer {
+        } else if let Some(writer) = self.role.as_writer_mut() {
             writer.awaited_sequences[index] = writer.awaited_sequences[index].max(Some(sequence));
         }
     }
 
     pub(super) fn stop_writer(&mut self, context: &mut Context, reason: &str) {
-        let Some(writer) = self.writer.take() else { return };
+        let Some(writer) = self.role.take_writer() else { return };
         for token in writer.unfinished_commit.into_iter().flat_map(|(_, tokens, _)| tokens) {
             context.refuse(token, Refusal::NotWriter { hint: None });
         }
@@ -299,8 +301,8 @@ impl LocalShard {
     }
 
     pub(super) fn tick_writer(&mut self, context: &mut Context) {
-        let timeout = self.writer.is_some().then(|| self.get_write_timeout(context));
-        let Some((writer, timeout)) = self.writer.as_mut().zip(timeout) else { return };
+        let timeout = self.role.is_writer().then(|| self.get_write_timeout(context));
+        let Some((writer, timeout)) = self.role.as_writer_mut().zip(timeout) else { return };
         writer.recent_requests.handle_tick(context);
         let is_certificate_due = writer.unsent_certificate.as_ref().is_some_and(|(_, certified_at)| {
             context.has_elapsed(*certified_at, CERTIFICATE_DELAY) || context.is_stopping
@@ -324,7 +326,7 @@ impl LocalShard {
     }
 
     fn can_commit(&self, context: &Context) -> bool {
-        self.writer.as_ref().is_some_and(|writer| {
+        self.role.as_writer().is_some_and(|writer| {
             writer.pipeline.len() < MAX_PIPELINE_LENGTH
                 && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>()
                     < MAX_PIPELINE_BYTES
@@ -362,7 +364,7 @@ impl LocalShard {
                     context.refuse(tokens.remove(index), Refusal::Invalid(reason));
                 }
                 (Err(error), _) if error.is_unfinished() => {
-                    self.writer.as_mut()?.unfinished_commit = Some((body, tokens, walks));
+                    self.role.as_writer_mut()?.unfinished_commit = Some((body, tokens, walks));
                     break;
                 }
                 (Err(error), _) => {
@@ -379,7 +381,7 @@ impl LocalShard {
     }
 
     fn complete_commits(&mut self, context: &mut Context, certified: Arc<CertifiedHead>) {
-        let Some(writer) = &mut self.writer else { return };
+        let Some(writer) = self.role.as_writer_mut() else { return };
         let counter = certified.head.counter;
         let notice = CertificateNotice::from(&*certified);
         let is_term_start = certified.head.kind == HeadKind::TermStart;
