@@ -9,6 +9,7 @@ mod delegation;
 mod election;
 mod export;
 mod failover;
+mod fetch;
 mod forced_seal;
 mod forks;
 mod full_disk;
@@ -27,7 +28,6 @@ mod replica_certificate;
 mod resumption;
 mod retries;
 mod role;
-mod sources;
 mod term_opening;
 #[cfg(test)]
 mod test_values;
@@ -50,7 +50,8 @@ use jesper_types::{
 
 use self::{
     catch_up::CatchUp, comparison::Comparison, export::Exports, leadership::Leadership, reads::WaitingReads,
-    replica::Tail, resumption::ResumeRequests, role::Role, vote::Vote, write_queue::WriteQueue,
+    replica::Tail, resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, vote::Vote,
+    write_queue::WriteQueue,
 };
 pub(crate) use self::{forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
@@ -64,6 +65,7 @@ pub(crate) struct LocalShard {
     tail: Tail,
     comparison: Comparison,
     catch_up: CatchUp,
+    unfinished_replays: UnfinishedReplays,
     disk_space: full_disk::DiskSpace,
     exports: Exports,
     waiting_reads: WaitingReads,
@@ -94,6 +96,7 @@ impl LocalShard {
             tail: Tail::default(),
             comparison: Comparison::new(context.now),
             catch_up: CatchUp::default(),
+            unfinished_replays: UnfinishedReplays::default(),
             disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
             exports: Exports::default(),
             waiting_reads: WaitingReads::default(),

@@ -170,7 +170,7 @@ impl LocalShard {
         let disk_bytes = summary.byte_count + state.next_sequence() * 2 * size_of::<Hash>() as u64;
         let memory_bytes = summary.leaf_count * LEAF_MEMORY_BYTES
             + state.tail_bytes()
-            + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes) as u64;
+            + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes()) as u64;
         disk_bytes + self.exports.get_pinned_bytes() + memory_bytes * MEMORY_WEIGHT
     }
 }

@@ -99,7 +99,7 @@ impl LocalShard {
         if !continues_log {
             self.note_gap(context, commit.head.counter);
             if is_from_owner {
-                self.buffer_commit(commit.clone());
+                self.catch_up.buffer_commit(commit.clone());
             }
             return Ok(());
         }

@@ -37,15 +37,15 @@ impl Rejection {
 impl LocalShard {
     /// Returns whether the next flush can make progress without further input.
     pub fn has_unfinished_work(&self, context: &Context) -> bool {
-        !self.catch_up.unfinished_replays.0.is_empty()
+        !self.unfinished_replays.0.is_empty()
             || self.has_replayable_commit(context)
             || self.waiting_reads.has_ready_read()
     }
 
     pub fn continue_replays(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        for lab in Vec::from_iter(self.catch_up.unfinished_replays.0.keys().copied()) {
+        for lab in Vec::from_iter(self.unfinished_replays.0.keys().copied()) {
             let account = Account { lab, class: WorkClass::Replication };
-            let replay = &self.catch_up.unfinished_replays.0[&lab];
+            let replay = &self.unfinished_replays.0[&lab];
             let (commit, anchor_term) = (replay.commit.clone(), replay.anchor_term);
             let mut is_unfinished = commit.head.counter.sequence == self.get_state(context).next_sequence()
                 && !self.role.is_writer()
@@ -60,7 +60,7 @@ impl LocalShard {
                 context.counters.rejected_commits += u64::from(result.is_err() && !is_unfinished);
             }
             if !is_unfinished {
-                self.catch_up.unfinished_replays.0.remove(&lab);
+                self.unfinished_replays.0.remove(&lab);
             }
         }
         self.replay_buffered_commits(context, gossip);
@@ -75,7 +75,7 @@ impl LocalShard {
     ) -> Result<(), Rejection> {
         let descriptor = &self.shard.descriptor;
         let lab = context.work_shares.get_charged_lab().unwrap_or(descriptor.owner);
-        let replays = &mut self.catch_up.unfinished_replays.0;
+        let replays = &mut self.unfinished_replays.0;
         let earlier = replays.get_mut(&lab).filter(|replay| replay.commit == *commit);
         let mut walks = earlier.map(|replay| std::mem::take(&mut replay.walks)).unwrap_or_default();
         let result = context.ledger.append_commit_stepwise(commit, &mut walks).map_err(Rejection::from);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use jesper_types::*;
 use rand::Rng;
 
-use crate::{SECOND, context::Context};
+use crate::{SECOND, import_credit::ImportCredit, timer::has_elapsed};
 
 /// The first allowance for an index is this, plus the [`ImportCredit`] since the start of the turn.
 const INDEX_ALLOWANCE: u64 = SECOND / 2;
@@ -31,24 +31,24 @@ pub(super) struct Sources {
 
 impl Sources {
     /// Returns the one of `nodes` whose last turn is the oldest.
-    pub fn select_next(&self, context: &mut Context, nodes: &[NodeId]) -> Option<NodeId> {
-        nodes.iter().copied().min_by_key(|node| (self.turn_numbers.get(node), context.rng.random::<u32>()))
+    pub fn select_next(&self, nodes: &[NodeId], rng: &mut impl Rng) -> Option<NodeId> {
+        nodes.iter().copied().min_by_key(|node| (self.turn_numbers.get(node), rng.random::<u32>()))
     }
 
-    pub fn start_turn(&mut self, context: &Context, source: NodeId, is_index: bool) {
+    pub fn start_turn(&mut self, now: Timestamp, source: NodeId, credit: &ImportCredit, is_index: bool) {
         let number = self.turn_numbers.values().max().map_or(0, |number| number + 1);
         self.turn_numbers.insert(source, number);
-        self.turn_start = (context.now, context.import_credit.get_total(is_index));
+        self.turn_start = (now, credit.get_total(is_index));
     }
 
     /// Returns whether the current source has used up its allowance, and if so raises the next one's.
-    pub fn poll_timeout(&mut self, context: &Context, is_index: bool) -> bool {
-        let credit = context.import_credit.get_total(is_index).wrapping_sub(self.turn_start.1);
+    pub fn poll_timeout(&mut self, now: Timestamp, credit: &ImportCredit, is_index: bool) -> bool {
+        let credit = credit.get_total(is_index).wrapping_sub(self.turn_start.1);
         let allowance = if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE }
             .saturating_add(credit)
             .max(MIN_ALLOWANCE)
             .saturating_mul(ALLOWANCE_FACTOR.saturating_pow(self.timeout_count));
-        let is_exhausted = context.has_elapsed(self.turn_start.0, allowance);
+        let is_exhausted = has_elapsed(now, self.turn_start.0, allowance);
         self.timeout_count += u32::from(is_exhausted);
         is_exhausted
     }

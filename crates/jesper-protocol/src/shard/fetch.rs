@@ -1,7 +1,7 @@
 //! Fetches what the log lacks: a state transfer up to the source's settled head, then its tail.
 //! Lagging replicas, learners, standbys and candidates all catch up in this way.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use jesper_types::*;
 use rand::Rng;
@@ -9,84 +9,29 @@ use rand::Rng;
 use super::{
     LocalShard,
     ancestor_state::store_ancestor_state,
+    catch_up::{GAP_DELAY, GapSource},
     export::MAX_TAIL_REPLY_BYTES,
     resumption::LogEntry,
-    sources::Sources,
-    unfinished_replays::UnfinishedReplays,
-    validation::{Rejection, opens_term},
+    validation::Rejection,
 };
 use crate::{
-    MILLISECOND, SECOND,
+    MILLISECOND,
     context::Context,
     gossip::Gossip,
     message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
     work_shares::{Account, WorkClass},
 };
 
-/// A gap is usually a commit that is still in transit.
-const GAP_DELAY: u64 = 150 * MILLISECOND;
-/// The same while the writer's large commits keep arriving. Other messages overtake those, and a fetch
+/// Replaces [`GAP_DELAY`] while the writer's large commits keep arriving. Other messages overtake those, and a fetch
 /// would only send the same values to a node that is already behind (journal/storage.md).
 const BULK_GAP_DELAY: u64 = 1500 * MILLISECOND;
 const LARGE_COMMIT_BYTES: usize = 64 << 10;
 const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
-const FETCH_TIMEOUT: u64 = 2 * SECOND;
-/// A fetch delays a campaign. After one has failed, a candidate waits this long for another source.
-const FAILED_SOURCE_DELAY: u64 = 2 * SECOND;
-const PAGE_TIMEOUT: u64 = 10 * SECOND;
-/// An interrupted transfer's pages are freed after this time, because no purge reaches them.
-const SUSPENSION_TIMEOUT: u64 = 600 * SECOND;
-const MAX_BUFFERED_BYTES: usize = 32 << 20;
-const MAX_BUFFERED_COMMITS: usize = 1024;
-
-#[derive(Default)]
-pub(super) struct CatchUp {
-    /// Commits with verified signatures that do not yet continue the log.
-    buffer: BTreeMap<Counter, Arc<Commit>>,
-    pub buffered_bytes: usize,
-    /// A counter that a peer holds and this log lacks, with the time at which that was noticed.
-    gap: Option<(Counter, Timestamp)>,
-    fetch: Option<Fetch>,
-    sources: Sources,
-    failed_source: Option<NodeId>,
-    failed_at: Timestamp,
-    suspended_at: Option<Timestamp>,
-    /// True during the replay of commits that another replica has accepted.
-    pub is_replaying_replica_tail: bool,
-    pub unfinished_replays: UnfinishedReplays,
-}
-
-struct Fetch {
-    id: u64,
-    source: NodeId,
-    sent_at: Timestamp,
-    next_page_index: u64,
-}
-
-impl CatchUp {
-    pub fn is_fetching(&self) -> bool {
-        self.fetch.is_some()
-    }
-
-    pub fn is_importing(&self) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| fetch.next_page_index > 0)
-    }
-
-    pub fn clear_buffer(&mut self) {
-        while self.pop_commit().is_some() {}
-    }
-
-    fn pop_commit(&mut self) -> Option<Arc<Commit>> {
-        let (_, commit) = self.buffer.pop_first()?;
-        self.buffered_bytes -= commit.count_bytes();
-        Some(commit)
-    }
-}
 
 impl LocalShard {
     pub(super) fn note_gap(&mut self, context: &Context, counter: Counter) {
         if Some(counter) > self.get_last_counter(context) {
-            self.catch_up.gap.get_or_insert((counter, context.now));
+            self.catch_up.open_gap(context.now, counter);
         }
     }
 
@@ -96,22 +41,8 @@ impl LocalShard {
             return;
         }
         context.large_commit_times.insert(commit.head.signer.node, context.now);
-        if commit.head.counter.sequence == self.get_state(context).next_sequence()
-            && let Some((_, noticed_at)) = &mut self.catch_up.gap
-        {
-            *noticed_at = context.now;
-        }
-    }
-
-    pub(super) fn buffer_commit(&mut self, commit: Arc<Commit>) {
-        if self.catch_up.buffer.contains_key(&commit.head.counter) {
-            return;
-        }
-        let catch_up = &mut self.catch_up;
-        catch_up.buffered_bytes += commit.count_bytes();
-        catch_up.buffer.insert(commit.head.counter, commit);
-        while catch_up.buffered_bytes > MAX_BUFFERED_BYTES || catch_up.buffer.len() > MAX_BUFFERED_COMMITS {
-            catch_up.pop_commit();
+        if commit.head.counter.sequence == self.get_state(context).next_sequence() {
+            self.catch_up.restart_gap_delay(context.now);
         }
     }
 
@@ -136,37 +67,27 @@ impl LocalShard {
     }
 
     pub(super) fn has_replayable_commit(&self, context: &Context) -> bool {
-        let Some((counter, _)) = self.catch_up.buffer.first_key_value() else { return false };
+        let Some(counter) = self.catch_up.get_first_buffered_counter() else { return false };
         self.has_usable_log(context)
             && self
                 .get_last_counter(context)
-                .is_some_and(|last| *counter <= Counter { sequence: last.sequence + 1, ..last })
+                .is_some_and(|last| counter <= Counter { sequence: last.sequence + 1, ..last })
     }
 
     /// Starts a fetch if a gap has lasted long enough.
     pub(super) fn start_fetch(&mut self, context: &mut Context) {
-        let Some((counter, noticed_at)) = self.catch_up.gap else { return };
+        let Some(counter) = self.catch_up.get_missing_counter() else { return };
         let last_counter = self.get_last_counter(context);
         if Some(counter) <= last_counter || self.role.is_writer() || self.lacks_import_space(context) {
-            self.catch_up.gap = None;
-            return;
+            return self.catch_up.close_gap();
         }
-        // A replica rejects the previous term's commits once it has promised, so they are not in transit.
-        let opening = self.catch_up.buffer.get(&counter).filter(|commit| opens_term(commit));
-        let new_writer = opening
-            .map(|commit| commit.head.signer.node)
-            .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT));
-        let is_urgent =
-            new_writer.is_some() || self.is_owner(context) || self.is_recovering() || !self.has_base(context);
-        let is_due = (is_urgent || context.has_elapsed(noticed_at, self.get_gap_delay(context)))
-            && context.has_elapsed(self.catch_up.failed_at, GAP_DELAY);
-        if !is_due || self.catch_up.is_fetching() {
-            return;
+        let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
+        let delay = if is_urgent { 0 } else { self.get_gap_delay(context) };
+        match self.catch_up.poll_gap(context.now, delay) {
+            None => return,
+            Some(GapSource::NewWriter(source)) => return self.send_fetch(context, source),
+            Some(GapSource::Any) => {}
         }
-        if let Some(source) = new_writer {
-            return self.send_fetch(context, source);
-        }
-        self.catch_up.gap = None;
         let mut sources = self.list_nodes_ahead_of(last_counter);
         // The owner's nodes hold values only in their tails.
         let has_values = |node: &NodeId| {
@@ -193,19 +114,9 @@ impl LocalShard {
         if is_in_transit { BULK_GAP_DELAY } else { GAP_DELAY }
     }
 
-    /// Prefers a node of this lab, which saves wide-area round trips, unless a fetch has just failed.
     pub(super) fn select_source(&self, context: &mut Context, sources: &[NodeId]) -> Option<NodeId> {
-        if self.role.is_candidate()
-            && self.catch_up.failed_source.is_some_and(|node| sources == [node])
-            && !context.has_elapsed(self.catch_up.failed_at, FAILED_SOURCE_DELAY)
-        {
-            return None;
-        }
-        let local = sources.iter().find(|node| node.lab == context.me.node.lab);
-        local
-            .filter(|_| context.has_elapsed(self.catch_up.failed_at, FETCH_TIMEOUT))
-            .copied()
-            .or_else(|| self.catch_up.sources.select_next(context, sources))
+        let (now, own_lab) = (context.now, context.me.node.lab);
+        self.catch_up.select_source(now, sources, own_lab, self.role.is_candidate(), &mut context.rng)
     }
 
     pub(super) fn get_last_entry(&self, context: &Context) -> Option<LogEntry> {
@@ -213,7 +124,7 @@ impl LocalShard {
     }
 
     pub(super) fn send_fetch(&mut self, context: &mut Context, source: NodeId) {
-        self.catch_up.sources.start_turn(context, source, self.is_owner(context));
+        self.catch_up.start_turn(context.now, source, &context.import_credit, self.is_owner(context));
         self.continue_fetch(context, source);
     }
 
@@ -228,8 +139,7 @@ impl LocalShard {
             with_values: !self.is_owner(context),
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
         };
-        self.catch_up.fetch =
-            Some(Fetch { id: request.id, source, sent_at: context.now, next_page_index: 0 });
+        self.catch_up.record_request(context.now, request.id, source, 0);
         context.probe(source);
         self.send(context, source, ShardMessage::Fetch(request));
     }
@@ -242,15 +152,12 @@ impl LocalShard {
         id: u64,
         reply: FetchReply,
     ) {
-        let Some(fetch) = self.catch_up.fetch.as_ref().filter(|fetch| (fetch.id, fetch.source) == (id, from))
-        else {
-            return;
-        };
+        let Some(requested_index) = self.catch_up.find_requested_page(id, from) else { return };
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
         let result = match reply {
             FetchReply::Refused => Err("the source refused".to_owned()),
-            FetchReply::Page { index, .. } if index != fetch.next_page_index => return,
+            FetchReply::Page { index, .. } if index != requested_index => return,
             // Such a node keeps no settled values. It could serve only an ancestor's state that no replica has replayed.
             FetchReply::Page { .. }
                 if from.lab == self.descriptor().owner
@@ -263,8 +170,7 @@ impl LocalShard {
                 .import_page(context, gossip, index, target, *page)
             {
                 Ok(false) => {
-                    self.catch_up.fetch =
-                        Some(Fetch { id, source: from, sent_at: context.now, next_page_index: index + 1 });
+                    self.catch_up.record_request(context.now, id, from, index + 1);
                     return self.send(context, from, ShardMessage::FetchMore { id, page_index: index + 1 });
                 }
                 result => result.map(drop),
@@ -303,41 +209,32 @@ impl LocalShard {
             {
                 self.forward_head(context, head);
             }
-            (self.catch_up.failed_source, self.catch_up.failed_at) = (Some(from), context.now);
+            self.catch_up.record_failure(context.now, from);
         } else if was_transfer {
             return self.continue_fetch(context, from);
         }
-        self.catch_up.sources.finish_turn(self.get_last_counter(context));
+        self.catch_up.finish_turn(self.get_last_counter(context));
     }
 
     pub(super) fn tick_catch_up(&mut self, context: &mut Context) {
-        let timeout = if self.catch_up.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT };
-        if let Some(Fetch { source, sent_at, .. }) = self.catch_up.fetch
-            && (context.has_elapsed(sent_at, timeout)
-                || context.is_down(&source)
-                || self.catch_up.sources.poll_timeout(context, self.is_owner(context)))
-        {
-            (self.catch_up.failed_source, self.catch_up.failed_at) = (Some(source), context.now);
+        let (is_index, is_down) = (self.is_owner(context), |node: &NodeId| context.is_down(node));
+        if self.catch_up.poll_timeout(context.now, &context.import_credit, is_index, is_down) {
             self.suspend_fetch(context);
         }
-        if self.catch_up.suspended_at.take_if(|time| context.has_elapsed(*time, SUSPENSION_TIMEOUT)).is_some()
-            && !self.catch_up.is_importing()
-        {
+        if self.catch_up.poll_suspension_timeout(context.now) {
             self.cancel_fetch(context);
         }
     }
 
     pub(super) fn cancel_fetch(&mut self, context: &mut Context) {
-        (self.catch_up.fetch, self.catch_up.suspended_at) = (None, None);
+        self.catch_up.cancel_fetch();
         context.ledger.abort_import(&self.shard.id);
     }
 
     /// Ends the fetch, and keeps what it has imported for the next one.
     fn suspend_fetch(&mut self, context: &mut Context) {
         context.ledger.suspend_import(&self.shard.id);
-        let suspended_at = self.catch_up.is_importing().then_some(context.now).or(self.catch_up.suspended_at);
-        self.catch_up.suspended_at = context.ledger.get_resume_point(&self.shard.id).and(suspended_at);
-        self.catch_up.fetch = None;
+        self.catch_up.suspend_fetch(context.now, context.ledger.get_resume_point(&self.shard.id).is_some());
     }
 
     /// An import starts from the settled state, so it must end before the log changes.
@@ -382,7 +279,7 @@ impl LocalShard {
             if self.is_below_base(Some(counter)) {
                 store_ancestor_state(context, &self.shard.id, &target);
             }
-            self.catch_up.sources.target = self.catch_up.sources.target.max(Some(counter));
+            self.catch_up.record_transfer(counter);
             context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
         }
         context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
