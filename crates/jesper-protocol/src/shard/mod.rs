@@ -28,6 +28,7 @@ mod replica_certificate;
 mod resumption;
 mod retries;
 mod role;
+mod seal_plans;
 mod term_opening;
 #[cfg(test)]
 mod test_values;

@@ -1,51 +1,20 @@
 //! The writer's side of splits, moves, group changes and acceptances of a loss. Only a move changes the replicas, and
 //! first has learners copy the shard. All need three replicas' approvals before the seal.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::btree_map::Entry;
 
 use jesper_types::{status::SuspicionReason, wire::Refusal, *};
 
 use super::{
     LocalShard,
     placement::MAX_EXCLUDED_NODES,
-    validation::{REPLICA_MAJORITY, verify_approval},
+    reconfiguration::{ApprovedPlan, Reconfiguration, STANDBY_UPDATE_COUNT},
+    validation::verify_approval,
 };
-use crate::{MILLISECOND, SECOND, context::Context, message::ShardMessage};
+use crate::{SECOND, context::Context, message::ShardMessage};
 
-const REVIEW_INTERVAL: u64 = SECOND;
-const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
 /// Every move adds a succession that the pool keeps, so a replica's lab can request one only this often per range.
 const MOVE_REQUEST_INTERVAL: u64 = 24 * 3600 * SECOND;
-const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
-/// After this long, learners that are ready join without waiting for the others.
-const LEARNER_TIMEOUT: u64 = 5 * SECOND;
-/// A move that is proposed in this many reviews without being approved gives way to splits and minimal repairs.
-const REVIEWS_PER_MOVE_PROPOSAL: usize = 32;
-/// The standby refreshes its index after this many updates, which bounds what a failover must copy.
-const STANDBY_UPDATE_COUNT: u64 = 20_000;
-
-#[derive(Default)]
-pub(super) struct Reconfiguration {
-    /// Per suspected node, the latest complaint of each member's lab.
-    complaints: BTreeMap<NodeId, BTreeMap<LabId, (SuspicionReason, Timestamp)>>,
-    learners: Vec<Member>,
-    learners_chosen_at: Timestamp,
-    /// The last counter at the previous review. A learner that has reached it is ready.
-    reviewed_counter: Option<Counter>,
-    reviewed_at: Timestamp,
-    split_key: Option<Vec<u8>>,
-    is_acceptance_requested: bool,
-    /// The replica group that the shard is to join. An ordinary move then brings it to that group's replicas.
-    next_group: Option<Slot>,
-    proposal: Option<(SealPlan, Vec<Receipt>)>,
-    /// The number of reviews that have proposed a move. An approved one ends the shard.
-    move_proposal_count: usize,
-    /// The node that a replica of the same lab has asked to be replaced by, or the substitute for a full learner.
-    requested_node: Option<NodeId>,
-    substituted_at: Timestamp,
-    /// The standby and the update count at which it was last asked to refresh.
-    standby: Option<(NodeId, u64)>,
-}
 
 impl LocalShard {
     /// Starts a split before `key`, or at the median.
@@ -56,9 +25,8 @@ impl LocalShard {
         let is_inside =
             |key: &Vec<u8>| range.contains(key) && *key != range.start && key.len() <= MAX_TREE_KEY_BYTES;
         let key = key.or_else(|| context.ledger.find_median_key(&self.shard.id)).filter(is_inside);
-        writer.reconfiguration.split_key =
-            Some(key.ok_or(Refusal::Invalid("the split key must lie strictly inside the shard".into()))?);
-        writer.reconfiguration.reviewed_at = 0;
+        let key = key.ok_or(Refusal::Invalid("the split key must lie strictly inside the shard".into()))?;
+        writer.reconfiguration.request_split(key);
         self.is_below_shard_limit(context)
             .then_some(())
             .ok_or(Refusal::QuotaExceeded("the lab has reached max_shards_per_owner".into()))
@@ -70,35 +38,34 @@ impl LocalShard {
             return Err(Refusal::Invalid("the shard's lineage has no unaccepted loss".into()));
         }
         let hint = self.select_writer(context);
-        let state = &mut self.role.as_writer_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration;
-        (state.is_acceptance_requested, state.reviewed_at) = (true, 0);
+        self.role.as_writer_mut().ok_or(Refusal::NotWriter { hint })?.reconfiguration.request_acceptance();
         Ok(())
     }
 
     pub fn request_group_change(&mut self, group: Slot) {
         if let Some(writer) = self.role.as_writer_mut().filter(|_| group != self.shard.descriptor.slot) {
-            (writer.reconfiguration.next_group, writer.reconfiguration.reviewed_at) = (Some(group), 0);
+            writer.reconfiguration.request_group(group);
         }
     }
 
     /// Returns whether this node, as the writer, is bringing the shard to other replicas.
     pub fn is_moving(&self, context: &Context) -> bool {
-        self.role.as_writer().into_iter().map(|writer| &writer.reconfiguration).any(|state| {
-            state.next_group.is_some() || state.learners.iter().any(|learner| !context.is_down(&learner.node))
-        })
+        self.role
+            .as_writer()
+            .is_some_and(|writer| writer.reconfiguration.is_moving(|node| context.is_down(node)))
     }
 
     pub(super) fn list_learners(&self) -> Vec<NodeId> {
         self.role
             .as_writer()
             .into_iter()
-            .flat_map(|writer| &writer.reconfiguration.learners)
+            .flat_map(|writer| writer.reconfiguration.learners())
             .map(|member| member.node)
             .collect()
     }
 
     pub(super) fn list_full_learners(&self) -> Vec<NodeId> {
-        let learners = self.role.as_writer().into_iter().flat_map(|writer| &writer.reconfiguration.learners);
+        let learners = self.role.as_writer().into_iter().flat_map(|writer| writer.reconfiguration.learners());
         learners.filter(|learner| self.has_full_disk(learner)).map(|learner| learner.node).collect()
     }
 
@@ -114,12 +81,7 @@ impl LocalShard {
         }
         context.probe(node);
         if let Some(writer) = self.role.as_writer_mut().filter(|_| from.lab != context.me.node.lab) {
-            writer
-                .reconfiguration
-                .complaints
-                .entry(node)
-                .or_default()
-                .insert(from.lab, (reason, context.now));
+            writer.reconfiguration.add_complaint(context.now, from.lab, node, reason);
         } else if from.lab == self.descriptor().owner
             // Only a replica with a vote can approve the exclusion that its complaint causes.
             && self.get_replica_index(context).is_some()
@@ -138,20 +100,15 @@ impl LocalShard {
                 context.move_request_times.entry((self.shard.descriptor.range.start.clone(), from.lab))
         {
             entry.insert(context.now);
-            writer.reconfiguration.requested_node = Some(node);
+            writer.reconfiguration.request_node(node);
         }
     }
 
     pub(super) fn handle_approval(&mut self, context: &Context, approval: Receipt) {
-        if let Some((plan, approvals)) =
-            self.role.as_writer_mut().and_then(|writer| writer.reconfiguration.proposal.as_mut())
-            && let Err(index) =
-                approvals.binary_search_by_key(&approval.member_index, |known| known.member_index)
-            && approvals.len() < REPLICA_MAJORITY
-            && verify_approval(context, &self.shard.descriptor, plan, &approval).is_ok()
-        {
-            approvals.insert(index, approval);
-        }
+        let Some(writer) = self.role.as_writer_mut() else { return };
+        writer.reconfiguration.add_approval(approval, |plan, approval| {
+            verify_approval(context, &self.shard.descriptor, plan, approval).is_ok()
+        });
     }
 
     /// Returns the seal once a plan is approved.
@@ -159,30 +116,21 @@ impl LocalShard {
         let writer = self.role.as_writer_mut().filter(|_| !context.is_stopping)?;
         let (term, update_count) = (writer.term, writer.update_count);
         let state = &mut writer.reconfiguration;
-        if let Some((plan, approvals)) =
-            state.proposal.take_if(|(_, approvals)| approvals.len() >= REPLICA_MAJORITY)
+        if let Some(ApprovedPlan { plan, approvals, split_key, group }) =
+            state.take_approved_plan(&self.shard.descriptor.replicas)
         {
-            let split_key = state.split_key.take().filter(|_| plan.is_split);
-            let is_reseal = !plan.is_split && plan.replicas == self.shard.descriptor.replicas;
-            let group = state.next_group.filter(|_| is_reseal && !state.is_acceptance_requested);
             let mut successors = self.build_successors(context, term, &plan, split_key);
             successors[0].slot = group.unwrap_or(successors[0].slot);
             return Some(Seal { successors, excluded: plan.excluded, approvals, forced: None });
         }
-        let interval = if state.learners.is_empty() && state.proposal.is_none() {
-            REVIEW_INTERVAL
-        } else {
-            ACTIVE_REVIEW_INTERVAL
-        };
-        if context.poll_interval(&mut state.reviewed_at, interval) {
+        if state.poll_review(context.now) {
             let mut state = std::mem::take(state);
             self.refresh_standby(context, &mut state, update_count);
             let plan = self.select_plan(context, &mut state);
-            state.proposal.take_if(|(proposed, _)| Some(&*proposed) != plan.as_ref());
-            if let Some(plan) = plan {
+            if let Some(plan) = &plan {
                 self.send_to_peers(context, &ShardMessage::Propose(Box::new(plan.clone())));
-                state.proposal.get_or_insert((plan, Vec::new()));
             }
+            state.set_proposal(plan);
             self.role.as_writer_mut()?.reconfiguration = state;
         }
         None
@@ -218,32 +166,31 @@ impl LocalShard {
 
     fn select_plan(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let move_plan = self.plan_move(context, state);
-        state.move_proposal_count += usize::from(move_plan.is_some());
+        if move_plan.is_some() {
+            state.record_move_proposal();
+        }
         let is_undelayed = |member: &Member| {
-            state.learners.contains(member) && self.compute_move_delay(context, &member.node.lab) == 0
+            state.learners().contains(member) && self.compute_move_delay(context, &member.node.lab) == 0
         };
-        if state.move_proposal_count < REVIEWS_PER_MOVE_PROPOSAL
+        if state.get_repair_attempt_index().is_none()
             && move_plan.as_ref().is_some_and(|plan| plan.replicas.iter().any(is_undelayed))
         {
             return move_plan;
         }
-        if state.is_acceptance_requested {
+        if state.is_acceptance_requested() {
             return Some(self.plan_with_same_replicas(false));
         }
         // Restarted replicas approve a delayed move later, and a split must not wait for that.
-        let group_plan = state.next_group.map(|_| self.plan_with_same_replicas(false));
+        let group_plan = state.next_group().map(|_| self.plan_with_same_replicas(false));
         self.plan_split(context, state).or(move_plan).or(group_plan)
     }
 
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {
         let excluded = self.collect_exclusions(context, state);
-        if let Some(node) = self.find_substitute_learner(context, &state.learners)
-            && context.poll_interval(&mut state.substituted_at, LEARNER_TIMEOUT)
-        {
-            state.requested_node = Some(node);
-        }
-        state.requested_node.take_if(|node| context.is_down(node));
-        let placed = self.place_members(context, &excluded, state.requested_node.as_slice());
+        let substitute = self.find_substitute_learner(context, state.learners());
+        let requested_node =
+            state.select_requested_node(context.now, substitute, |node| context.is_down(node));
+        let placed = self.place_members(context, &excluded, requested_node.as_slice());
         let repair = self.select_minimal_repair(context, state, &excluded);
         let placed = repair.map_or(placed, |(addition, _)| vec![addition]);
         let learners: Vec<_> = placed
@@ -253,14 +200,10 @@ impl LocalShard {
                 !self.descriptor().replicas.contains(member) && self.is_move_due(context, &member.node.lab)
             })
             .collect();
-        // A lab that keeps changing its member must not postpone the timeout.
-        if !learners.iter().map(|new| new.node.lab).eq(state.learners.iter().map(|old| old.node.lab)) {
-            state.learners_chosen_at = context.now;
-        }
-        state.learners = learners;
-        let target = std::mem::replace(&mut state.reviewed_counter, self.get_certified_counter(context));
+        state.set_learners(context.now, learners);
+        let target = state.replace_learner_target(self.get_certified_counter(context));
         let mut ready = Vec::new();
-        for learner in &state.learners {
+        for learner in state.learners() {
             context.probe(learner.node);
             if !context.is_down(&learner.node) {
                 self.send(context, learner.node, ShardMessage::Learn);
@@ -272,8 +215,7 @@ impl LocalShard {
                 );
             }
         }
-        let is_complete = ready.len() == state.learners.len()
-            || context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
+        let is_complete = ready.len() == state.learners().len() || state.have_learners_timed_out(context.now);
         let replicas = repair
             .map_or_else(|| self.substitute_replicas(context, &placed, &ready), |(_, replicas)| replicas);
         (is_complete && !ready.is_empty()).then_some(SealPlan {
@@ -291,7 +233,7 @@ impl LocalShard {
         state: &Reconfiguration,
         excluded: &[(NodeId, SuspicionReason)],
     ) -> Option<(Member, [Member; REPLICA_COUNT])> {
-        let attempt_index = (state.move_proposal_count / REVIEWS_PER_MOVE_PROPOSAL).checked_sub(1)?;
+        let attempt_index = state.get_repair_attempt_index()?;
         let mut repairs = self.list_minimal_repairs(context, excluded);
         repairs.retain(|(addition, _)| !context.is_down(&addition.node));
         repairs.get(attempt_index % (repairs.len() + 1)).copied()
@@ -303,15 +245,11 @@ impl LocalShard {
         let is_due = summary.live_count > limits.split_record_count
             || summary.byte_count > limits.split_byte_count
             || self.write_load.split_key.is_some();
-        if is_due && state.split_key.is_none() {
-            state.split_key =
-                self.write_load.split_key.clone().or_else(|| context.ledger.find_median_key(&self.shard.id));
-        }
-        // A split would discard the transfers that are in progress.
-        let is_moving = state.learners.iter().any(|learner| !context.is_down(&learner.node))
-            && !context.has_elapsed(state.learners_chosen_at, LEARNER_TIMEOUT);
-        (state.split_key.is_some() && !(is_due && is_moving) && self.is_below_shard_limit(context))
-            .then(|| self.plan_with_same_replicas(true))
+        let find_key =
+            || self.write_load.split_key.clone().or_else(|| context.ledger.find_median_key(&self.shard.id));
+        (state.poll_split(context.now, is_due, find_key, |node| context.is_down(node))
+            && self.is_below_shard_limit(context))
+        .then(|| self.plan_with_same_replicas(true))
     }
 
     fn plan_with_same_replicas(&self, is_split: bool) -> SealPlan {
@@ -326,28 +264,14 @@ impl LocalShard {
         context: &mut Context,
         state: &mut Reconfiguration,
     ) -> Vec<(NodeId, SuspicionReason)> {
-        for Member { node, .. } in self.descriptor().replicas.iter().chain(&state.learners) {
+        for Member { node, .. } in self.descriptor().replicas.iter().chain(state.learners()) {
             if let Some(reason) = context.get_suspicion(node) {
                 self.send_to_peers(context, &ShardMessage::Complaint { node: *node, reason });
             }
         }
-        let mut excluded: BTreeMap<_, _> = self.list_exclusions().iter().copied().collect();
-        state.complaints.retain(|node, complaints| {
-            // Complaints about a learner stop once it is excluded, so they last for as long as it is down.
-            complaints.retain(|_, (_, time)| {
-                context.is_down(node) || !context.has_elapsed(*time, COMPLAINT_LIFETIME)
-            });
-            if complaints.len() >= REPLICA_MAJORITY {
-                let audit_count =
-                    complaints.values().filter(|(reason, _)| *reason == SuspicionReason::FailedAudit).count();
-                excluded.entry(*node).or_insert(if audit_count > 1 {
-                    SuspicionReason::FailedAudit
-                } else {
-                    SuspicionReason::Unreachable
-                });
-            }
-            !complaints.is_empty()
-        });
+        let mut excluded = state.collect_suspects(context.now, |node| context.is_down(node));
+        // An earlier exclusion keeps its reason.
+        excluded.extend(self.list_exclusions().iter().copied());
         excluded.retain(|node, reason| {
             context.probe(*node);
             let has_returned = *reason == SuspicionReason::Unreachable && context.liveness.has_answered(node);
@@ -364,11 +288,7 @@ impl LocalShard {
         let Some(standby) = writers.find(|node| *node != context.me.node && !context.is_down(node)) else {
             return;
         };
-        if state
-            .standby
-            .is_none_or(|(node, count)| node != standby || update_count - count >= STANDBY_UPDATE_COUNT)
-        {
-            state.standby = Some((standby, update_count));
+        if state.poll_standby_refresh(standby, update_count) {
             self.send(context, standby, ShardMessage::Learn);
         }
     }
