@@ -190,7 +190,8 @@ impl Scan {
         records.read_changed_headers(self.owner, range, changed_since, newest_head.counter).await
     }
 
-    /// Fails unless `page` holds every difference from the state that the cursor has reported.
+    /// Fails unless `page` holds every difference from the state that the cursor has reported. That relies on
+    /// tombstones never leaving the tree: a cursor from before such a removal would have to fail here.
     async fn verify_cursor(&self, page: &ProvedPage) -> crate::Result<()> {
         for SeenHead { counter, hash } in BTreeSet::from_iter(self.heads.list_marks(&page.covered).flatten())
         {
