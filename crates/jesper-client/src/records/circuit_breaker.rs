@@ -14,15 +14,17 @@ use jesper_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::Environment;
+use super::{Environment, RecordClient};
 use crate::{Answers, Error, Result};
 
 /// The breaker opens once failures span this time.
 const MIN_OUTAGE_US: u64 = 500_000;
 /// An open breaker admits one operation per interval.
 const PROBE_INTERVAL_US: u64 = 500_000;
-/// Beyond this many waiting or retrying operations, new ones are refused at once.
-const MAX_OPERATION_COUNT: usize = 8192;
+/// Beyond this many waiting or retrying operations per second of the client's timeout, new ones are refused at once.
+const MAX_OPERATIONS_PER_SECOND: u64 = 2048;
+const MIN_COUNTED_TIMEOUT_SECONDS: u64 = 4;
+const MAX_COUNTED_TIMEOUT_SECONDS: u64 = 60;
 
 #[derive(Default)]
 pub(super) struct CircuitBreaker(Mutex<Weak<Outage>>);
@@ -47,11 +49,11 @@ impl CircuitBreaker {
     /// Waits until an operation may send requests. At `deadline` it fails with the outage's latest answers.
     pub async fn wait_for_admission(
         &self,
-        environment: &impl Environment,
+        client: &RecordClient<impl Environment>,
         deadline: Timestamp,
     ) -> Result<()> {
         match self.find_lasting_outage() {
-            Some(outage) => Box::pin(outage.wait_for_end_or_probe(environment, deadline)).await,
+            Some(outage) => Box::pin(outage.wait_for_end_or_probe(client, deadline)).await,
             None => Ok(()),
         }
     }
@@ -92,10 +94,14 @@ impl CircuitBreaker {
 impl Outage {
     async fn wait_for_end_or_probe(
         self: Arc<Self>,
-        environment: &impl Environment,
+        client: &RecordClient<impl Environment>,
         deadline: Timestamp,
     ) -> Result<()> {
-        let (mut now, is_full) = (environment.get_time(), Arc::strong_count(&self) > MAX_OPERATION_COUNT);
+        let timeout_seconds =
+            client.timeout().as_secs().clamp(MIN_COUNTED_TIMEOUT_SECONDS, MAX_COUNTED_TIMEOUT_SECONDS);
+        let is_full = Arc::strong_count(&self) as u64 > timeout_seconds * MAX_OPERATIONS_PER_SECOND;
+        let environment = client.environment();
+        let mut now = environment.get_time();
         let mut end = pin!(self.end.acquire());
         while !self.try_start_probe(now) {
             if !is_full {

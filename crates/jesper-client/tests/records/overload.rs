@@ -173,6 +173,16 @@ fn a_lasting_outage_gets_few_requests_and_holds_a_bounded_number_of_writes() {
 }
 
 #[test]
+fn the_default_timeout_holds_four_seconds_of_writes_at_the_split_rate() {
+    let mut load = OpenLoop::new(&FakePool::new());
+    load.run_steps(20, usize::MAX, refuse_without_quorum);
+    let client = load.client.clone().with_timeout(DEFAULT_TIMEOUT);
+    let put_count = 4 * client.get_membership().limits().split_updates_per_second;
+    let mut puts = Vec::from_iter((0..put_count).map(|_| Box::pin(client.put(create_key("a"), "value"))));
+    assert!(puts.iter_mut().all(|put| put.now_or_never().is_none()), "a put was refused before its timeout");
+}
+
+#[test]
 fn a_read_waits_out_an_outage_that_another_one_has_found() {
     let mut pool = FakePool::new();
     let (client, key) = (create_client(&pool), create_key("a"));

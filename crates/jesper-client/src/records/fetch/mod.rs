@@ -34,7 +34,7 @@ impl<E: Environment> RecordClient<E> {
         deadline: &mut Timestamp,
     ) -> Result<Option<ProvedPage>> {
         if request.needs_quorum {
-            route.read_breaker.wait_for_admission(self.environment(), *deadline).await?;
+            route.read_breaker.wait_for_admission(self, *deadline).await?;
         }
         let permit = self.acquire_pool_permit(deadline).await?;
         self.view().hedge_budget.record_operation();

@@ -16,7 +16,7 @@ impl<E: Environment> Submission<'_, E> {
         // A full disk still accepts deletes and purges.
         let has_value = self.get_value_size() > 0;
         if has_value {
-            let admission = route.write_breaker.wait_for_admission(client.environment(), *deadline).await;
+            let admission = route.write_breaker.wait_for_admission(client, *deadline).await;
             admission.map_err(|error| self.classify_error(error))?;
         }
         let is_cancelled =
