@@ -208,6 +208,46 @@ The 4 s outage of all nodes now refused no put or get of the nine owners that di
 Not violations, and not fixed: tasks fail during an outage instead of waiting. At the start of a 7 s partition, 8 to 11% of one 3 s window's
 gets used up their timeout, perhaps because of TCP's backoff. Around the burst on capped disks, up to 22% of one window's puts failed.
 
+## Release 0.2.0
+
+`run_plan.py` and `check_run.py` check P1 to P5 as above, and these further promises:
+
+| Promise | Check |
+|---|---|
+| Data of 0.1.0 stays readable, and its shards join groups | Every version saved before the upgrade is read after it; `locate` samples 100 keys |
+| Splits, group changes and moves lose nothing and keep keys linearizable | The joint history, with `split_record_count` 50 |
+| A node with an old, empty or damaged disk catches up before it answers, and convicts nobody | The joint history; the offenders in all evidence |
+| Damaged data is quarantined and reported | `status` must report it. The quarantine's content is not compared |
+| Wrong clocks remove no retained version, and are reported | `gc` with a period of 1 hour while all nodes are 400 days ahead; every version is then read |
+| A possible loss is refused until its owner accepts it | Listings after three labs lose all disks. The pool is idle, so no write is really lost |
+| Progress returns after the faults | Every owner saves writes, and every key is answered |
+| No lab crashes another's node | Exit codes and panics, under four kinds of lies only |
+
+Not covered there: uploads of large values, sites, key rotation, quotas, clones, the change feed, and a client with a wrong clock.
+
+Rehearsals on loopback addresses, with debug builds. SIGKILL and SIGSTOP of whole servers replaced power losses and partitions, so no unsynced write was dropped.
+
+| External faults | Saved puts, all read back | Violations | Falsified records detected |
+|---|---|---|---|
+| Two servers killed, later all | 33,775 | 0 | 16 of 16 |
+| Also seven paused for 14 s, and eight killed for 12 s during the forks | 31,707 | 0 | 16 of 16 |
+
+The rehearsals found one wrong answer outside P1 to P5. `status` lists the shards before it asks the nodes, so a shard that was sealed
+in between had "0 of 5 copies and no quorum". Polling a splitting pool for 10 s gave 35 such reports, and none once `status` rechecked those shards.
+
+One rehearsal reported forged values and omitted keys. The recorder had failed on a changed error message and dropped its own writes.
+An incomplete history looks like a forgery, so read the coverage lines first.
+
+### Review of replica groups and commit clocks
+
+| Question | Result |
+|---|---|
+| Can a group change pass for an acceptance? | No. An acceptance keeps the slot, and a writer never requests its current one. The model's `accept-on-group-change` mutation serves stale state |
+| Can it lose a saved write? | No violation in the model's `keep-replicas`, with one failover |
+| Can a lying owner cause more seals? | It could: a group change reset the delay of moves. One replica joined a range 36 times in 180 s, and fewer than 20 times after the fix |
+| Can it steer more data? | Not more, but with one seal. Under 0.1.0 it could select split keys so that its data followed any chain of slots, about 12 splits for one accomplice among 60 labs. That is calculated, not measured. Replicas check neither the number of groups nor their shares |
+| Were the removed scenarios obsolete? | Four of six. The others also checked that a stalled writer probes its replicas, and that a replica ignores another's certificate notice. `certificates.rs` restores both. A changed loss scenario passed without any move, and requires one again |
+
 ## One machine
 
 Eight labs of two nodes shared a 32-core machine with other work, at load averages of 60 to 200.
