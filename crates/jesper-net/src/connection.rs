@@ -127,8 +127,12 @@ impl Connection {
         let mut written_bytes = 0;
         while self.stream.poll_flush(context)?.is_ready() && written_bytes < IO_QUANTUM_BYTES {
             if self.unsent.is_empty() {
-                self.unsent = link.take_segment().map(Bytes::from).unwrap_or_default();
+                self.unsent = link.take_segment().unwrap_or_default();
                 self.segment_bytes = self.unsent.len();
+            }
+            // A client's runtime has several threads already.
+            if self.dispatcher.session.is_some() && self.stream.start_background_send(&mut self.unsent) {
+                continue;
             }
             let length = self.unsent.len().min(IO_QUANTUM_BYTES);
             if length == 0 {
@@ -188,6 +192,7 @@ impl Connection {
     }
 
     async fn send_final_frame(&mut self, kind: Kind, payload: impl BorshSerialize) -> Result<(), NetError> {
+        poll_fn(|context| self.stream.poll_flush(context)).await?;
         let mut plaintext = Vec::from(std::mem::take(&mut self.unsent));
         append_frame(&mut plaintext, kind, 0, measure_payload(&payload)?, &payload);
         self.stream.write_plaintext(&plaintext)?;

@@ -15,7 +15,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
-use crate::frame::{Hello, Kind};
+use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
 use crate::statistics::Counters;
@@ -65,6 +65,16 @@ impl Endpoint {
         message: &impl BorshSerialize,
     ) -> Result<(), NetError> {
         self.get_or_dial_link(target, lane)?.send_frame(Kind::Message, 0, message)
+    }
+
+    /// As [`Self::send_message`], without a copy.
+    pub fn send_encoded_message(
+        &self,
+        target: Target<impl Display>,
+        lane: Lane,
+        message: &EncodedMessage,
+    ) -> Result<(), NetError> {
+        self.get_or_dial_link(target, lane)?.send_encoded_frame(message.0.clone())
     }
 
     /// Queues a request at once. The response returns on the same lane.

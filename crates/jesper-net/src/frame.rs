@@ -65,6 +65,17 @@ impl Hello {
     }
 }
 
+/// The frame of a large message. All links that send it share its buffer.
+pub struct EncodedMessage(pub(crate) Bytes);
+
+impl EncodedMessage {
+    pub fn new(message: &impl BorshSerialize) -> Result<Self, NetError> {
+        let mut frame = Vec::new();
+        append_frame(&mut frame, Kind::Message, 0, measure_payload(message)?, message);
+        Ok(Self(frame.into()))
+    }
+}
+
 pub(crate) struct Frame<'a> {
     pub kind: Kind,
     pub request_id: u32,

@@ -7,6 +7,7 @@
 //! Sending never blocks. It appends a frame to the link's bounded queue, and the link's task writes everything
 //! that is queued in one system call.
 
+mod background_send;
 mod connection;
 mod endpoint;
 mod error;
@@ -22,7 +23,7 @@ mod transfer_clock;
 
 pub use endpoint::{Endpoint, Target, bind_listener};
 pub use error::{NetError, Rejection};
-pub use frame::{Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION};
+pub use frame::{EncodedMessage, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION};
 pub use handler::{Handler, Session};
 pub use link::{PendingResponse, Responder};
 pub use statistics::Statistics;

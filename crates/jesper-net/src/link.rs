@@ -113,7 +113,7 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 struct State {
-    full_segments: VecDeque<Vec<u8>>,
+    full_segments: VecDeque<Bytes>,
     /// Follows `full_segments`. Small frames never touch that queue's own allocation.
     open_segment: Vec<u8>,
     queued_bytes: usize,
@@ -138,6 +138,15 @@ impl Link {
     ) -> Result<(), NetError> {
         let mut state = self.state.lock();
         self.enqueue_frame(&mut state, kind, request_id, payload)?;
+        wake_task(state);
+        Ok(())
+    }
+
+    pub fn send_encoded_frame(&self, frame: Bytes) -> Result<(), NetError> {
+        let mut state = self.state.lock();
+        self.reserve_frame(&mut state, Kind::Message, frame.len() - HEADER_BYTES)?;
+        let open_segment = Bytes::from(std::mem::take(&mut state.open_segment));
+        state.full_segments.extend([open_segment, frame].into_iter().filter(|segment| !segment.is_empty()));
         wake_task(state);
         Ok(())
     }
@@ -204,10 +213,10 @@ impl Link {
     }
 
     /// Removes the oldest buffer of whole frames.
-    pub fn take_segment(&self) -> Option<Vec<u8>> {
+    pub fn take_segment(&self) -> Option<Bytes> {
         let mut state = Some(self.state.lock()).filter(|state| state.queued_bytes > 0)?;
         let segment =
-            state.full_segments.pop_front().unwrap_or_else(|| std::mem::take(&mut state.open_segment));
+            state.full_segments.pop_front().unwrap_or_else(|| std::mem::take(&mut state.open_segment).into());
         state.queued_bytes -= segment.len();
         self.counters.queued_bytes.fetch_sub(segment.len() as u64, Relaxed);
         Some(segment)
@@ -230,13 +239,13 @@ impl Link {
     /// Removes a request that has a segment of its own, unless the connection's task has taken that.
     fn remove_queued_request(&self, request_id: u32) -> bool {
         let state = &mut *self.state.lock();
-        let is_request = |segment: &Vec<u8>| {
-            <(u32, Kind, u32)>::deserialize(&mut &**segment)
+        let is_request = |segment: &[u8]| {
+            <(u32, Kind, u32)>::deserialize(&mut &*segment)
                 .is_ok_and(|(_, kind, id)| (kind, id) == (Kind::Request, request_id))
         };
-        let segment = match state.full_segments.iter().position(is_request) {
+        let segment = match state.full_segments.iter().position(|segment| is_request(segment)) {
             Some(index) => state.full_segments.remove(index),
-            None => is_request(&state.open_segment).then(|| std::mem::take(&mut state.open_segment)),
+            None => is_request(&state.open_segment).then(|| std::mem::take(&mut state.open_segment).into()),
         };
         let byte_count = segment.map_or(0, |segment| segment.len());
         state.queued_bytes -= byte_count;
@@ -251,10 +260,22 @@ impl Link {
         request_id: u32,
         payload: &impl BorshSerialize,
     ) -> Result<(), NetError> {
+        let payload_length = measure_payload(payload)?;
+        self.reserve_frame(state, kind, payload_length)?;
+        if !state.open_segment.is_empty()
+            && state.open_segment.len() + HEADER_BYTES + payload_length > SEGMENT_BYTES
+        {
+            state.full_segments.push_back(std::mem::take(&mut state.open_segment).into());
+        }
+        append_frame(&mut state.open_segment, kind, request_id, payload_length, payload);
+        Ok(())
+    }
+
+    /// Counts a frame that the caller then queues, unless the link is closed or full.
+    fn reserve_frame(&self, state: &mut State, kind: Kind, payload_length: usize) -> Result<(), NetError> {
         if let Some(reason) = &state.close_reason {
             return Err(reason.clone());
         }
-        let payload_length = measure_payload(payload)?;
         let limit = match kind {
             // These frames report a full queue, so they need room beyond it.
             Kind::Dropped => 2 * MAX_LINK_QUEUE_BYTES,
@@ -267,10 +288,6 @@ impl Link {
             return Err(NetError::QueueFull);
         }
         let frame_length = HEADER_BYTES + payload_length;
-        if !state.open_segment.is_empty() && state.open_segment.len() + frame_length > SEGMENT_BYTES {
-            state.full_segments.push_back(std::mem::take(&mut state.open_segment));
-        }
-        append_frame(&mut state.open_segment, kind, request_id, payload_length, payload);
         state.queued_bytes += frame_length;
         self.counters.queued_bytes.fetch_add(frame_length as u64, Relaxed);
         Ok(())

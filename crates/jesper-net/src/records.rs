@@ -23,9 +23,17 @@ const MAX_RECORD_COUNT: u64 = 1 << 24;
 const RECORD_VERSION: ProtocolVersion = ProtocolVersion::TLSv1_2;
 
 pub(crate) struct RecordLayer {
-    encrypter: Box<dyn MessageEncrypter>,
-    decrypter: Box<dyn MessageDecrypter>,
+    pub encrypter: RecordEncrypter,
+    pub decrypter: RecordDecrypter,
+}
+
+pub(crate) struct RecordEncrypter {
+    cipher: Box<dyn MessageEncrypter>,
     sent_count: u64,
+}
+
+pub(crate) struct RecordDecrypter {
+    cipher: Box<dyn MessageDecrypter>,
     received_count: u64,
 }
 
@@ -40,13 +48,16 @@ impl RecordLayer {
             unreachable!("CIPHER_SUITE is the only suite offered");
         };
         Self {
-            encrypter: algorithm.encrypter(send_key, send_iv),
-            decrypter: algorithm.decrypter(receive_key, receive_iv),
-            sent_count,
-            received_count,
+            encrypter: RecordEncrypter { cipher: algorithm.encrypter(send_key, send_iv), sent_count },
+            decrypter: RecordDecrypter {
+                cipher: algorithm.decrypter(receive_key, receive_iv),
+                received_count,
+            },
         }
     }
+}
 
+impl RecordEncrypter {
     /// Appends the records that carry `plaintext` to `records`.
     pub fn encrypt_records(&mut self, plaintext: &[u8], records: &mut Vec<Vec<u8>>) -> Result<(), Error> {
         for fragment in plaintext.chunks(MAX_PLAINTEXT_BYTES) {
@@ -55,18 +66,20 @@ impl RecordLayer {
             }
             let (typ, payload) = (ContentType::ApplicationData, fragment.into());
             let message = OutboundPlainMessage { typ, version: RECORD_VERSION, payload };
-            records.push(self.encrypter.encrypt(message, self.sent_count)?.encode());
+            records.push(self.cipher.encrypt(message, self.sent_count)?.encode());
             self.sent_count += 1;
         }
         Ok(())
     }
+}
 
+impl RecordDecrypter {
     /// Removes the first record from `input` and decrypts it in place. Returns `None` if it is incomplete.
     pub fn decrypt_record<'a>(&mut self, input: &mut &'a mut [u8]) -> Result<Option<&'a [u8]>, Error> {
         let Some(record) = split_off_record(input)? else { return Ok(None) };
         let (typ, ciphertext) = (record[0].into(), &mut record[RECORD_HEADER_BYTES..]);
         let message = InboundOpaqueMessage::new(typ, RECORD_VERSION, ciphertext);
-        let message = self.decrypter.decrypt(message, self.received_count)?;
+        let message = self.cipher.decrypt(message, self.received_count)?;
         self.received_count += 1;
         if [typ, message.typ] != [ContentType::ApplicationData; 2] {
             return Err(InvalidMessage::InvalidContentType.into());
@@ -98,14 +111,14 @@ mod tests {
     }
 
     fn decrypt_copy(layer: &mut RecordLayer, record: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        Ok(layer.decrypt_record(&mut &mut *record.to_vec())?.map(<[u8]>::to_vec))
+        Ok(layer.decrypter.decrypt_record(&mut &mut *record.to_vec())?.map(<[u8]>::to_vec))
     }
 
     #[tokio::test]
     async fn rejects_modified_reordered_replayed_reflected_and_oversized_records() {
         let (mut sender, mut receiver) = create_layers().await;
         let mut records = Vec::new();
-        sender.encrypt_records(&[7; MAX_PLAINTEXT_BYTES + 1], &mut records).unwrap();
+        sender.encrypter.encrypt_records(&[7; MAX_PLAINTEXT_BYTES + 1], &mut records).unwrap();
         let mut modified = records[0].clone();
         modified[100] ^= 1;
         assert_eq!(decrypt_copy(&mut receiver, &modified), Err(Error::DecryptError));
@@ -122,8 +135,10 @@ mod tests {
     async fn rejects_an_authentic_record_that_is_not_application_data() {
         let (mut sender, mut receiver) = create_layers().await;
         let (typ, payload) = (ContentType::Alert, [1, 0].as_slice().into());
-        let alert =
-            sender.encrypter.encrypt(OutboundPlainMessage { typ, version: RECORD_VERSION, payload }, 0);
+        let alert = sender
+            .encrypter
+            .cipher
+            .encrypt(OutboundPlainMessage { typ, version: RECORD_VERSION, payload }, 0);
         let result = decrypt_copy(&mut receiver, &alert.unwrap().encode());
         assert_eq!(result, Err(InvalidMessage::InvalidContentType.into()));
     }
@@ -131,8 +146,8 @@ mod tests {
     #[tokio::test]
     async fn stops_encrypting_at_the_limit_of_the_key() {
         let (mut sender, _) = create_layers().await;
-        sender.sent_count = MAX_RECORD_COUNT - 1;
-        assert!(sender.encrypt_records(b"last", &mut Vec::new()).is_ok());
-        assert!(sender.encrypt_records(b"surplus", &mut Vec::new()).is_err());
+        sender.encrypter.sent_count = MAX_RECORD_COUNT - 1;
+        assert!(sender.encrypter.encrypt_records(b"last", &mut Vec::new()).is_ok());
+        assert!(sender.encrypter.encrypt_records(b"surplus", &mut Vec::new()).is_err());
     }
 }

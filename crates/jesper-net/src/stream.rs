@@ -12,13 +12,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::NetError;
-use crate::records::{RecordLayer, split_off_record};
+use crate::background_send::{BackgroundSend, MAX_BACKGROUND_BYTES, acquire_thread_permit};
+use crate::records::{RecordDecrypter, RecordEncrypter, split_off_record};
 use crate::statistics::Counters;
 use crate::tls::TlsSession;
 
@@ -78,14 +81,23 @@ pub(crate) fn limit_unsent_bytes(_socket: &TcpStream) {
 
 pub(crate) struct SecureStream {
     socket: TcpStream,
-    records: RecordLayer,
+    decrypter: RecordDecrypter,
+    /// Absent while `background_send` runs, and after that has failed.
+    encrypter: Option<RecordEncrypter>,
+    background_send: Option<JoinHandle<io::Result<BackgroundSend>>>,
     /// Received ciphertext that is not decrypted yet: an incomplete record, or what followed the handshake.
     unread: Vec<u8>,
-    /// The encrypted records of the last write, and how many of their bytes the socket has taken.
-    unsent: (Vec<Vec<u8>>, usize),
+    unsent: UnsentRecords,
     /// The bytes that the socket has taken since [`Self::take_sent_byte_count`].
     sent_byte_count: usize,
     counters: Arc<Counters>,
+}
+
+/// The encrypted records of the last write, and how many of their bytes the socket has taken.
+#[derive(Default)]
+pub(crate) struct UnsentRecords {
+    pub records: Vec<Vec<u8>>,
+    sent_length: usize,
 }
 
 impl SecureStream {
@@ -93,7 +105,9 @@ impl SecureStream {
         counters.open_connections.fetch_add(1, Relaxed);
         Self {
             socket,
-            records: session.records,
+            decrypter: session.records.decrypter,
+            encrypter: Some(session.records.encrypter),
+            background_send: None,
             unread: session.unread,
             unsent: Default::default(),
             sent_byte_count: 0,
@@ -110,7 +124,7 @@ impl SecureStream {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.unsent.0.is_empty()
+        self.unsent.records.is_empty() && self.background_send.is_none()
     }
 
     pub fn take_sent_byte_count(&mut self) -> usize {
@@ -156,26 +170,55 @@ impl SecureStream {
 
     /// Encrypts `plaintext` for the next [`Self::poll_flush`].
     pub fn write_plaintext(&mut self, plaintext: &[u8]) -> Result<(), NetError> {
-        Ok(self.records.encrypt_records(plaintext, &mut self.unsent.0)?)
+        let encrypter = self.encrypter.as_mut().ok_or_else(|| io::Error::from(ErrorKind::BrokenPipe))?;
+        Ok(encrypter.encrypt_records(plaintext, &mut self.unsent.records)?)
+    }
+
+    /// Moves the start of `plaintext` to another thread, if it is large and the stream is flushed. Returns whether it did.
+    pub fn start_background_send(&mut self, plaintext: &mut Bytes) -> bool {
+        if plaintext.len() > IO_QUANTUM_BYTES
+            && self.is_flushed()
+            && let Some(permit) = acquire_thread_permit()
+            && let Ok(socket) = SockRef::from(&self.socket).try_clone()
+            && let Some(encrypter) = self.encrypter.take()
+        {
+            let part = plaintext.split_to(plaintext.len().min(MAX_BACKGROUND_BYTES));
+            self.background_send = Some(spawn_blocking(move || {
+                let _permit = permit;
+                BackgroundSend::execute(encrypter, &socket, &part)
+            }));
+            return true;
+        }
+        false
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let (records, sent_length) = &mut self.unsent;
-        while *sent_length < records.iter().map(Vec::len).sum() {
+        if let Some(task) = &mut self.background_send {
+            let result = ready!(Pin::new(task).poll(context));
+            self.background_send = None;
+            let BackgroundSend { encrypter, unsent, sent_byte_count } = result??;
+            (self.encrypter, self.unsent) = (Some(encrypter), unsent);
+            self.record_write(sent_byte_count);
+        }
+        while !self.unsent.records.is_empty() {
             ready!(self.socket.poll_write_ready(context))?;
-            match write_records(&self.socket, records, *sent_length) {
-                Ok(length) => {
-                    *sent_length += length;
-                    self.sent_byte_count += length;
-                    self.counters.sent_bytes.fetch_add(length as u64, Relaxed);
-                    self.counters.write_calls.fetch_add(1, Relaxed);
-                }
+            let result = self.unsent.write_records(|slices| match slices {
+                // `send` skips the file layer that `writev` passes through.
+                [slice] => self.socket.try_write(slice),
+                _ => self.socket.try_write_vectored(slices),
+            });
+            match result {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error)),
+                result => self.record_write(result?),
             }
         }
-        self.unsent = Default::default();
         Poll::Ready(Ok(()))
+    }
+
+    fn record_write(&mut self, length: usize) {
+        self.sent_byte_count += length;
+        self.counters.sent_bytes.fetch_add(length as u64, Relaxed);
+        self.counters.write_calls.fetch_add(1, Relaxed);
     }
 
     fn decrypt_records(
@@ -183,7 +226,7 @@ impl SecureStream {
         mut ciphertext: &mut [u8],
         consume: &mut impl FnMut(&[u8]) -> Result<(), NetError>,
     ) -> Result<(), NetError> {
-        while let Some(plaintext) = self.records.decrypt_record(&mut ciphertext)? {
+        while let Some(plaintext) = self.decrypter.decrypt_record(&mut ciphertext)? {
             consume(plaintext)?;
         }
         self.unread = ciphertext.to_vec();
@@ -197,13 +240,23 @@ impl Drop for SecureStream {
     }
 }
 
-/// Writes `records`, without their first `offset` bytes, in one system call.
-fn write_records(socket: &TcpStream, records: &[Vec<u8>], offset: usize) -> io::Result<usize> {
-    if let [record] = records {
-        // `send` skips the file layer that `writev` passes through.
-        return socket.try_write(&record[offset..]);
+impl UnsentRecords {
+    /// Passes the remaining bytes to one call of `write_slices`, and returns how many it took.
+    pub fn write_records(
+        &mut self,
+        write_slices: impl FnOnce(&[IoSlice<'_>]) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let length = if let [record] = &self.records[..] {
+            write_slices(&[IoSlice::new(&record[self.sent_length..])])?
+        } else {
+            let mut slices = &mut *Vec::from_iter(self.records.iter().map(|record| IoSlice::new(record)));
+            IoSlice::advance_slices(&mut slices, self.sent_length);
+            write_slices(slices)?
+        };
+        self.sent_length += length;
+        if self.sent_length == self.records.iter().map(Vec::len).sum() {
+            *self = Self::default();
+        }
+        Ok(length)
     }
-    let mut slices = &mut *Vec::from_iter(records.iter().map(|record| IoSlice::new(record)));
-    IoSlice::advance_slices(&mut slices, offset);
-    socket.try_write_vectored(slices)
 }

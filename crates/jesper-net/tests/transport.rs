@@ -341,3 +341,30 @@ async fn a_large_request_that_is_abandoned_in_the_queue_is_not_sent() {
     }
     assert_eq!(client.read_statistics().queued_bytes, 0);
 }
+
+#[tokio::test]
+async fn shared_and_copied_messages_keep_their_order_on_more_links_than_threads() {
+    let (sender, mut receivers) = (TestNode::start(1).await, Vec::new());
+    for seed in 10..18 {
+        receivers.push(TestNode::start(seed).await);
+    }
+    let messages = [1, 3_000_000, 2, 3, 300_000, 4]
+        .map(|length| Vec::from_iter((0..length).map(|index| (index % 251) as u8)));
+    // The second round uses established connections.
+    for _ in 0..2 {
+        for (index, message) in messages.iter().enumerate() {
+            let encoded = EncodedMessage::new(message).unwrap();
+            for target in receivers.iter().map(TestNode::get_target) {
+                match index % 2 {
+                    0 => sender.endpoint.send_message(target, Lane::Bulk, message).unwrap(),
+                    _ => sender.endpoint.send_encoded_message(target, Lane::Bulk, &encoded).unwrap(),
+                }
+            }
+        }
+        for receiver in &mut receivers {
+            for message in &messages {
+                assert!(receiver.receive_message().await[4..] == *message);
+            }
+        }
+    }
+}

@@ -20,6 +20,7 @@ use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::services::Services;
 use crate::sessions::Authenticator;
+use crate::shared_commit::SharedCommit;
 use crate::{Interceptor, NodeError};
 
 /// Bounds the wait for a timeout that the core set before the system clock jumped backwards.
@@ -44,6 +45,7 @@ pub struct Driver<I> {
     /// The unanswered requests by token, with their labs and arrival times. The core bounds their number.
     responders: foldhash::HashMap<u64, (Responder, LabId, Timestamp)>,
     next_token: u64,
+    shared_commit: SharedCommit,
     /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
@@ -77,6 +79,7 @@ impl<I: Interceptor> Driver<I> {
             cpu_monitor: CpuMonitor::new(Instant::now()),
             responders: foldhash::HashMap::default(),
             next_token: 0,
+            shared_commit: SharedCommit::default(),
             failed_sends: Vec::new(),
             started_at: Instant::now(),
             stopping_since: None,
@@ -170,6 +173,7 @@ impl<I: Interceptor> Driver<I> {
                 Output::Reply(token, response) => self.send_response(flushed_at, token, response),
             }
         }
+        self.shared_commit = SharedCommit::default();
         self.metrics.record_round(flushed_at.saturating_sub(now));
         Ok(())
     }
@@ -236,11 +240,12 @@ impl<I: Interceptor> Driver<I> {
             formatter.write_str(self.core.membership().get_node_address(&node).unwrap_or_default())
         });
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
-        match self.endpoint.send_message(
-            Target { peer: PeerId { lab: node.lab.0, key: node.key.0 }, address },
-            lane,
-            &message,
-        ) {
+        let target = Target { peer: PeerId { lab: node.lab.0, key: node.key.0 }, address };
+        let result = self.shared_commit.encode_message(&message).and_then(|encoded| match encoded {
+            Some(encoded) => self.endpoint.send_encoded_message(target, lane, encoded),
+            None => self.endpoint.send_message(target, lane, &message),
+        });
+        match result {
             Ok(()) => return,
             Err(error @ NetError::PayloadTooLarge { .. }) => {
                 tracing::error!(?node, %error, "cannot send a message")

@@ -15,6 +15,7 @@ mod interceptor;
 mod metrics;
 mod services;
 mod sessions;
+mod shared_commit;
 
 use std::io;
 use std::net::SocketAddr;
