@@ -231,6 +231,7 @@ Rehearsals on loopback addresses, with debug builds. SIGKILL and SIGSTOP of whol
 |---|---|---|---|
 | Two servers killed, later all | 33,775 | 0 | 16 of 16 |
 | Also seven paused for 14 s, and eight killed for 12 s during the forks | 31,707 | 0 | 16 of 16 |
+| The same at 600 operations a second per client, at 047273d | 62,189 | 0 | 16 of 16 |
 
 The rehearsals found one wrong answer outside P1 to P5. `status` lists the shards before it asks the nodes, so a shard that was sealed
 in between had "0 of 5 copies and no quorum". Polling a splitting pool for 10 s gave 35 such reports, and none once `status` rechecked those shards.
