@@ -31,6 +31,7 @@ use crate::{
     work_shares::WorkShares,
 };
 
+const MAX_BALANCING_CPU_PERCENT: u8 = 50;
 const TIERS_KEY: &[u8] = b"tiers";
 
 /// An effect that the driver performs.
@@ -191,6 +192,11 @@ impl Context {
         if from.lab != self.me.node.lab {
             self.peer_clocks.add_sample(from.lab, time);
         }
+    }
+
+    /// Returns whether this machine can afford the moves that only balance bytes.
+    pub fn has_spare_cpu(&self) -> bool {
+        self.cpu_percent < MAX_BALANCING_CPU_PERCENT
     }
 
     pub fn is_down(&self, node: &NodeId) -> bool {

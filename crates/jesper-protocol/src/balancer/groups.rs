@@ -1,10 +1,10 @@
 //! Assigns an owner's shards to replica groups. Message rates and peer counts follow the number of groups, so a
-//! split keeps both halves in theirs. A writer divides a group only if it exceeds its capacity, or if a node of the lab
-//! writes none. It reads all that from the lab's descriptors, so nodes need no agreement.
+//! split keeps both halves in theirs. A writer divides a group only if it exceeds its capacity, or if the pool
+//! has too few groups to use all its nodes. It reads all that from the lab's descriptors, so nodes need no agreement.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, ShardId, Slot};
+use jesper_types::{KeyRange, MAX_GROUP_COUNT, NodeId, REPLICA_COUNT, ShardId, Slot};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Shards;
@@ -12,8 +12,10 @@ use crate::{context::Context, shard::LocalShard};
 
 /// A group holds this many times the bytes or records at which a shard splits.
 const FULL_SHARDS_PER_GROUP: f64 = 8.0;
+/// Each group costs its writer packets, so one without spare CPU time lets its groups grow by this factor.
+const BUSY_CAPACITY_FACTOR: f64 = 4.0;
 /// Beyond this many groups per node, dividing one for its update rate only adds commits.
-const MAX_BUSY_GROUPS_PER_NODE: usize = 4;
+const MAX_BUSY_GROUPS_PER_NODE: usize = 2;
 /// A new group gets the one of this many ids whose replicas hold the fewest of the owner's other groups.
 const CANDIDATE_ID_COUNT: usize = 8;
 
@@ -24,8 +26,8 @@ struct Group {
     shard_count: usize,
 }
 
-/// Starts the group changes that the shards of this writer need.
-pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards) {
+/// Starts the group changes that the shards of this writer need. `owner_count` labs of the pool store data.
+pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_count: usize) {
     let (mut written, mut ungrouped) = (BTreeMap::<u64, Vec<&LocalShard>>::new(), Vec::new());
     for local in shards.values().filter(|local| local.get_writer_term().is_some()) {
         match local.descriptor().slot {
@@ -45,19 +47,22 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards) {
         let smallest = own_groups.min_by_key(|(_, group)| group.shard_count).map(|(id, _)| *id);
         changes.extend(smallest.or_else(|| create_group(context, &mut groups, me)).map(|group| (id, group)));
     }
-    let idle_writers = assign_idle_writers(context, &groups);
+    let idle_writers = assign_idle_writers(context, &groups, owner_count);
     for (group_id, members) in written {
         let is_own = groups.get(&group_id).is_some_and(|group| group.writer == Some(me));
         if !is_own || members.len() == 1 || members.iter().any(|local| local.is_moving(context)) {
             continue;
         }
         let counts_rate = groups.len() < MAX_BUSY_GROUPS_PER_NODE * list_usable_nodes(context).len();
+        let update_rate: u64 = members.iter().map(|local| local.get_update_rate()).sum();
+        let is_too_busy = counts_rate && update_rate > context.membership.limits().split_updates_per_second;
         let loads = Vec::from_iter(
             members.iter().map(|local| (compute_load(context, local, counts_rate), local.shard.id)),
         );
         let (moved_ids, moved_load, total_load) = select_half(loads);
+        let capacity = if is_too_busy || context.has_spare_cpu() { 1.0 } else { BUSY_CAPACITY_FACTOR };
         // Moving cold shards away from a single hot one would relieve nobody.
-        let is_overloaded = total_load > 1.0 && moved_load > 0.25;
+        let is_overloaded = total_load > capacity && moved_load > 0.25;
         let writer = idle_writers.get(&group_id).copied();
         if let Some(writer) = writer.or_else(|| is_overloaded.then(|| select_writer(context, &groups))?)
             && let Some(group) = create_group(context, &mut groups, writer)
@@ -93,14 +98,21 @@ fn list_usable_nodes(context: &Context) -> Vec<NodeId> {
     nodes
 }
 
-/// Pairs the groups that have the most shards with the nodes that write no group. All nodes find the same pairs.
-fn assign_idle_writers(context: &Context, groups: &BTreeMap<u64, Group>) -> BTreeMap<u64, NodeId> {
+/// Pairs the groups that have the most shards with the nodes that write no group, until this lab has its share of
+/// one replica per node of the pool. All nodes find the same pairs.
+fn assign_idle_writers(
+    context: &Context,
+    groups: &BTreeMap<u64, Group>,
+    owner_count: usize,
+) -> BTreeMap<u64, NodeId> {
     let mut nodes = list_usable_nodes(context);
     nodes.retain(|node| groups.values().all(|group| group.writer != Some(*node)));
     nodes.sort_by_cached_key(|node| count_host_groups(context, groups, node));
     let mut ids = Vec::from_iter(groups.keys().copied());
     ids.sort_by_key(|id| Reverse(groups[id].shard_count));
-    ids.into_iter().zip(nodes).collect()
+    let min_group_count =
+        context.membership.list_nodes().count().div_ceil(REPLICA_COUNT * owner_count.max(1));
+    ids.into_iter().zip(nodes).take(min_group_count.saturating_sub(groups.len())).collect()
 }
 
 /// Returns a random one of the nodes whose machine, and then whose own process, writes the fewest groups.

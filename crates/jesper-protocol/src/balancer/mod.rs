@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use crate::{
     SECOND,
     context::Context,
+    gossip::Gossip,
     message::{NodeLoad, PeerMessage},
     shard::LocalShard,
 };
@@ -29,7 +30,8 @@ const WRITER_TARGETS_PER_ROUND: usize = 4;
 const REPLICA_OFFERS_PER_ROUND: usize = 8;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
 const MIN_REPLICA_SIZE_DIVISOR: u64 = 256;
-/// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size.
+/// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size,
+/// or of full size without spare CPU time.
 const REPLICA_BYTES_TOLERANCE: f64 = 1.1;
 const SLACK_REPLICA_COUNT: f64 = 2.0;
 
@@ -53,13 +55,18 @@ pub(crate) struct Balancer {
 }
 
 impl Balancer {
-    pub fn handle_tick(&mut self, context: &mut Context, shards: &mut Shards) {
+    pub fn handle_tick(&mut self, context: &mut Context, gossip: &Gossip, shards: &mut Shards) {
         self.mean_cpu_percent +=
             (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
         if !context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL) {
             return;
         }
-        groups::assign_groups(context, shards);
+        let owner_count = context
+            .membership
+            .list_labs()
+            .filter(|lab| gossip.get_usage(&lab.id) > 0 || context.directory.count_shards(&lab.id) > 1)
+            .count();
+        groups::assign_groups(context, shards, owner_count);
         self.select_offers(context, shards);
         self.may_delegate_writer = self.select_delegated_shard(context, shards, 0).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
@@ -117,8 +124,9 @@ impl Balancer {
         self.peer_bytes.retain(|node, _| context.membership.is_active(node));
         let median_bytes =
             compute_median(self.peer_bytes.values().copied().chain([self.kept_bytes]).collect());
-        self.max_kept_bytes =
-            median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * compute_median(sizes);
+        let full_size = context.membership.limits().split_byte_count as f64;
+        let slack_size = if context.has_spare_cpu() { compute_median(sizes) } else { full_size };
+        self.max_kept_bytes = median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * slack_size;
         self.offers.clear();
         if self.kept_bytes > self.max_kept_bytes {
             let mut groups = BTreeMap::<_, Vec<ShardId>>::new();

@@ -326,7 +326,7 @@ impl Core {
         self.ages.handle_tick(context, &self.shards);
         self.auditor.handle_tick(context, &self.shards);
         self.link_repair.handle_tick(context, &self.shards);
-        self.balancer.handle_tick(context, &mut self.shards);
+        self.balancer.handle_tick(context, &self.gossip, &mut self.shards);
         if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());

@@ -47,6 +47,7 @@ pub(crate) struct Gossip {
     is_directory_node: bool,
     round: usize,
     round_started_at: Timestamp,
+    flooded_at: Timestamp,
     sent_requests: BTreeSet<(NodeId, RequestKind)>,
     answer_counts: BTreeMap<LabId, usize>,
     forwarded: ForwardedMembership,
@@ -55,7 +56,7 @@ pub(crate) struct Gossip {
     penalties: penalties::Penalties,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
-    /// The successions for the next tick's message to each directory neighbour, with their sources.
+    /// The successions for the next message to each directory neighbour, with their sources.
     unsent_successions: Vec<(NodeId, Arc<jesper_types::Succession>)>,
     sizes: SizeTable,
     changed_sizes: Vec<Arc<ShardSize>>,
@@ -132,12 +133,19 @@ impl Gossip {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.forward_membership(context);
-        self.flush_successions(context);
         // The absolute difference also starts a round after the clock has jumped backwards.
         if context.now.abs_diff(self.round_started_at) >= ROUND_INTERVAL_US {
             self.run_round(context);
         }
         self.flush_sizes(context);
+        // One packet per neighbour and round carries all directory changes, however many the pool has.
+        if !(self.unsent_successions.is_empty() && self.changed_sizes.is_empty())
+            && context.poll_interval(&mut self.flooded_at, ROUND_INTERVAL_US)
+        {
+            self.flush_successions(context);
+            let sizes = std::mem::take(&mut self.changed_sizes);
+            self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
+        }
     }
 
     /// Returns the sum of the last reported sizes of the owner's shards.

@@ -16,7 +16,7 @@ use jesper_types::{
 };
 
 use super::message::{compute_checksum, send_batches, send_message};
-use super::overlay::{Group, is_directory_node};
+use super::overlay::is_directory_node;
 use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
@@ -167,7 +167,7 @@ impl Gossip {
         }
     }
 
-    /// Sends this node's reports, and floods the sizes that changed since the last tick.
+    /// Sends this node's reports.
     pub(super) fn flush_sizes(&mut self, context: &mut Context) {
         let reports = std::mem::take(&mut self.reports.outgoing);
         let can_compare = self.refill.is_finished || !self.is_directory_node;
@@ -180,10 +180,6 @@ impl Gossip {
             let recipient = self.select_directory_node(context);
             send_batches(context, recipient, &reports, GossipMessage::Sizes);
             send_batches(context, recipient, &first_sizes, GossipMessage::FirstSizes);
-        }
-        if !self.changed_sizes.is_empty() {
-            let sizes = std::mem::take(&mut self.changed_sizes);
-            self.forward_items(context, Group::Directory, context.me.node, &sizes, GossipMessage::Sizes);
         }
     }
 

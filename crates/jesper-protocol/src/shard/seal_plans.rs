@@ -96,6 +96,9 @@ impl LocalShard {
         if let Some(writer) = self.role.as_writer_mut()
             && self.shard.descriptor.has_replica_node(&from)
             && node.lab == from.lab
+            && (context.has_spare_cpu()
+                || context.ledger.get_summary(&self.shard.id).byte_count
+                    > context.membership.limits().split_byte_count / 4)
             && let Entry::Vacant(entry) =
                 context.move_request_times.entry((self.shard.descriptor.range.start.clone(), from.lab))
         {

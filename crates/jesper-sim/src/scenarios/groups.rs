@@ -14,8 +14,11 @@ use crate::{
     simulation::Simulation,
 };
 
-/// Sixteen shards end in one group per node of their owner, each on one set of labs.
-pub fn share_one_group_per_node(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+/// Sixteen shards end in just enough groups to give each node a replica, each on one set of labs.
+pub fn use_enough_groups_for_all_nodes(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
     split_at_every_key(simulation, &writers)?;
     simulation.run_for(30 * SECOND)?;
     let groups = list_groups(simulation)?;
@@ -25,7 +28,7 @@ pub fn share_one_group_per_node(simulation: &mut Simulation, Roles { writers, ..
     group_writers.sort();
     group_writers.dedup();
     ensure!(
-        groups.len() == 3 && group_writers.len() == 3,
+        groups.len() == 2 && group_writers.len() == 2,
         Convergence,
         "{} groups have {} writers",
         groups.len(),
