@@ -115,6 +115,7 @@ impl Ledger {
     /// Returns the next read to execute, unless enough are in flight.
     pub fn take_disk_read(&mut self) -> Option<DiskRead> {
         let deferred = &mut self.deferred_reads;
+        deferred.queue.is_log_writing = self.log.is_append_in_flight();
         let (account, (mut read, waiter)) =
             deferred.queue.start_read(|(_, waiter)| waiter.ticket.strong_count() > 0)?;
         deferred.started_count += 1;

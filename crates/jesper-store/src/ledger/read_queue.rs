@@ -35,6 +35,8 @@ pub enum ReadAccount {
 }
 
 pub(super) struct ReadQueue<T> {
+    /// A sync consists of several requests, so one read fewer is in flight meanwhile.
+    pub is_log_writing: bool,
     /// No queue is empty.
     queues: BTreeMap<ReadAccount, VecDeque<T>>,
     /// This and `last_accounts` are indexed by [`ReadAccount::get_lane_index`].
@@ -55,6 +57,7 @@ impl ReadAccount {
 impl<T> Default for ReadQueue<T> {
     fn default() -> Self {
         Self {
+            is_log_writing: false,
             queues: BTreeMap::new(),
             in_flight_counts: [0; 2],
             last_accounts: [ReadAccount::Verification; 2],
@@ -118,7 +121,7 @@ impl<T> ReadQueue<T> {
     }
 
     fn select_account(&self, lane_index: usize) -> Option<ReadAccount> {
-        if self.in_flight_counts[lane_index] >= self.depth {
+        if self.in_flight_counts[lane_index] + usize::from(self.is_log_writing) >= self.depth {
             return None;
         }
         let last = self.last_accounts[lane_index];
@@ -164,6 +167,8 @@ mod tests {
         let mut queue = create_queue(&[(Query(LABS[0]), 1000)]);
         let depths = [2, 2, 0, 0, 0, 0].map(|factor| run_reads(&mut queue, TARGET_LATENCY * factor).len());
         assert_eq!(depths, [8, 2, 2, 4, 8, 8]);
+        queue.is_log_writing = true;
+        assert_eq!([(); 2].map(|()| run_reads(&mut queue, 2 * TARGET_LATENCY).len()), [7, 1]);
     }
 
     #[test]
