@@ -41,6 +41,8 @@ const TICK_INTERVAL: u64 = 100 * MILLISECOND;
 /// After this long without a write or message for any shard, the shards' timers run only once per [`IDLE_TICK_INTERVAL`].
 const IDLE_TIMEOUT: u64 = 10 * SECOND;
 const IDLE_TICK_INTERVAL: u64 = SECOND;
+/// Most of a node's shards are quiescent replicas, whose timers are multiples of this interval.
+const QUIESCENT_TICK_INTERVAL: u64 = 500 * MILLISECOND;
 /// An idle node frees its caches and buffers this often.
 const MEMORY_RELEASE_INTERVAL: u64 = 20 * SECOND;
 /// The tails that become due within this time share one batch verification.
@@ -338,18 +340,18 @@ impl Core {
             context.verifier.clear_caches();
             context.ledger.shrink_write_buffers();
         }
-        let interval = if is_idle { IDLE_TICK_INTERVAL } else { 0 };
-        if !context.poll_interval(&mut self.shards_ticked_at, interval) {
-            return self.review_shards();
-        }
+        let interval = if is_idle { IDLE_TICK_INTERVAL } else { QUIESCENT_TICK_INTERVAL };
+        let ticks_all_shards = context.poll_interval(&mut self.shards_ticked_at, interval);
+        let is_due =
+            |local: &&mut LocalShard| ticks_all_shards || !is_idle && !local.is_quiescent_replica(context);
+        let mut shards = Vec::from_iter(self.shards.values_mut().filter(is_due));
+        self.dirty.extend(shards.iter().map(|local| local.shard.id));
         // The shards with the fewest reachable copies use the transfer budget first.
-        let mut shards: Vec<_> = self.shards.values_mut().collect();
         shards.sort_by_cached_key(|local| {
             local.descriptor().replicas.iter().filter(|replica| !context.is_down(&replica.node)).count()
         });
         shards.into_iter().for_each(|local| local.handle_tick(context, &mut self.gossip));
         self.review_shards();
-        self.dirty = self.shards.keys().copied().collect();
     }
 
     fn for_each_dirty(&mut self, mut action: impl FnMut(&mut LocalShard, &mut Context)) {

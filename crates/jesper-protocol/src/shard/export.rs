@@ -44,6 +44,10 @@ struct Transfer {
 }
 
 impl Exports {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn record_commit(&mut self, commit: &Commit) {
         self.0.values_mut().for_each(|transfer| transfer.pinned_bytes += commit.count_bytes() as u64);
     }

@@ -55,6 +55,10 @@ struct WaitingRead {
 }
 
 impl WaitingReads {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
     pub fn has_ready_read(&self) -> bool {
         self.has_ready_read
     }

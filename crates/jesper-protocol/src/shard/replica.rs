@@ -44,6 +44,16 @@ pub(super) struct Tail {
 }
 
 impl LocalShard {
+    /// Returns whether this is a replica whose only timers are those of its comparisons and size reports.
+    pub fn is_quiescent_replica(&self, context: &Context) -> bool {
+        self.catch_up.is_idle()
+            && self.waiting_reads.is_empty()
+            && self.exports.is_empty()
+            && self.forks.is_empty()
+            && !self.is_recovering()
+            && self.get_replica_index(context).is_some()
+    }
+
     /// Handles a commit that arrived alone. One that is ahead of the log is kept until the gap is filled.
     pub fn handle_commit(
         &mut self,

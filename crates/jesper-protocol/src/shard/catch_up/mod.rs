@@ -61,6 +61,11 @@ impl CatchUp {
         self.fetch.is_some()
     }
 
+    /// Returns whether no commit is known to be missing or is buffered.
+    pub fn is_idle(&self) -> bool {
+        self.gap.is_none() && self.fetch.is_none() && self.buffer.is_empty()
+    }
+
     pub fn is_importing(&self) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| fetch.next_page_index > 0)
     }
