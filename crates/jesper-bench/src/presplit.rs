@@ -1,6 +1,6 @@
 //! Splits the owners' key spaces before the load, so that a short run has the shard count of a mature pool.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -11,12 +11,12 @@ use crate::pool::Pool;
 use crate::workload::Workload;
 
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(300);
+const STABLE_DURATION: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Gives this part's owners equal shares of `shard_count` shards, and waits until each is on its slot's replicas.
 pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64) -> Result<()> {
-    let keys = workload.list_shard_boundaries(shard_count).map(|name| Key::new(&workload.namespace, name));
-    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    let keys = list_boundary_keys(workload, shard_count)?;
     try_join_all(workload.list_split_owners().map(async |owner| {
         let client = pool.get_client(owner)?.records();
         let split_and_move = async {
@@ -30,6 +30,35 @@ pub async fn split_key_spaces(pool: &Pool, workload: &Workload, shard_count: u64
     }))
     .await?;
     Ok(())
+}
+
+/// Waits until no shard of the lab with index `owner` has been sealed for [`STABLE_DURATION`], as by a group change.
+pub async fn wait_for_stable_shards(
+    pool: &Pool,
+    owner: usize,
+    workload: &Workload,
+    shard_count: u64,
+) -> Result<()> {
+    let (keys, lab) = (list_boundary_keys(workload, shard_count)?, pool.get_client(owner)?.records().lab());
+    let (started_at, mut previous_ids) = (Instant::now(), Vec::new());
+    loop {
+        let locations =
+            try_join_all(keys.iter().map(|key| pool.get_observer().locate(lab, key.as_bytes()))).await?;
+        let ids = Vec::from_iter(locations.iter().map(|location| location.shard.id));
+        if ids == previous_ids {
+            return Ok(());
+        }
+        ensure!(
+            started_at.elapsed() < SPLIT_TIMEOUT,
+            "the shards of lab {owner} still change after {SPLIT_TIMEOUT:?}"
+        );
+        previous_ids = ids;
+        tokio::time::sleep(STABLE_DURATION).await;
+    }
+}
+
+fn list_boundary_keys(workload: &Workload, shard_count: u64) -> Result<Vec<Key>> {
+    workload.list_shard_boundaries(shard_count).map(|name| Ok(Key::new(&workload.namespace, name)?)).collect()
 }
 
 /// Bisects, so that lineages stay short and both halves proceed concurrently. `observer` does all the reads,

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use super::etcd::EtcdCluster;
 use crate::executor::PoolExecutor;
 use crate::pool::{Pool, PoolOptions};
-use crate::presplit::split_key_spaces;
+use crate::presplit::{split_key_spaces, wait_for_stable_shards};
 use crate::report::Report;
 use crate::resources::UsageSamples;
 use crate::scheduler::{Executor, get_time_us, run_closed_loop};
@@ -180,8 +180,9 @@ async fn measure_system(
             let executor = PoolExecutor::new(pool.clone());
             executor.create_namespaces([(0, NAMESPACE)].into()).await?;
             let workload = Workload::parse_from(["", "uniform", "--owners=1", "--namespace", NAMESPACE]);
-            split_key_spaces(&pool, &workload, arguments.shards.unwrap_or(nodes_per_lab.pow(2) as u64))
-                .await?;
+            let shard_count = arguments.shards.unwrap_or(nodes_per_lab.pow(2) as u64);
+            split_key_spaces(&pool, &workload, shard_count).await?;
+            wait_for_stable_shards(&pool, 0, &workload, shard_count).await?;
             measure_case(&executor, pool.list_process_ids(), case, concurrency, arguments).await
         }
         System::Etcd => {

@@ -17,7 +17,7 @@ const BUSY_CAPACITY_FACTOR: f64 = 4.0;
 /// Beyond this many groups per node, dividing one for its update rate only adds commits.
 const MAX_BUSY_GROUPS_PER_NODE: usize = 2;
 /// A new group gets the one of this many ids whose replicas hold the fewest of the owner's other groups.
-const CANDIDATE_ID_COUNT: usize = 8;
+const CANDIDATE_ID_COUNT: usize = 64;
 
 /// A group as the lab's descriptors show it.
 struct Group {
@@ -27,7 +27,8 @@ struct Group {
 }
 
 /// Starts the group changes that the shards of this writer need. `owner_count` labs of the pool store data.
-pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_count: usize) {
+/// Returns false if the lab is known to have no node that should get its first group.
+pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_count: usize) -> bool {
     let (mut written, mut ungrouped) = (BTreeMap::<u64, Vec<&LocalShard>>::new(), Vec::new());
     for local in shards.values().filter(|local| local.get_writer_term().is_some()) {
         match local.descriptor().slot {
@@ -37,7 +38,7 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_co
     }
     let is_indivisible = ungrouped.is_empty() && written.values().all(|members| members.len() == 1);
     if is_indivisible || !context.membership.is_active(&context.me.node) {
-        return;
+        return true;
     }
     let (me, mut groups) = (context.me.node, list_groups(context));
     let mut changes: Vec<(ShardId, u64)> = Vec::new();
@@ -73,6 +74,7 @@ pub(super) fn assign_groups(context: &mut Context, shards: &mut Shards, owner_co
     for (id, group) in changes {
         shards.get_mut(&id).expect("the shard was just listed").request_group_change(Slot::from_group(group));
     }
+    !idle_writers.is_empty()
 }
 
 fn list_groups(context: &Context) -> BTreeMap<u64, Group> {

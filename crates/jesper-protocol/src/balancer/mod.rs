@@ -42,6 +42,10 @@ pub(crate) struct Balancer {
     round_started_at: Timestamp,
     mean_cpu_percent: f64,
     may_delegate_writer: bool,
+    route_hash: u64,
+    routes_changed_at: Timestamp,
+    /// Until the lab has its minimum of groups, they are also assigned at each tick shortly after a split or move.
+    has_min_group_count: bool,
     /// The last reported bytes of each other node of this lab, scaled to this node's weight.
     peer_bytes: BTreeMap<NodeId, f64>,
     /// The size of each shard of which this node was a replica or learner when the round started.
@@ -58,15 +62,18 @@ impl Balancer {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &Gossip, shards: &mut Shards) {
         self.mean_cpu_percent +=
             (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
-        if !context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL) {
+        let is_round = context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL);
+        if self.poll_route_change(context) && !self.has_min_group_count || is_round {
+            let owner_count = context
+                .membership
+                .list_labs()
+                .filter(|lab| gossip.get_usage(&lab.id) > 0 || context.directory.count_shards(&lab.id) > 1)
+                .count();
+            self.has_min_group_count = !groups::assign_groups(context, shards, owner_count);
+        }
+        if !is_round {
             return;
         }
-        let owner_count = context
-            .membership
-            .list_labs()
-            .filter(|lab| gossip.get_usage(&lab.id) > 0 || context.directory.count_shards(&lab.id) > 1)
-            .count();
-        groups::assign_groups(context, shards, owner_count);
         self.select_offers(context, shards);
         self.may_delegate_writer = self.select_delegated_shard(context, shards, 0).is_some();
         let mut targets = Vec::from_iter(self.offers.keys().copied());
@@ -107,6 +114,19 @@ impl Balancer {
             self.may_delegate_writer = false;
             local.delegate_writer(context, from);
         }
+    }
+
+    /// Returns whether this lab has more shards than nodes, and a new succession from the last second but none since
+    /// the previous tick.
+    fn poll_route_change(&mut self, context: &Context) -> bool {
+        let lab = &context.me.node.lab;
+        let route_hash = context.directory.get_route_hash(lab);
+        if std::mem::replace(&mut self.route_hash, route_hash) != route_hash {
+            self.routes_changed_at = context.now;
+        }
+        self.routes_changed_at != context.now
+            && !context.has_elapsed(self.routes_changed_at, SECOND)
+            && context.directory.count_shards(lab) > context.membership.list_lab_nodes(lab).len()
     }
 
     fn select_offers(&mut self, context: &mut Context, shards: &Shards) {
