@@ -24,6 +24,7 @@ const INTERVAL_OFFSET: Duration = Duration::from_micros(500);
 /// The interval that a slight CPU contention causes. Longer ones need more, because they add to every latency.
 pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(12);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
+const ROUNDS_PER_COMMIT: u32 = 8;
 /// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
 const WAIT_SHARE_EXPONENT: i32 = 3;
 /// The allowed interval rises from zero to its maximum between these event rates per second.
@@ -112,6 +113,11 @@ impl BatchPacer {
             Self { window_started_at: now, event_count: 0, sender_bits: 0, totals, round_interval, ..*self };
         round_interval
     }
+}
+
+/// Returns the least time between the commits of a node whose rounds are `round_interval` apart.
+pub fn compute_commit_interval(round_interval: Duration) -> Duration {
+    round_interval.min(CONTENDED_ROUND_INTERVAL) * ROUNDS_PER_COMMIT
 }
 
 /// Returns the calling thread's total time on a run queue, or zero if the system does not report it.

@@ -12,7 +12,7 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
-use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, read_cpu_wait};
+use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_commit_interval, read_cpu_wait};
 use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
@@ -101,6 +101,7 @@ impl<I: Interceptor> Driver<I> {
             let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
                 Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
             });
+            self.core.set_min_commit_interval(compute_commit_interval(round_interval));
             self.admission.set_contention(round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).min(1.0));
             // The receipts then leave with this round's other messages, and not a whole interval later.
             if !round_interval.is_zero()

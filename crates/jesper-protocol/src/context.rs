@@ -18,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     clocks::PeerClocks,
     commit_clock::CommitClock,
+    commit_pacer::CommitPacer,
     divergence::Divergences,
     import_credit::ImportCredit,
     liveness::{Liveness, Urgency},
@@ -96,6 +97,7 @@ pub(crate) struct Context {
     pub cpu_percent: u8,
     /// By the id of this lab's replica group.
     pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
+    pub commit_pacer: CommitPacer,
     pub is_stopping: bool,
 }
 
@@ -144,6 +146,7 @@ impl Context {
             pending_write_bytes: 0,
             cpu_percent: 0,
             commit_clocks: Default::default(),
+            commit_pacer: Default::default(),
             is_stopping: false,
         }
     }

@@ -6,6 +6,7 @@ mod audit;
 mod balancer;
 mod clocks;
 mod commit_clock;
+mod commit_pacer;
 mod context;
 mod core;
 mod divergence;

@@ -242,6 +242,11 @@ impl Core {
         self.context.cpu_percent = cpu_percent;
     }
 
+    /// Sets the least time between two flushes that commit. A full commit does not wait.
+    pub fn set_min_commit_interval(&mut self, interval: std::time::Duration) {
+        self.context.commit_pacer.min_interval = interval.as_micros() as u64;
+    }
+
     /// Sets whether the status reports another process with this node's key.
     pub fn set_has_clone(&mut self, has_clone: bool) {
         self.has_clone = has_clone;
@@ -416,6 +421,7 @@ impl Core {
                 .get_mut(&commit.staged.head.shard)
                 .expect("no shard closes while statements are signed");
             local.publish_commit(&mut self.context, commit, signature);
+            self.context.commit_pacer.committed_at = now;
             certified_shards.extend(self.context.get_commit_clock(local.descriptor()).record_tick(now));
         }
         for id in certified_shards {

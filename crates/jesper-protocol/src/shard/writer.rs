@@ -150,7 +150,8 @@ impl LocalShard {
         }
         let clock =
             context.commit_clocks.get(&self.descriptor().slot.id).filter(|_| !self.queue.has_full_commit());
-        Some(clock.map_or(context.now, |clock| clock.get_tick_time(context.now)))
+        let paced_time = context.commit_pacer.get_commit_time(context.now);
+        Some(clock.map_or(context.now, |clock| clock.get_tick_time(context.now).max(paced_time)))
     }
 
     /// Sends the latest certificate, unless a commit has carried it.
