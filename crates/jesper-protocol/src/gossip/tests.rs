@@ -57,8 +57,11 @@ impl Network {
             }
             self.message_count += messages.len();
             for (from, output) in messages {
-                let Output::Send(to, PeerMessage::Gossip(message)) = output else {
-                    panic!("unexpected {output:?}")
+                let (to, message) = match output {
+                    Output::Send(to, PeerMessage::Gossip(message)) => (to, message),
+                    // The node core answers this request. Gossip must converge without the answer.
+                    Output::Send(_, PeerMessage::RequestLineage(_)) => continue,
+                    _ => panic!("unexpected {output:?}"),
                 };
                 if !self.isolated.contains(&from) && !self.isolated.contains(&to) {
                     self.deliver_message(from, to, message);
