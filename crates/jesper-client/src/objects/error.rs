@@ -23,6 +23,10 @@ pub enum ObjectError {
     NamespaceNotFound(String),
     #[error("namespace {name:?} was created as {visibility}, and a name keeps its visibility")]
     VisibilityConflict { name: String, visibility: super::Visibility },
+    #[error(
+        "namespace {0:?} exists with another retention period; change it with `jesper namespace retention`"
+    )]
+    RetentionConflict(String),
     #[error("namespace {0:?} is not empty; delete its keys with `jesper rm --recursive` first")]
     NamespaceNotEmpty(String),
     #[error("snapshot {0:?} does not exist; `jesper snapshot list` lists the names")]
@@ -68,7 +72,7 @@ impl ObjectError {
             | Self::NamespaceNotFound(_)
             | Self::SnapshotNotFound(_) => 3,
             Self::UploadNotOpen(_) => 4,
-            Self::VisibilityConflict { .. } | Self::SnapshotExists(_) => 5,
+            Self::VisibilityConflict { .. } | Self::RetentionConflict(_) | Self::SnapshotExists(_) => 5,
             Self::Malformed { .. } => 6,
             Self::NoDataKey(_) => 8,
         }

@@ -22,6 +22,31 @@ pub struct Namespace {
 impl Client {
     /// Creates a namespace in this client's lab. Succeeds without a change if it exists with `visibility`.
     pub async fn create_namespace(&self, name: &str, visibility: Visibility) -> ObjectResult<Namespace> {
+        self.create_settings(name, visibility, None).await
+    }
+
+    /// Creates a namespace and its `retention` period in one write; see [`Self::set_retention`]. An existing
+    /// namespace never changes, and is a conflict if its `visibility` or `retention` differs.
+    pub async fn create_namespace_with_retention(
+        &self,
+        name: &str,
+        visibility: Visibility,
+        retention: Option<Duration>,
+    ) -> ObjectResult<Namespace> {
+        let retention_seconds = retention.map(round_up_to_seconds);
+        let namespace = self.create_settings(name, visibility, retention_seconds).await?;
+        if namespace.retention != retention_seconds.map(Duration::from_secs) {
+            return Err(ObjectError::RetentionConflict(name.into()));
+        }
+        Ok(namespace)
+    }
+
+    async fn create_settings(
+        &self,
+        name: &str,
+        visibility: Visibility,
+        retention_seconds: Option<u64>,
+    ) -> ObjectResult<Namespace> {
         Key::new(name, "")?;
         if is_reserved(name) {
             return Err(create_reserved_error(name));
@@ -31,7 +56,10 @@ impl Client {
                 Err(ObjectError::VisibilityConflict { name: name.into(), visibility: current.visibility })
             }
             Some(current) if !current.is_deleted => Ok(current),
-            _ => Ok(Settings::new(visibility, self.records.environment().get_wall_time())),
+            _ => Ok(Settings {
+                retention_seconds,
+                ..Settings::new(visibility, self.records.environment().get_wall_time())
+            }),
         })
         .await
     }
@@ -39,7 +67,7 @@ impl Client {
     /// Sets how long replaced and deleted versions are kept, rounded up to seconds. `None` keeps them all.
     /// Any other `retention` requires the purge permission.
     pub async fn set_retention(&self, name: &str, retention: Option<Duration>) -> ObjectResult<Namespace> {
-        let retention_seconds = retention.map(|period| period.as_secs_f64().ceil() as u64);
+        let retention_seconds = retention.map(round_up_to_seconds);
         self.update_settings(name, |current| {
             Ok(Settings { retention_seconds, ..require_existing(name, current)? })
         })
@@ -146,6 +174,10 @@ impl Namespace {
             created_at: SystemTime::UNIX_EPOCH + Duration::from_micros(settings.created_at),
         }
     }
+}
+
+fn round_up_to_seconds(period: Duration) -> u64 {
+    period.as_secs_f64().ceil() as u64
 }
 
 fn decode_settings(record: &Record) -> ObjectResult<Settings> {

@@ -61,10 +61,11 @@ pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
         let namespace = match command {
             Command::Create { name, shared, retention } => {
                 let visibility = if shared { Visibility::Shared } else { Visibility::Private };
-                let namespace = client.create_namespace(&name, visibility).await?;
                 match retention {
-                    Some(Retention(period)) => client.set_retention(&name, period).await?,
-                    None => namespace,
+                    Some(Retention(period)) => {
+                        client.create_namespace_with_retention(&name, visibility, period).await?
+                    }
+                    None => client.create_namespace(&name, visibility).await?,
                 }
             }
             Command::Retention { name, period } => client.set_retention(&name, period.0).await?,

@@ -47,6 +47,25 @@ impl ShiftedPool {
     }
 }
 
+#[test]
+fn a_repeated_namespace_creation_never_changes_the_retention_period() {
+    let pool = TestPool::start_with_namespaces();
+    for _ in 0..2 {
+        assert_eq!(pool.list_field("namespace create logs --retention 30d", "retention"), json!(["30days"]));
+    }
+    pool.run_line(0, "namespace retention logs 1y").assert_success();
+    for arguments in ["logs --retention 30d", "logs --retention forever", "raw --shared --retention 1s"] {
+        pool.run_line(0, &format!("namespace create {arguments}"))
+            .assert_failure(5, "another retention period");
+    }
+    pool.run_line(0, "namespace create logs").assert_success();
+
+    pool.add_user("bob", "");
+    pool.run_as_user("bob", "namespace create refused --retention 1d").assert_failure(8, "purge permission");
+    assert_eq!(pool.list_field("namespace list", "name"), json!(["logs", "notes", "raw"]));
+    assert_eq!(pool.list_field("namespace list", "retention"), json!(["1year", "forever", "forever"]));
+}
+
 #[tokio::test]
 async fn fast_clocks_on_all_machines_remove_no_version_and_no_upload() {
     let pool = TestPool::start_with_namespaces();
