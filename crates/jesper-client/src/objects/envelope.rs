@@ -83,6 +83,11 @@ impl ObjectInfo {
         SystemTime::UNIX_EPOCH + Duration::from_micros(self.header.modified_at)
     }
 
+    /// Returns whether the record's value is a manifest of chunks.
+    pub fn is_chunked(&self) -> bool {
+        self.upload_id.is_some()
+    }
+
     pub fn is_private(&self) -> bool {
         self.cipher.as_ref().is_none_or(|cipher| cipher.record_key.is_some())
     }

@@ -90,7 +90,11 @@ async fn open_object(arguments: &Arguments, context: &Context) -> Result<Object>
             ProofClaim::Record(Box::new(client.records().export_page(&page))),
         )?;
     }
-    Ok(client.open_page(key, page, options)?)
+    let result = client.open_page(key, page, options);
+    match arguments.version {
+        Some(version) => result.with_context(|| format!("at version {version}")),
+        None => Ok(result?),
+    }
 }
 
 async fn write_file(object: &Object, range: Range<u64>, path: &Path) -> Result<()> {

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_client::{
-    EXPORT_FORMAT, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage, ProvedRange,
-    SavedWrite, Violation, compare_value_offline,
+    EXPORT_FORMAT, ObjectInfo, PROOF_FILE_FORMAT, ProofClaim, ProofFile, ProofVerifier, ProvedPage,
+    ProvedRange, SavedWrite, Violation, compare_value_offline,
 };
 use jesper_types::{ClientConfig, LabId, Membership, RecordHeader, wire::Record};
 use serde_json::{Value, json};
@@ -156,7 +156,7 @@ fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
             format!("{address} was absent {head_text}"),
         );
     };
-    let (mut value, text) = describe_header("record", &address, header);
+    let (mut value, text) = describe_header("record", page.owner(), &address, header);
     value["head"] = head;
     value["latest_version"] = latest.header.version.into();
     value["is_removed"] = latest.header.is_removed(header.version).into();
@@ -186,18 +186,25 @@ fn describe_range(range: &ProvedRange, membership: &Membership) -> Statement {
 fn describe_receipt(write: &SavedWrite, membership: &Membership) -> Statement {
     let owner = membership.get_lab_name(&write.shard.descriptor.owner);
     let address = format!("{owner}:{}", format_tree_key(write.header.key.as_bytes()));
-    let (mut value, text) = describe_header("storage_receipt", &address, &write.header);
+    let (mut value, text) =
+        describe_header("storage_receipt", write.shard.descriptor.owner, &address, &write.header);
     let replicas = write.list_receipt_replicas();
     let names: Vec<_> = replicas.iter().map(|replica| membership.get_node_name(&replica.node)).collect();
     value["replicas"] = json!(names);
     (value, format!("{text}\nStorage receipts: {}", names.join(", ")))
 }
 
-fn describe_header(kind: &str, address: &str, header: &RecordHeader) -> Statement {
+fn describe_header(kind: &str, owner: LabId, address: &str, header: &RecordHeader) -> Statement {
     let RecordHeader { version, counter, value_size, is_live, .. } = header;
     let value_hash = hex::encode(header.value_hash);
     let state = if *is_live {
-        format!("stores {value_size} bytes with BLAKE3 {value_hash}")
+        let info = ObjectInfo::from_header(owner, header.clone(), |_, _| None);
+        let contents = match (info.is_chunked(), info.is_private()) {
+            (true, _) => format!("{} bytes in chunks, under a manifest", info.size),
+            (false, true) => format!("{} bytes as a ciphertext", info.size),
+            (false, false) => format!("{value_size} bytes"),
+        };
+        format!("stores {contents} with BLAKE3 {value_hash}")
     } else {
         "is a deletion".into()
     };

@@ -61,7 +61,7 @@ fn empty_deleted_purged_and_absent_are_distinct() {
     pool.run_line(0, "rm lab-00:raw/a").assert_success();
     pool.run_line(1, "get lab-00:raw/a").assert_failure(3, "deleted");
     assert_eq!(pool.run_line(1, "get lab-00:raw/a --version 1").into_text(), "first");
-    pool.run_line(1, "get lab-00:raw/a --version 9").assert_failure(3, "absent");
+    pool.run_line(1, "get lab-00:raw/a --version 9").assert_failure(3, "at version 9: raw/a is absent");
     assert_eq!(pool.list_field("history lab-00:raw/a", "state"), json!(["live", "live", "deleted"]));
     pool.run_line(0, "rm lab-00:raw/a --purge").assert_success();
     pool.run_line(1, "get lab-00:raw/a").assert_failure(3, "purged");

@@ -67,11 +67,11 @@ fn proofs_verify_with_the_pool_stopped_and_fail_when_altered() {
 fn value_option_accepts_only_the_proved_bytes() {
     let pool = start_pool_with_records();
     pool.run(0, &["namespace", "create", "private"]).assert_success();
-    for (address, size) in [
-        ("lab-00:raw/small", 10),
-        ("lab-00:raw/large", 2 * CHUNK_BYTES),
-        ("lab-00:private/small", 10),
-        ("lab-00:private/large", CHUNK_BYTES + 1),
+    for (address, size, expected_description) in [
+        ("lab-00:raw/small", 10, "with BLAKE3"),
+        ("lab-00:raw/large", 2 * CHUNK_BYTES, "in chunks, under a manifest with BLAKE3"),
+        ("lab-00:private/small", 10, "as a ciphertext with BLAKE3"),
+        ("lab-00:private/large", CHUNK_BYTES + 1, "in chunks, under a manifest with BLAKE3"),
     ] {
         let value: Vec<u8> = (0..size).map(|index| (index % 251) as u8).collect();
         pool.run_with_stdin(0, &["put", "-", address, "--receipt", "put.proof"], &value).assert_success();
@@ -81,6 +81,11 @@ fn value_option_accepts_only_the_proved_bytes() {
         let is_shared = address.contains(":raw/");
         for (proof, is_offline) in [("get.proof", is_shared), ("put.proof", is_shared && size < CHUNK_BYTES)]
         {
+            let statement = pool.run(1, &["verify", proof]).into_text();
+            assert!(
+                statement.contains(&format!("stores {size} bytes {expected_description}")),
+                "{statement}"
+            );
             let arguments = ["verify", proof, "--pool", "pool/pool.toml", "--value", "copy"];
             let run_offline = || run_jesper(&pool.get_path(""), &arguments);
             for (contents, expected_code) in [
