@@ -25,7 +25,6 @@ impl Simulation {
         };
         let member = Member { node: self.nodes[index].id, incarnation: core.ledger().incarnation() };
         let term = match message {
-            // A relay can forward a head that the simulator has forged.
             ShardMessage::Append { commit, .. } if commit.head.signer.node == member.node => {
                 let counter = commit.head.counter;
                 let first =
