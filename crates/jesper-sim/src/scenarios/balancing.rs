@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use jesper_protocol::{PeerMessage, ShardMessage};
+
 use jesper_types::{KeyRange, Operation, Shard, Term, status::ShardRole, wire::Request};
 
 use super::Roles;
@@ -76,7 +77,11 @@ pub fn move_replicas_to_new_node(
     simulation.wait_until(SECOND, 90 * SECOND, |simulation| {
         let [old_count, new_count] = [replicas[0], simulation.nodes.len() - 1]
             .map(|index| count_shards(simulation, index, ShardRole::Replica));
-        Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
+        // Only whole groups move.
+        let max_group_size =
+            super::groups::list_groups(simulation)?.values().map(Vec::len).fold(0, usize::max);
+        Ok((old_count.abs_diff(new_count) > max_group_size.clamp(3, 8))
+            .then(|| format!("the nodes hold {old_count} and {new_count}")))
     })?;
     simulation.finish_run()
 }
@@ -85,7 +90,7 @@ pub fn set_small_shard_size(config: &mut Config) {
     config.limits.split_byte_count = 1 << 20;
 }
 
-/// One replica is larger than all others together, so one of its lab's two nodes holds nothing else.
+/// One replica is larger than all others together, so one of its lab's two nodes keeps only its group.
 pub fn balance_replicas_by_bytes(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     split_at_every_key(simulation, &writers)?;
     let operation = Operation::Put { value: vec![1; 200_000].into(), metadata: Vec::new() };
@@ -99,7 +104,22 @@ pub fn balance_replicas_by_bytes(simulation: &mut Simulation, Roles { writers, .
     simulation.wait_until(SECOND, 200 * SECOND, |simulation| {
         let counts = [old_index, simulation.nodes.len() - 1]
             .map(|index| count_shards(simulation, index, ShardRole::Replica));
-        Ok((counts.iter().min() != Some(&1)).then(|| format!("the nodes hold {counts:?} replicas")))
+        let groups = super::groups::list_groups(simulation)?;
+        let is_large = |shard: &&Arc<Shard>| shard.descriptor.range.contains(create_key(0).as_bytes());
+        let (large, group) = groups
+            .values()
+            .find_map(|group| Some((group.iter().find(is_large)?, group)))
+            .expect("the shards cover every key");
+        let new_node =
+            simulation.node_indexes.iter().max_by_key(|(_, index)| **index).expect("the pool has nodes").0;
+        // A shard moves on request once a day, so the new node may keep other owners' shards that reached it first.
+        let held_count = if large.descriptor.has_replica_node(new_node) {
+            groups.values().flatten().filter(|shard| shard.descriptor.has_replica_node(new_node)).count()
+        } else {
+            counts[0]
+        };
+        Ok((held_count != group.len())
+            .then(|| format!("the nodes hold {counts:?} replicas, and the group has {} shards", group.len())))
     })?;
     simulation.finish_run()
 }

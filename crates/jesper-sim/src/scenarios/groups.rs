@@ -131,7 +131,7 @@ impl Simulation {
     }
 }
 
-fn list_groups(simulation: &mut Simulation) -> CheckResult<BTreeMap<u64, Vec<Arc<Shard>>>> {
+pub(super) fn list_groups(simulation: &mut Simulation) -> CheckResult<BTreeMap<u64, Vec<Arc<Shard>>>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for shard in simulation.merge_directories()?.list_shards(&simulation.pool.labs[0].id, &KeyRange::full()) {
         groups.entry(shard.descriptor.slot.id).or_default().push(shard);
