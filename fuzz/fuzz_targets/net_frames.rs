@@ -11,6 +11,9 @@ mod frame;
 use error::{NetError, Rejection};
 use frame::{Frame, FrameDecoder, FrameSink, Hello, MAX_HELLO_BYTES};
 
+/// `frame.rs` imports this from the crate root.
+type LabBytes = [u8; 16];
+
 /// Encodes each received frame again.
 #[derive(Default)]
 struct Encoder(Vec<u8>);
