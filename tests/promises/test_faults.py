@@ -153,7 +153,11 @@ def test_two_nodes_from_one_directory_convict_nobody(start_pool, tmp_path):
     pool.retire_nodes(stopped_node)
     config = (clone / "node.toml").read_text().replace(original_address, clone_address)
     (clone / "node.toml").write_text(re.sub("metrics_address.*", "", config))
-    pool.start_extra_process("jesper", "node", "run", "--dir", clone)
+    # A clone refuses to start while the original answers at its address.
+    pool.signal_nodes(signal.SIGSTOP, writer)
+    log_path = pool.start_extra_process("jesper", "node", "run", "--dir", clone)
+    wait_until("the clone has started", lambda: "started" in log_path.read_text())
+    pool.signal_nodes(signal.SIGCONT, writer)
     # Open connections stay with one process while new clients reach the other, so both act as the writer.
     for address in (clone_address, original_address):
         with pool.run_background_load():
