@@ -16,6 +16,8 @@ from history import Operation, get_owner
 
 STATUS_BY_EXIT_CODE = {3: "absent", 5: "conflict", 7: "forked"}
 COMMAND_TIMEOUT_SECONDS = 300
+# Unix time minus CLOCK_MONOTONIC. `jesper-bench` gets the same offset, so steps of the system clock reorder nothing.
+MONOTONIC_OFFSET_US = (time.time_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC)) // 1000
 
 
 class CommandError(Exception):
@@ -29,7 +31,11 @@ def find_binary(name: str) -> Path:
 
 
 def get_time_us() -> int:
-    return time.time_ns() // 1000
+    return MONOTONIC_OFFSET_US + time.clock_gettime_ns(time.CLOCK_MONOTONIC) // 1000
+
+
+def get_time_seconds() -> float:
+    return get_time_us() / 1e6
 
 
 def format_lab(index: int) -> str:

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple
 
+from command_client import get_time_seconds
+
 LAB_COUNT = 10
 NODES_PER_LAB = 4
 LYING_LAB = LAB_COUNT - 1
@@ -92,7 +94,7 @@ class PlanClock:
     start_unix_seconds: int
 
     def get_elapsed_seconds(self) -> float:
-        return time.time() - self.start_unix_seconds
+        return get_time_seconds() - self.start_unix_seconds
 
     def sleep_until(self, seconds: float) -> None:
         time.sleep(max(0, seconds - self.get_elapsed_seconds()))

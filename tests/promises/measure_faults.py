@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from command_client import find_binary
+from command_client import find_binary, get_time_seconds
 from dev_pool import DevPool
 from history import Operation
 from recorder import NAMESPACE, create_writer_fork, replay_trace, resume_forked_shards
@@ -40,8 +40,8 @@ def measure_slow_replica(arguments: argparse.Namespace) -> None:
         with run_in_background(pool, generate_load(pool, arguments.rate, 9 * WINDOW_SECONDS, "--owners=1")):
             for fault, stopped_seconds in (("slow", 0.09), ("paused", WINDOW_SECONDS), ("killed", WINDOW_SECONDS)):
                 time.sleep(WINDOW_SECONDS)
-                windows[fault] = time.time()
-                while time.time() < windows[fault] + WINDOW_SECONDS:
+                windows[fault] = get_time_seconds()
+                while get_time_seconds() < windows[fault] + WINDOW_SECONDS:
                     os.kill(process_id, signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
                     time.sleep(stopped_seconds)
                     if fault != "killed":
@@ -76,7 +76,7 @@ def measure_failover(arguments: argparse.Namespace) -> None:
                 writer = pool.locate_shard()["writer"]
                 process_id = pool.get_process_ids()[writer]
                 os.kill(process_id, fault)
-                fault_us = time.time() * 1e6
+                fault_us = get_time_seconds() * 1e6
             puts = [row for row in pool.history if row["op"] == "put" and 10_000 < row["started_us"] - fault_us < 1e6]
             delays = [round((put["finished_us"] - fault_us) / 1e6, 2) for put in puts if put["status"] == "ok"]
             print_result(
@@ -97,9 +97,9 @@ def measure_restart(arguments: argparse.Namespace) -> None:
     with run_pool(8) as pool:
         process_ids = pool.get_process_ids()
         with run_in_background(pool, generate_load(pool, arguments.rate, RESTART_LOAD_SECONDS)):
-            killed_at = time.time()
+            killed_at = get_time_seconds()
             pool.kill_nodes(*process_ids)
-            time.sleep(max(0, killed_at + OUTAGE_SECONDS - time.time()))
+            time.sleep(max(0, killed_at + OUTAGE_SECONDS - get_time_seconds()))
             pool.start_nodes(*process_ids)
         for name in ("put", "get"):
             rows = [row for row in pool.history if row["op"] == name]
@@ -136,9 +136,9 @@ def measure_forks(arguments: argparse.Namespace) -> None:
         pool.run_trace(preload)
         process_ids, kill_times = pool.get_process_ids(), plan_outage(pool, list(cases))
         with run_in_background(pool, trace):
-            start = time.time() - WARMUP_SECONDS
+            start = get_time_seconds() - WARMUP_SECONDS
             for node, at_us in sorted(kill_times.items(), key=lambda entry: entry[1]):
-                time.sleep(max(0, start + at_us / 1e6 - time.time()))
+                time.sleep(max(0, start + at_us / 1e6 - get_time_seconds()))
                 os.kill(process_ids[node], signal.SIGKILL)
         pool.start_nodes(*kill_times)
         for case in FORK_CASES:
@@ -181,10 +181,10 @@ def measure_repair(arguments: argparse.Namespace) -> None:
             others = sorted(pool.get_process_ids().keys() - set(destroyed))
             destroyed += random.sample(others, DESTROYED_NODE_COUNT - len(destroyed))
             pool.kill_nodes(*destroyed)
-            destroyed_at = time.time()
+            destroyed_at = get_time_seconds()
             pool.retire_nodes(*destroyed)
             pool.wait_for_five_copies()
-            seconds = round(time.time() - destroyed_at, 1)
+            seconds = round(get_time_seconds() - destroyed_at, 1)
         losses = pool.list_problems("possible_loss")
         for lab in range(pool.lab_count):
             pool.get_client(lab).run_command("accept-loss")
@@ -262,10 +262,10 @@ def run_pool(lab_count: int, **limits: int) -> Iterator[DevPool]:
 @contextmanager
 def run_in_background(pool: DevPool, trace: list[Operation]) -> Iterator[None]:
     """Replays `trace`, and yields after its warm-up."""
-    start_seconds = int(time.time()) + 3
+    start_seconds = int(get_time_seconds()) + 3
     with ThreadPoolExecutor() as executor:
         load = executor.submit(replay_trace, pool.directory, trace, start_seconds=start_seconds, thread_count=8)
-        time.sleep(start_seconds + WARMUP_SECONDS - time.time())
+        time.sleep(start_seconds + WARMUP_SECONDS - get_time_seconds())
         yield
         pool.history += load.result()
 

@@ -1,6 +1,7 @@
 """Puts contended load on a dev pool, through the client library and the `jesper` command, and records it."""
 
 import argparse
+import os
 import random
 import subprocess
 import tempfile
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from command_client import CommandClient, find_binary, parse_lab
+from command_client import MONOTONIC_OFFSET_US, CommandClient, find_binary, get_time_us, parse_lab
 from history import WRITE_OPERATIONS, Operation, get_address, read_operations, write_operations
 
 NAMESPACE = "promises"
@@ -129,10 +130,12 @@ def replay_trace(
     with tempfile.TemporaryDirectory() as directory:
         trace_path, history_path = Path(directory, "trace"), Path(directory, "history")
         write_operations(trace_path, sorted(trace, key=lambda line: line["at_us"]))
-        start_seconds = start_seconds or int(time.time()) + 1
+        start_seconds = start_seconds or get_time_us() // 1_000_000 + 1
         arguments = [f"--dir={pool_directory}", f"--history={history_path}", f"--start-at={start_seconds}", *options]
         command = [str(find_binary("jesper-bench")), "replay", f"--threads={thread_count}", str(trace_path), *arguments]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        # Release 0.1.0, which run_plan.py also runs, ignores the variable but would reject the option.
+        environment = os.environ | {"JESPER_BENCH_MONOTONIC_OFFSET_US": str(MONOTONIC_OFFSET_US)}
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
         history = read_operations(history_path) if history_path.exists() else []
     if not history and "cannot create namespace" in result.stderr:
         raise ReplayNotStartedError(result.stderr)

@@ -20,7 +20,7 @@ use crate::overlap::OverlapDetector;
 use crate::pool::{Pool, PoolOptions};
 use crate::presplit::split_key_spaces;
 use crate::report::Report;
-use crate::scheduler::{get_time_us, run_closed_loop, run_open_loop};
+use crate::scheduler::{get_time_us, run_closed_loop, run_open_loop, set_clock_offset};
 use crate::threads::ThreadAssignment;
 use crate::trace::{Action, HistoryLine, Range, TraceLine, read_lines, write_lines};
 use crate::workload::Workload;
@@ -75,6 +75,9 @@ pub struct ReplayArguments {
     /// The directory of a running dev pool
     #[arg(long = "dir", value_name = "DIRECTORY")]
     directory: PathBuf,
+    /// Use CLOCK_MONOTONIC plus this offset as Unix time, to share a clock with another recording process
+    #[arg(long, env = "JESPER_BENCH_MONOTONIC_OFFSET_US", value_name = "MICROSECONDS")]
+    monotonic_offset_us: Option<u64>,
     #[command(flatten)]
     pacing: Pacing,
     #[command(flatten)]
@@ -164,6 +167,9 @@ pub async fn run_workload(arguments: RunArguments) -> Result<Report> {
 }
 
 pub async fn replay_trace(arguments: ReplayArguments) -> Result<Report> {
+    if let Some(offset_us) = arguments.monotonic_offset_us {
+        set_clock_offset(offset_us);
+    }
     let trace: Vec<TraceLine> = read_lines(&arguments.trace)?;
     let pool = Arc::new(Pool::open(&arguments.directory, &arguments.pool)?);
     for (index, line) in trace.iter().enumerate() {

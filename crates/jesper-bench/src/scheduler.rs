@@ -1,10 +1,11 @@
 //! Starts the operations of a trace, at their scheduled times or in a closed loop, and records the history.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use jesper_types::{Timestamp, get_system_time};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -36,11 +37,23 @@ pub trait Executor: Send + Sync + 'static {
     }
 }
 
+/// Unix time minus `CLOCK_MONOTONIC`. Unless it is set, the first call of [`get_time_us`] measures it.
+static CLOCK_OFFSET_US: OnceLock<u64> = OnceLock::new();
+
+/// Processes with one `offset_us` share a clock, even while the system clock is stepped.
+pub fn set_clock_offset(offset_us: u64) {
+    CLOCK_OFFSET_US.set(offset_us).expect("the offset is set once, before the first call of get_time_us");
+}
+
 /// Unix time in microseconds that never goes backwards within the process.
 pub fn get_time_us() -> Timestamp {
-    static ORIGIN: std::sync::LazyLock<(Instant, Timestamp)> =
-        std::sync::LazyLock::new(|| (Instant::now(), get_system_time()));
-    ORIGIN.1 + ORIGIN.0.elapsed().as_micros() as u64
+    let offset_us = CLOCK_OFFSET_US.get_or_init(|| get_system_time().saturating_sub(get_monotonic_time_us()));
+    offset_us.saturating_add(get_monotonic_time_us())
+}
+
+fn get_monotonic_time_us() -> u64 {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
 /// Starts each line at `start_us + at_us`, whether or not earlier ones have finished. Only faults wait for each
