@@ -43,3 +43,19 @@ nodes stay BLAKE3, because ranges and large commits hash 16 of them at once, in 
 | One codegen unit, thin or fat LTO, `target-cpu` x86-64-v3 or native | All within the noise | We had guessed that inlining or `mulx` would speed up decompression |
 
 The IFMA backend is in use: without its `--cfg` flag, the AVX2 backend takes twice as long for every sum.
+
+## Back to ed25519-zebra
+
+Our own equations had to be worth 10% of a node's CPU time. They are now in `experiments/ed25519-equations`
+(`cargo run --release`). µs per signature, medians of three runs at a load average above 100:
+
+| Batch size | 1 | 2 | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|---|---|
+| Own equations | 25.2 | 24.1 | 16.0 | 14.0 | 16.4 | 12.9 |
+| ed25519-zebra 5.0 | 29.1 | 32.5 | 21.6 | 19.0 | 27.7 | 13.5 |
+
+With our equations, `Verifier::verify_batch` had 7.1% of the samples of 16 nodes in the main job at 6,000 updates a second. The library
+takes 15 to 35% longer for a node's small batches, so we computed a saving of about 2% and chose the library. We did not time that
+difference end to end. Recounts, which do little else, lose more.
+
+Our first comparison showed a factor of two. It used ed25519-zebra 4.2, which depends on the previous major version of curve25519-dalek.

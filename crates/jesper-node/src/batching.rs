@@ -14,7 +14,7 @@ const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
 const TOLERATED_WAIT_SHARES: [f64; 2] = [0.25, 0.02];
 /// The machine's CPU utilizations at which the two shares apply.
 const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
-/// Beyond this interval, the first share grows in proportion, so that a brief wait causes no long commit epochs.
+/// Beyond this interval, the first share grows in proportion, so that a brief wait causes no long round intervals.
 const SHORT_ROUND_INTERVAL: Duration = Duration::from_micros(750);
 const MAX_IDLE_SHARE_FACTOR: f64 = 2.5;
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
