@@ -80,7 +80,7 @@ impl Drop for RunningTask<'_> {
 impl JobRun {
     pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
         let (mut candidates, mut failed_labs) = (Vec::<VerifiedResult>::new(), Vec::new());
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut uncounted_failure_count) = (0, 0);
         loop {
             let candidate_labs: Vec<_> =
                 candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
@@ -111,11 +111,16 @@ impl JobRun {
                 }
                 Verdict::Reject(failure) => {
                     failed_labs.push(failure.worker.lab);
+                    if failure.is_disagreement {
+                        // Avoiding only the last lab would select two faulty labs again in every attempt.
+                        failed_labs.extend(&candidate_labs);
+                    }
                     let placement = Placement { forbidden_labs: &candidate_labs, avoided_labs: &failed_labs };
                     if !failure.is_disagreement
-                        && failed_labs.len() - attempt_count as usize <= MAX_UNCOUNTED_FAILURES
+                        && uncounted_failure_count < MAX_UNCOUNTED_FAILURES
                         && self.may_be_worker_fault(&start, placement)
                     {
+                        uncounted_failure_count += 1;
                         continue;
                     }
                     attempt_count += 1;

@@ -50,7 +50,7 @@ pub(super) enum Health {
 #[derive(Clone, Copy)]
 pub(super) struct Placement<'a> {
     pub forbidden_labs: &'a [LabId],
-    /// The labs in which the task has failed.
+    /// The labs in which the task has failed, or whose outputs all differed.
     pub avoided_labs: &'a [LabId],
 }
 
