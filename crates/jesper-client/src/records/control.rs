@@ -214,21 +214,33 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
-    /// Returns the responses of up to four of `nodes`, and fails if there is none.
+    /// Returns the responses of up to four of `nodes`. If all of them fail before the timeout, it calls one other
+    /// directory node of each lab.
     async fn call_nodes(&self, nodes: Vec<NodeId>, request: Request) -> Result<Vec<Response>> {
         let deadline = self.compute_deadline();
         let call_node = async |node| {
             self.call_until(node, request.clone(), deadline).await.map_err(|answer| (node, answer))
         };
         let mut calls = FuturesUnordered::new();
-        for node in nodes {
+        for &node in &nodes {
             calls.push(call_node(node));
         }
-        let mut failures = Vec::new();
+        let (mut failures, mut has_called_all_labs) = (Vec::new(), false);
         let mut responses = loop {
             match calls.next().await {
                 Some(Ok(response)) => break vec![response],
+                Some(Err(_)) if has_called_all_labs => {}
                 Some(Err(failure)) => failures.push(failure),
+                None if !has_called_all_labs && self.environment().get_time() < deadline => {
+                    has_called_all_labs = true;
+                    let membership = self.get_membership();
+                    for lab in membership.list_labs() {
+                        let mut lab_nodes = membership.list_directory_nodes(&lab.id).into_iter();
+                        if let Some(node) = lab_nodes.find(|node| !nodes.contains(node)) {
+                            calls.push(call_node(node));
+                        }
+                    }
+                }
                 None => return Err(self.create_error(failures)),
             }
         };

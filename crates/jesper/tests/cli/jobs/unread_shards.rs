@@ -59,3 +59,14 @@ fn unreadable_shards_of_one_owner_do_not_block_the_counts_of_others() {
     }
     assert_eq!(pool.run_line("verify claim --pool pool/pool.toml --json").parse_json()["tier"], 1);
 }
+
+/// Two thirds of the client's samples of four labs omit the one that runs.
+#[test]
+fn shards_are_listed_while_one_directory_node_runs() {
+    let pool = JobPool::start(|layout| layout.node_counts = vec![1; 12]);
+    pool.nodes()[1..].iter().for_each(|node| node.kill().unwrap());
+    let (owner, range) = (pool.clients[1].lab(), Key::get_namespace_range(RECEIPTS_NAMESPACE));
+    for _ in 0..20 {
+        assert_eq!(pool.runtime.block_on(pool.clients[2].list_shards(owner, &range)).unwrap().len(), 1);
+    }
+}
