@@ -6,15 +6,32 @@ use jesper_types::{Key, RECEIPTS_NAMESPACE};
 use super::{JobPool, tiers::accept_tasks};
 use crate::harness::wait_until;
 
+const LAB_COUNT: usize = 12;
+
+/// Starts a pool in which at least two replicas of lab 1 are no members of the shard of lab 0. Placement depends on the
+/// labs' random keys, and splits keep their replicas.
+fn start_pool_with_distinct_replicas() -> JobPool {
+    let start_pool = || {
+        JobPool::start(|layout| {
+            layout.node_counts = vec![1; LAB_COUNT];
+            let table = &mut layout.settings.tier_table;
+            (table.min_requesters, table.tiers[1].threshold) = (1, 20);
+        })
+    };
+    let has_distinct_replicas = |pool: &JobPool| {
+        let membership = pool.clients[0].get_membership();
+        let [observer, owner] =
+            [0, 1].map(|index| &membership.get_lab(&pool.clients[index].lab()).unwrap().first_descriptor);
+        let nodes = owner.replicas.iter().map(|replica| replica.node);
+        nodes.filter(|node| node.lab != observer.owner && !observer.has_replica_node(node)).count() >= 2
+    };
+    std::iter::repeat_with(start_pool).take(20).find(has_distinct_replicas).expect("most placements differ")
+}
+
 /// Lab 1 splits its receipts into 49 shards. Most of them then lose their quorum.
 #[test]
 fn unreadable_shards_of_one_owner_do_not_block_the_counts_of_others() {
-    const LAB_COUNT: usize = 12;
-    let pool = JobPool::start(|layout| {
-        layout.node_counts = vec![1; LAB_COUNT];
-        let table = &mut layout.settings.tier_table;
-        (table.min_requesters, table.tiers[1].threshold) = (1, 20);
-    });
+    let pool = start_pool_with_distinct_replicas();
     let owner = &pool.clients[1];
     for index in 0..48 {
         let key = Key::new(RECEIPTS_NAMESPACE, format!("{index:02}")).unwrap();
@@ -63,7 +80,7 @@ fn unreadable_shards_of_one_owner_do_not_block_the_counts_of_others() {
 /// Two thirds of the client's samples of four labs omit the one that runs.
 #[test]
 fn shards_are_listed_while_one_directory_node_runs() {
-    let pool = JobPool::start(|layout| layout.node_counts = vec![1; 12]);
+    let pool = JobPool::start(|layout| layout.node_counts = vec![1; LAB_COUNT]);
     pool.nodes()[1..].iter().for_each(|node| node.kill().unwrap());
     let (owner, range) = (pool.clients[1].lab(), Key::get_namespace_range(RECEIPTS_NAMESPACE));
     for _ in 0..20 {
