@@ -3,7 +3,7 @@
 //! Each batch reads its candidates first and the snapshots afterwards. A snapshot that starts later cannot
 //! list a version that was already replaced, and one that started earlier is visible as a marker or record.
 
-use std::collections::{HashMap, hash_map};
+use std::collections::{BTreeMap, btree_map};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
@@ -25,7 +25,7 @@ impl Client {
             .list_headers(self.lab(), Key::get_namespace_range(&namespace.name), u64::MAX, true)
             .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
             .try_chunks(BATCH_KEY_COUNT);
-        let mut snapshots = HashMap::new();
+        let mut snapshots = BTreeMap::new();
         while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
             let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
             let mut candidates: Vec<Vec<RecordHeader>> =
@@ -88,14 +88,14 @@ impl Client {
     async fn refresh_snapshots(
         &self,
         namespace: &str,
-        snapshots: &mut HashMap<String, Snapshot>,
+        snapshots: &mut BTreeMap<String, Snapshot>,
     ) -> ObjectResult<bool> {
         if self.list_uploads(Some(SNAPSHOTS_NAMESPACE)).await?.iter().any(|upload| !upload.is_aborted()) {
             return Ok(false);
         }
         for info in self.list_snapshots(self.lab()).await? {
             if info.namespace.as_deref().is_none_or(|name| name == namespace)
-                && let hash_map::Entry::Vacant(entry) = snapshots.entry(info.name.clone())
+                && let btree_map::Entry::Vacant(entry) = snapshots.entry(info.name.clone())
             {
                 entry.insert(self.open_snapshot(self.lab(), &info.name).await?);
             }
