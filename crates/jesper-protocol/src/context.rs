@@ -19,6 +19,7 @@ use crate::{
     clocks::PeerClocks,
     commit_clock::CommitClock,
     commit_pacer::CommitPacer,
+    copy_window::CopyWindow,
     divergence::Divergences,
     import_credit::ImportCredit,
     liveness::{Liveness, Urgency},
@@ -98,6 +99,7 @@ pub(crate) struct Context {
     /// By the id of this lab's replica group.
     pub commit_clocks: foldhash::HashMap<u64, CommitClock>,
     pub commit_pacer: CommitPacer,
+    pub copy_window: CopyWindow,
     pub is_stopping: bool,
 }
 
@@ -147,6 +149,7 @@ impl Context {
             cpu_percent: 0,
             commit_clocks: Default::default(),
             commit_pacer: Default::default(),
+            copy_window: CopyWindow::default(),
             is_stopping: false,
         }
     }

@@ -8,6 +8,7 @@ mod clocks;
 mod commit_clock;
 mod commit_pacer;
 mod context;
+mod copy_window;
 mod core;
 mod divergence;
 pub mod gossip;

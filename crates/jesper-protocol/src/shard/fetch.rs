@@ -102,8 +102,25 @@ impl LocalShard {
             sources = self.list_peers(context);
             sources.retain(|node| !context.is_down(node));
         }
+        if self.needs_whole_copy(context) && !sources.is_empty() {
+            sources.retain(|node| context.copy_window.can_start_copy(context.now, node));
+            if sources.is_empty() {
+                return self.catch_up.open_gap(context.now, counter);
+            }
+        }
         if let Some(source) = self.select_source(context, &sources) {
             self.send_fetch(context, source);
+        }
+    }
+
+    fn needs_whole_copy(&self, context: &Context) -> bool {
+        !self.is_owner(context) && !self.has_base(context)
+    }
+
+    fn record_request(&mut self, context: &mut Context, id: u64, source: NodeId, page_index: u64) {
+        self.catch_up.record_request(context.now, id, source, page_index);
+        if self.needs_whole_copy(context) {
+            context.copy_window.record_request(context.now, self.shard.id, source);
         }
     }
 
@@ -139,7 +156,7 @@ impl LocalShard {
             with_values: !self.is_owner(context),
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
         };
-        self.catch_up.record_request(context.now, request.id, source, 0);
+        self.record_request(context, request.id, source, 0);
         context.probe(source);
         self.send(context, source, ShardMessage::Fetch(request));
     }
@@ -170,7 +187,7 @@ impl LocalShard {
                 .import_page(context, gossip, index, target, *page)
             {
                 Ok(false) => {
-                    self.catch_up.record_request(context.now, id, from, index + 1);
+                    self.record_request(context, id, from, index + 1);
                     return self.send(context, from, ShardMessage::FetchMore { id, page_index: index + 1 });
                 }
                 result => result.map(drop),
@@ -228,11 +245,13 @@ impl LocalShard {
 
     pub(super) fn cancel_fetch(&mut self, context: &mut Context) {
         self.catch_up.cancel_fetch();
+        context.copy_window.end_copy(&self.shard.id);
         context.ledger.abort_import(&self.shard.id);
     }
 
     /// Ends the fetch, and keeps what it has imported for the next one.
     fn suspend_fetch(&mut self, context: &mut Context) {
+        context.copy_window.end_copy(&self.shard.id);
         context.ledger.suspend_import(&self.shard.id);
         self.catch_up.suspend_fetch(context.now, context.ledger.get_resume_point(&self.shard.id).is_some());
     }

@@ -12,14 +12,15 @@ use rand::Rng;
 
 use self::sources::Sources;
 use super::validation::opens_term;
-use crate::{MILLISECOND, SECOND, import_credit::ImportCredit, timer::has_elapsed};
+use crate::{
+    MILLISECOND, SECOND, copy_window::PAGE_TIMEOUT, import_credit::ImportCredit, timer::has_elapsed,
+};
 
 /// A gap is usually a commit that is still in transit.
 pub(super) const GAP_DELAY: u64 = 150 * MILLISECOND;
 const FETCH_TIMEOUT: u64 = 2 * SECOND;
 /// A fetch delays a campaign. After one has failed, a candidate waits this long for another source.
 const FAILED_SOURCE_DELAY: u64 = 2 * SECOND;
-const PAGE_TIMEOUT: u64 = 10 * SECOND;
 /// An interrupted transfer's pages are freed after this time, because no purge reaches them.
 const SUSPENSION_TIMEOUT: u64 = 600 * SECOND;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -36,6 +37,8 @@ pub(super) struct CatchUp {
     sources: Sources,
     failed_source: Option<NodeId>,
     failed_at: Timestamp,
+    /// Doubles the timeout of each repeated fetch of values, because the late replies are still in the sources' queues.
+    timeout_extension: u64,
     suspended_at: Option<Timestamp>,
     /// True during the replay of commits that another replica has accepted.
     pub is_replaying_replica_tail: bool,
@@ -166,6 +169,7 @@ impl CatchUp {
     }
 
     pub fn finish_turn(&mut self, last_counter: Option<Counter>) {
+        self.timeout_extension /= 2;
         self.sources.finish_turn(last_counter);
     }
 
@@ -193,7 +197,10 @@ impl CatchUp {
         is_down: impl FnOnce(&NodeId) -> bool,
     ) -> bool {
         let Some(Fetch { source, sent_at, .. }) = self.fetch else { return false };
-        let timeout = if self.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT };
+        let timeout = if self.is_importing() { PAGE_TIMEOUT } else { FETCH_TIMEOUT + self.timeout_extension };
+        if !is_index && has_elapsed(now, sent_at, timeout) {
+            self.timeout_extension = PAGE_TIMEOUT.min(2 * timeout) - FETCH_TIMEOUT;
+        }
         let has_failed = has_elapsed(now, sent_at, timeout)
             || is_down(&source)
             || self.sources.poll_timeout(now, credit, is_index);

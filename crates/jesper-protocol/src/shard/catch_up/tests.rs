@@ -138,3 +138,14 @@ fn fetch_without_a_page_does_not_extend_a_suspension() {
     assert!(!catch_up.poll_suspension_timeout(START_TIME + SUSPENSION_TIMEOUT - 1));
     assert!(catch_up.poll_suspension_timeout(START_TIME + SUSPENSION_TIMEOUT));
 }
+
+#[test]
+fn each_repeated_fetch_of_values_has_twice_the_timeout() {
+    let [source] = build_members();
+    let (credit, mut catch_up) = (ImportCredit { index: 0, values: PAGE_TIMEOUT }, CatchUp::default());
+    for timeout in [FETCH_TIMEOUT, 2 * FETCH_TIMEOUT, 4 * FETCH_TIMEOUT, PAGE_TIMEOUT, PAGE_TIMEOUT] {
+        start_fetch(&mut catch_up, source, 0, false);
+        assert!(!catch_up.poll_timeout(START_TIME + timeout - 1, &credit, false, |_| false));
+        assert!(catch_up.poll_timeout(START_TIME + timeout, &credit, false, |_| false));
+    }
+}
