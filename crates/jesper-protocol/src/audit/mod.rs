@@ -336,12 +336,12 @@ impl Auditor {
                         payload: build_statement(from, nonce, &header, hash_value(&value)),
                         signature,
                     };
-                    // With an invalid signature the answer is no evidence, but it still fails the audit.
-                    let _ = gossip.publish_evidence(
-                        context,
-                        Evidence::FalseAudit(Box::new(FalseAudit { statement, header: header.clone() })),
-                    );
-                    failed = Some(header);
+                    let false_audit = Box::new(FalseAudit { statement, header: header.clone() });
+                    match gossip.publish_evidence(context, Evidence::FalseAudit(false_audit)) {
+                        Ok(()) => failed = Some(header),
+                        // An honest replica on another branch of a fork signs another record for this counter.
+                        Err(_) => challenge.headers.push(header),
+                    }
                 }
             }
         }

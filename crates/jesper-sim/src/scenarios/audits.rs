@@ -10,7 +10,7 @@ use jesper_types::*;
 
 use super::Roles;
 use crate::{
-    checkers::CheckResult,
+    checkers::{CheckResult, ensure},
     faults::Fault,
     network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
@@ -18,6 +18,31 @@ use crate::{
 };
 
 type AuditInbox = Rc<RefCell<Vec<(usize, ShardId, AuditMessage)>>>;
+
+/// It answers as an honest replica does on a fork's other branch, which fails an audit only if that lasts.
+pub fn answer_audit_with_other_record(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (liar, signature) = (roles.replicas[0], simulation.list_targets()[0].last_head.signature.clone());
+    let (inbox, mut answer_count) = (capture_audit_messages(simulation, liar), 0);
+    require_failed_audit(simulation, liar, SECOND / 4, |simulation| {
+        for (auditor, shard, message) in inbox.take() {
+            if let AuditMessage::Challenge { nonce, records } = message {
+                let answer = AuditAnswer::Value { value: vec![0].into(), signature: signature.clone() };
+                let message = AuditMessage::Answer { nonce, answers: vec![answer; records.len()] };
+                simulation.send_peer_message(liar, auditor, PeerMessage::Audit(shard, message));
+                let has_failed =
+                    simulation.list_cores().any(|(_, core)| core.get_status().counters.failed_audits > 0);
+                answer_count += usize::from(!has_failed);
+            }
+        }
+        Ok(())
+    })?;
+    ensure!(
+        answer_count >= 30,
+        Isolation,
+        "an audit failed after {answer_count} answers, none of them evidence"
+    );
+    Ok(())
+}
 
 /// It requests the challenged values from the auditor, and answers a retry of the challenge.
 pub fn fetch_values_after_audit_deadline(simulation: &mut Simulation, roles: Roles) -> CheckResult {
