@@ -45,12 +45,12 @@ pub enum Mutation {
     HideSealFromReads,
     /// A new writer starts its term in a successor from the seal, without promises.
     SkipSuccessorFailover,
-    /// In a successor, the candidate's own promise counts as the owner's vote.
-    AnyOwnerNodeVotes,
+    /// In a successor, the candidate's own promise counts as the owner's promise.
+    AnyOwnerNodePromises,
     /// In a successor, any node of the owner counts in the read quorum of the seal head.
     AnyOwnerNodeAnswersReads,
-    /// Learners vote in the parent.
-    LearnersVote,
+    /// Learners join the parent's quorums.
+    LearnersJoinQuorums,
     /// A member receipts in a successor before it has the data.
     ReceiptWithoutData,
     /// Installing transferred state resets the promises that the member made while it waited.
@@ -59,7 +59,7 @@ pub enum Mutation {
     TransferDropsTail,
     /// A replica that lost its disk activates the successor again under its new incarnation.
     IgnoreReplicaIncarnation,
-    /// The seal's signer counts as the owner's vote after it lost its disk.
+    /// The seal's signer counts as the owner's promise after it lost its disk.
     IgnoreSignerIncarnation,
     /// A node that deleted the parent activates it again when it sees the parent's descriptor.
     ReactivateDeletedParent,

@@ -51,7 +51,7 @@ pub fn check_copy_count(config: &Config, state: &State) -> bool {
     })
 }
 
-/// Guards against a vacuous pass: a successor saves a put while a replica still votes in the parent.
+/// Guards against a vacuous pass: a successor saves a put while a replica still joins the parent's quorums.
 pub fn has_overlapping_generations(_: &Config, state: &State) -> bool {
     find_saved_put(&state.shards[1], 0).is_some()
         && state.count_replicas(PARENT, |member| member.is_active) > 0

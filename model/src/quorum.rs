@@ -41,19 +41,19 @@ impl Config {
         {
             return true;
         }
-        let is_any_node_allowed = is_at_seal && self.has_mutation(Mutation::AnyOwnerNodeVotes);
-        // The owner's vote is a bit set of its nodes: the signer, and each node that a counted promise names.
-        (1..1usize << OWNER_NODE_COUNT).any(|voters| {
-            let is_voter = |node: usize| voters >> node & 1 == 1;
-            let names_only_voters = |promise: Promise| {
+        let is_any_node_allowed = is_at_seal && self.has_mutation(Mutation::AnyOwnerNodePromises);
+        // The owner's promise is a bit set of its nodes: the signer, and each node that a counted promise names.
+        (1..1usize << OWNER_NODE_COUNT).any(|participants| {
+            let is_participant = |node: usize| participants >> node & 1 == 1;
+            let names_only_participants = |promise: Promise| {
                 (adopted.get_term() + 1..MAX_TERMS)
                     .filter(|later| promise.earlier_terms >> later & 1 == 1)
-                    .all(|later| log.get_writer(later).is_some_and(is_voter))
+                    .all(|later| log.get_writer(later).is_some_and(is_participant))
             };
-            let is_counted = |member: &Member| get_promise(member).is_some_and(names_only_voters);
-            (is_any_node_allowed || is_voter(log.get_signer(adopted)))
+            let is_counted = |member: &Member| get_promise(member).is_some_and(names_only_participants);
+            (is_any_node_allowed || is_participant(log.get_signer(adopted)))
                 && (0..OWNER_NODE_COUNT)
-                    .all(|node| !is_voter(node) || is_counted(&state.nodes[node].members[shard]))
+                    .all(|node| !is_participant(node) || is_counted(&state.nodes[node].members[shard]))
                 && state.count_replicas(shard, is_counted) >= HONEST_QUORUM - 1
         })
     }

@@ -13,7 +13,7 @@ impl Config {
         let first_learner = OWNER_NODE_COUNT + HONEST_REPLICA_COUNT;
         let replaced = OWNER_NODE_COUNT..OWNER_NODE_COUNT + self.count_learners();
         for (index, node) in state.nodes[..first_learner + self.count_learners()].iter_mut().enumerate() {
-            if index < first_learner || self.has_mutation(Mutation::LearnersVote) {
+            if index < first_learner || self.has_mutation(Mutation::LearnersJoinQuorums) {
                 node.members[PARENT].is_named = true;
                 node.members[PARENT].activate_at(Head::default(), true);
             }

@@ -52,7 +52,8 @@ fn forced_seal_mutations_cause_violations() {
     for &mutation in forced_seals::Mutation::value_variants() {
         let needs_two_terms = matches!(
             mutation,
-            forced_seals::Mutation::AcceptTermOfGoneReplicas | forced_seals::Mutation::SkipRemainingReceipt
+            forced_seals::Mutation::AcceptTermOfRemovedReplicas
+                | forced_seals::Mutation::SkipRemainingReceipt
         );
         let (failovers, has_fork) = if needs_two_terms { (2, false) } else { (1, true) };
         let config =

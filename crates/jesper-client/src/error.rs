@@ -39,7 +39,7 @@ pub enum Error {
     Forked(Evidence),
     /// A forced seal may have lost saved writes on which the result depends. A write did not apply.
     #[error(
-        "this key range of {owner} may have lost saved writes, because too many of its members are gone; \
+        "this key range of {owner} may have lost saved writes, because too many of its members are permanently removed; \
          to continue from the remaining state, an admin of {owner} runs `jesper accept-loss {loss_id}`"
     )]
     PossibleLoss { owner: String, loss_id: ShardId },

@@ -97,7 +97,7 @@ impl Endpoint {
     /// Accepts connections until the future is dropped, which closes them.
     pub fn accept_connections(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
         let shared = self.shared.clone();
-        // The cooperative budget would allow only some tens of connections per round of a busy node's event loop.
+        // The cooperative budget would allow only some tens of connections per iteration of a busy node's event loop.
         // The backlog would then outlast `HANDSHAKE_TIMEOUT`, and no dial would succeed (journal/scaling.md).
         unconstrained(async move {
             let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));

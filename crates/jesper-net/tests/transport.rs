@@ -261,7 +261,7 @@ async fn an_accepted_connection_replaces_a_stalled_dial() {
 }
 
 #[tokio::test]
-async fn a_busy_thread_accepts_its_whole_backlog_in_one_round() {
+async fn a_busy_thread_accepts_its_whole_backlog_in_one_iteration() {
     let node = TestNode::start(1).await;
     // Some systems limit the backlog to 128 connections.
     let sockets = Vec::from_iter((0..120).map(|_| std::net::TcpStream::connect(&node.address).unwrap()));
@@ -350,7 +350,7 @@ async fn shared_and_copied_messages_keep_their_order_on_more_links_than_threads(
     }
     let messages = [1, 3_000_000, 2, 3, 300_000, 4]
         .map(|length| Vec::from_iter((0..length).map(|index| (index % 251) as u8)));
-    // The second round uses established connections.
+    // The second iteration uses established connections.
     for _ in 0..2 {
         for (index, message) in messages.iter().enumerate() {
             let encoded = EncodedMessage::new(message).unwrap();

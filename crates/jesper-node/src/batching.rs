@@ -1,7 +1,7 @@
-//! Decides how long the event loop sleeps between rounds, so that input accumulates in the sockets.
+//! Decides how long the event loop sleeps between iterations, so that input accumulates in the sockets.
 //!
-//! A round has fixed costs: a signature, an fsync, a wake-up and a system call per peer. A node that saturates its
-//! own core forms large rounds by itself, but nodes that share cores only preempt each other. The interval therefore
+//! An iteration has fixed costs: a signature, an fsync, a wake-up and a system call per peer. A node that saturates its
+//! own core forms large iterations by itself, but nodes that share cores only preempt each other. The interval therefore
 //! grows while the thread waits for a CPU, and falls to zero when it does not (journal/main-job-performance.md).
 
 use std::time::{Duration, Instant};
@@ -14,24 +14,24 @@ const MEASUREMENT_WINDOW: Duration = Duration::from_millis(100);
 const TOLERATED_WAIT_SHARES: [f64; 2] = [0.25, 0.02];
 /// The machine's CPU utilizations at which the two shares apply.
 const CPU_PERCENTS: [f64; 2] = [50.0, 80.0];
-/// Beyond this interval, the first share grows in proportion, so that a brief wait causes no long round intervals.
-const SHORT_ROUND_INTERVAL: Duration = Duration::from_micros(750);
+/// Beyond this interval, the first share grows in proportion, so that a brief wait causes no long iteration intervals.
+const SHORT_ITERATION_INTERVAL: Duration = Duration::from_micros(750);
 const MAX_IDLE_SHARE_FACTOR: f64 = 2.5;
 const MAX_GROWTH_PER_WINDOW: f64 = 2.0;
 const MAX_DECAY_PER_WINDOW: f64 = 0.85;
 /// Lets multiplicative growth start from a zero interval, and decay reach it.
 const INTERVAL_OFFSET: Duration = Duration::from_micros(500);
 /// The interval that a slight CPU contention causes. Longer ones need more, because they add to every latency.
-pub const CONTENDED_ROUND_INTERVAL: Duration = Duration::from_millis(12);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(20);
-const ROUNDS_PER_COMMIT: u32 = 8;
-/// Beyond [`CONTENDED_ROUND_INTERVAL`], the tolerated wait share grows with this power of the interval.
+pub const CONTENDED_ITERATION_INTERVAL: Duration = Duration::from_millis(12);
+const MAX_ITERATION_INTERVAL: Duration = Duration::from_millis(20);
+const ITERATIONS_PER_COMMIT: u32 = 8;
+/// Beyond [`CONTENDED_ITERATION_INTERVAL`], the tolerated wait share grows with this power of the interval.
 const WAIT_SHARE_EXPONENT: i32 = 3;
 /// The allowed interval rises from zero to its maximum between these event rates per second.
 const EVENT_RATES: [f64; 2] = [300.0, 1920.0];
 /// Sleeping gathers nothing from one sequential client and the members of its shard, which are fewer senders.
 const MIN_SENDER_COUNT: u32 = 8;
-/// Above this mean size, the cost per byte outweighs the cost per round.
+/// Above this mean size, the cost per byte outweighs the cost per iteration.
 const MAX_BYTES_PER_EVENT: u64 = 16 << 10;
 
 pub struct BatchPacer {
@@ -43,7 +43,7 @@ pub struct BatchPacer {
     sender_bits: u128,
     /// At the start of the window. A quiet node does not read them.
     totals: Option<Totals>,
-    round_interval: Duration,
+    iteration_interval: Duration,
 }
 
 /// Cumulative figures of the event loop's thread.
@@ -65,7 +65,7 @@ impl BatchPacer {
             event_count: 0,
             sender_bits: 0,
             totals: None,
-            round_interval: Duration::ZERO,
+            iteration_interval: Duration::ZERO,
         }
     }
 
@@ -74,8 +74,8 @@ impl BatchPacer {
         self.sender_bits |= 1 << (sender.0[0] % 128);
     }
 
-    /// Returns the least time from the start of this round, `now`, to the start of the next one.
-    pub fn compute_round_interval(
+    /// Returns the least time from the start of this iteration, `now`, to the start of the next one.
+    pub fn compute_iteration_interval(
         &mut self,
         now: Instant,
         cpu_percent: u8,
@@ -83,12 +83,12 @@ impl BatchPacer {
     ) -> Duration {
         let elapsed = now - self.window_started_at;
         if !self.is_enabled || elapsed < MEASUREMENT_WINDOW {
-            return self.round_interval;
+            return self.iteration_interval;
         }
         let event_rate = self.event_count as f64 / elapsed.as_secs_f64();
         let load = interpolate_linearly(event_rate, EVENT_RATES, [0.0, 1.0]);
         let totals = (load > 0.0 && self.sender_bits.count_ones() >= MIN_SENDER_COUNT).then(read_totals);
-        let mut round_interval = Duration::ZERO;
+        let mut iteration_interval = Duration::ZERO;
         if let Some((first, last)) = self.totals.zip(totals)
             && last.network_bytes - first.network_bytes <= self.event_count * MAX_BYTES_PER_EVENT
         {
@@ -96,28 +96,34 @@ impl BatchPacer {
             let [idle_share, busy_share] = TOLERATED_WAIT_SHARES;
             let idle_share = idle_share
                 * self
-                    .round_interval
-                    .div_duration_f64(SHORT_ROUND_INTERVAL)
+                    .iteration_interval
+                    .div_duration_f64(SHORT_ITERATION_INTERVAL)
                     .clamp(1.0, MAX_IDLE_SHARE_FACTOR);
             let tolerated_share =
                 interpolate_linearly(cpu_percent.into(), CPU_PERCENTS, [idle_share, busy_share]);
-            let excess = self.round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).max(1.0);
+            let excess = self.iteration_interval.div_duration_f64(CONTENDED_ITERATION_INTERVAL).max(1.0);
             let tolerated_share = tolerated_share * excess.powi(WAIT_SHARE_EXPONENT);
             let factor =
                 (wait_share / tolerated_share).sqrt().clamp(MAX_DECAY_PER_WINDOW, MAX_GROWTH_PER_WINDOW);
             let scaled =
-                (self.round_interval + INTERVAL_OFFSET).mul_f64(factor).saturating_sub(INTERVAL_OFFSET);
-            round_interval = scaled.min(MAX_ROUND_INTERVAL.mul_f64(load));
+                (self.iteration_interval + INTERVAL_OFFSET).mul_f64(factor).saturating_sub(INTERVAL_OFFSET);
+            iteration_interval = scaled.min(MAX_ITERATION_INTERVAL.mul_f64(load));
         }
-        *self =
-            Self { window_started_at: now, event_count: 0, sender_bits: 0, totals, round_interval, ..*self };
-        round_interval
+        *self = Self {
+            window_started_at: now,
+            event_count: 0,
+            sender_bits: 0,
+            totals,
+            iteration_interval,
+            ..*self
+        };
+        iteration_interval
     }
 }
 
-/// Returns the least time between the commits of a node whose rounds are `round_interval` apart.
-pub fn compute_commit_interval(round_interval: Duration) -> Duration {
-    round_interval.min(CONTENDED_ROUND_INTERVAL) * ROUNDS_PER_COMMIT
+/// Returns the least time between the commits of a node whose iterations are `iteration_interval` apart.
+pub fn compute_commit_interval(iteration_interval: Duration) -> Duration {
+    iteration_interval.min(CONTENDED_ITERATION_INTERVAL) * ITERATIONS_PER_COMMIT
 }
 
 /// Returns the calling thread's total time on a run queue, or zero if the system does not report it.
@@ -137,15 +143,15 @@ mod tests {
 
     #[test]
     fn machine_with_one_core_adds_no_delay() {
-        for (core_count, expected) in [(1, Duration::ZERO), (2, MAX_ROUND_INTERVAL)] {
+        for (core_count, expected) in [(1, Duration::ZERO), (2, MAX_ITERATION_INTERVAL)] {
             let started_at = Instant::now();
             let mut pacer = BatchPacer::with_core_count(started_at, core_count);
             for elapsed in (1..30).map(|index| MEASUREMENT_WINDOW * index) {
                 (0..=u8::MAX).for_each(|byte| pacer.record_event(&PublicKey([byte; 32])));
                 let totals = Totals { cpu_wait: elapsed / 2, network_bytes: 0 };
-                pacer.compute_round_interval(started_at + elapsed, 100, || totals);
+                pacer.compute_iteration_interval(started_at + elapsed, 100, || totals);
             }
-            assert_eq!(pacer.round_interval, expected, "core_count {core_count}");
+            assert_eq!(pacer.iteration_interval, expected, "core_count {core_count}");
         }
     }
 
@@ -161,9 +167,9 @@ mod tests {
                     now += MEASUREMENT_WINDOW;
                     totals.cpu_wait += Duration::from_millis(cpu_wait_ms);
                     totals.network_bytes += event_count * event_bytes;
-                    pacer.compute_round_interval(now, cpu_percent, || totals);
+                    pacer.compute_iteration_interval(now, cpu_percent, || totals);
                 }
-                pacer.round_interval
+                pacer.iteration_interval
             };
         for (events, senders, bytes, wait_ms, cpu_percent) in [
             (20, 20, 100, 9, 90),
@@ -172,7 +178,7 @@ mod tests {
             (1000, 50, 100, 1, 90),
             (1000, 50, 100, 9, 50),
         ] {
-            assert_eq!(run_windows(1000, 50, 100, 20, 90), MAX_ROUND_INTERVAL);
+            assert_eq!(run_windows(1000, 50, 100, 20, 90), MAX_ITERATION_INTERVAL);
             assert_eq!(run_windows(events, senders, bytes, wait_ms, cpu_percent), Duration::ZERO);
         }
         assert_eq!(run_windows(1000, 50, 100, 5, 90).as_millis(), 16);

@@ -1,4 +1,4 @@
-//! The event loop. Each round feeds the admitted input to the core, flushes it once, and hands its output to the
+//! The event loop. Each iteration feeds the admitted input to the core, flushes it once, and hands its output to the
 //! connections and the disk threads.
 
 use std::pin::pin;
@@ -12,7 +12,9 @@ use jesper_types::wire::{Request, Response};
 use jesper_types::{LabId, NodeId, Principal, Timestamp, get_system_time};
 
 use crate::admission::{AdmissionControl, estimate_response_cost};
-use crate::batching::{BatchPacer, CONTENDED_ROUND_INTERVAL, Totals, compute_commit_interval, read_cpu_wait};
+use crate::batching::{
+    BatchPacer, CONTENDED_ITERATION_INTERVAL, Totals, compute_commit_interval, read_cpu_wait,
+};
 use crate::clones::CloneDetector;
 use crate::cpu_monitor::CpuMonitor;
 use crate::disk_threads::DiskThreads;
@@ -46,7 +48,7 @@ pub struct Driver<I> {
     responders: foldhash::HashMap<u64, (Responder, LabId, Timestamp)>,
     next_token: u64,
     shared_commit: SharedCommit,
-    /// Reported in the next round that runs anyway, so that a resend cannot cause a busy loop.
+    /// Reported in the next iteration that runs anyway, so that a resend cannot cause a busy loop.
     failed_sends: Vec<NodeId>,
     membership_generation: u64,
     started_at: Instant,
@@ -91,37 +93,42 @@ impl<I: Interceptor> Driver<I> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut events = Vec::new();
         loop {
-            let round_started_at = Instant::now();
-            let cpu_percent = self.cpu_monitor.measure_cpu_percent(round_started_at);
+            let iteration_started_at = Instant::now();
+            let cpu_percent = self.cpu_monitor.measure_cpu_percent(iteration_started_at);
             self.core.set_cpu_percent(cpu_percent);
             self.inbox.take_events(&mut events);
-            let rejected_count = self.admission.filter_events(round_started_at, &mut events);
+            let rejected_count = self.admission.filter_events(iteration_started_at, &mut events);
             self.metrics.admission_rejections.inc_by(rejected_count as u64);
-            self.run_round(events.drain(..))?;
-            let round_interval = self.pacer.compute_round_interval(round_started_at, cpu_percent, || {
-                Totals { cpu_wait: read_cpu_wait(), network_bytes: count_network_bytes(&self.endpoint) }
-            });
-            self.core.set_min_commit_interval(compute_commit_interval(round_interval));
-            self.admission.set_contention(round_interval.div_duration_f64(CONTENDED_ROUND_INTERVAL).min(1.0));
-            // The receipts then leave with this round's other messages, and not a whole interval later.
-            if !round_interval.is_zero()
+            self.run_iteration(events.drain(..))?;
+            let iteration_interval =
+                self.pacer.compute_iteration_interval(iteration_started_at, cpu_percent, || Totals {
+                    cpu_wait: read_cpu_wait(),
+                    network_bytes: count_network_bytes(&self.endpoint),
+                });
+            self.core.set_min_commit_interval(compute_commit_interval(iteration_interval));
+            self.admission
+                .set_contention(iteration_interval.div_duration_f64(CONTENDED_ITERATION_INTERVAL).min(1.0));
+            // The receipts then leave with this iteration's other messages, and not a whole interval later.
+            if !iteration_interval.is_zero()
                 && self.core.ledger().is_writing()
-                && let Some(event) =
-                    self.inbox.wait_for_disk_write(round_interval.saturating_sub(round_started_at.elapsed()))
+                && let Some(event) = self
+                    .inbox
+                    .wait_for_disk_write(iteration_interval.saturating_sub(iteration_started_at.elapsed()))
             {
-                self.run_round([event].into_iter())?;
+                self.run_iteration([event].into_iter())?;
             }
             if self.is_handover_finished() {
                 run_ready_tasks().await;
                 return Ok(());
             }
             if self.admission.has_backlog() {
-                let interval = if self.admission.is_throttling() { round_interval } else { Duration::ZERO };
-                gather_input(&self.endpoint, round_started_at + interval).await;
+                let interval =
+                    if self.admission.is_throttling() { iteration_interval } else { Duration::ZERO };
+                gather_input(&self.endpoint, iteration_started_at + interval).await;
                 continue;
             }
-            if !round_interval.is_zero() {
-                gather_input(&self.endpoint, round_started_at + round_interval).await;
+            if !iteration_interval.is_zero() {
+                gather_input(&self.endpoint, iteration_started_at + iteration_interval).await;
             }
 
             let delay = Duration::from_micros(self.core.next_timeout().saturating_sub(get_system_time()));
@@ -137,7 +144,7 @@ impl<I: Interceptor> Driver<I> {
         }
     }
 
-    fn run_round(&mut self, events: impl Iterator<Item = Event>) -> Result<(), NodeError> {
+    fn run_iteration(&mut self, events: impl Iterator<Item = Event>) -> Result<(), NodeError> {
         let now = get_system_time();
         for node in self.failed_sends.drain(..) {
             self.core.handle_link_down(now, node);
@@ -175,7 +182,7 @@ impl<I: Interceptor> Driver<I> {
             }
         }
         self.shared_commit = SharedCommit::default();
-        self.metrics.record_round(flushed_at.saturating_sub(now));
+        self.metrics.record_iteration(flushed_at.saturating_sub(now));
         Ok(())
     }
 

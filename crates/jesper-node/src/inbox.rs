@@ -1,7 +1,7 @@
 //! The queue of input for the core.
 //!
-//! Connections share the core's thread, and each reads a bounded quantum between two rounds of the core. That
-//! bounds this queue. What the core cannot take in one round then waits in [`crate::admission`].
+//! Connections share the core's thread, and each reads a bounded quantum between two iterations of the core. That
+//! bounds this queue. What the core cannot take in one iteration then waits in [`crate::admission`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -34,7 +34,7 @@ use crate::inbox::{Event, Inbox};
 use crate::services::{JOBS_DIRECTORY, Services};
 use crate::sessions::Authenticator;
 
-/// The runtime polls for I/O when it has no ready task, or after this many tasks. One round of the event loop
+/// The runtime polls for I/O when it has no ready task, or after this many tasks. One iteration of the event loop
 /// runs a task per active connection, and must fit.
 const TASKS_PER_IO_POLL: u32 = 4096;
 
@@ -133,7 +133,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
     };
     let ledger = match Ledger::open(disk.clone(), store_config.clone()) {
         Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
-            // The node has forgotten its receipts and promises, so it must never vote as the same member again.
+            // The node has forgotten its receipts and promises, so it must never join a quorum as the same member again.
             let incarnation = get_system_time().max(membership.get_member(&node).incarnation + 1);
             tracing::warn!(%error, incarnation, "creating a new store; the node rejoins as a learner");
             if let StoreError::Damaged(cause) = error {

@@ -39,7 +39,7 @@ pub struct Metrics {
     pub admission_queue_length: Gauge,
     save_seconds: Histogram,
     read_seconds: Histogram,
-    rounds: Counter,
+    iterations: Counter,
     busy_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -54,13 +54,13 @@ impl Metrics {
             admission_queue_length: Gauge::default(),
             save_seconds: create_histogram(),
             read_seconds: create_histogram(),
-            rounds: Counter::default(),
+            iterations: Counter::default(),
             busy_seconds: Counter::default(),
         }
     }
 
-    pub fn record_round(&self, duration_us: u64) {
-        self.rounds.inc();
+    pub fn record_iteration(&self, duration_us: u64) {
+        self.iterations.inc();
         self.busy_seconds.inc_by(duration_us as f64 / 1e6);
     }
 
@@ -112,7 +112,7 @@ impl Metrics {
             "Time from a commit to a peer lab's receipt",
             lab_histograms::LabHistograms(status.receipt_latencies.clone()),
         );
-        registry.register("core_rounds", "Rounds of the event loop", own.rounds);
+        registry.register("core_rounds", "Iterations of the event loop", own.iterations);
         registry.register("core_busy_seconds", "Time spent in the protocol state machines", own.busy_seconds);
         for (name, help, value) in
             list_counters(status, &endpoints).into_iter().chain(list_store_counters(store))
@@ -219,7 +219,7 @@ fn list_gauges(status: &NodeStatus, endpoints: &[Statistics]) -> Vec<Sample> {
     vec![
         ("writer_shards", "Shards held as the writer", count_role(ShardRole::Writer)),
         ("replica_shards", "Shards held as a replica", count_role(ShardRole::Replica)),
-        ("learner_shards", "Shards held without a vote", count_role(ShardRole::Learner)),
+        ("learner_shards", "Shards held as a learner", count_role(ShardRole::Learner)),
         ("catching_up_shards", "Shards not current here", count_shards(&|shard| shard.is_catching_up)),
         ("forked_shards", "Shards stopped by fork evidence", count_shards(&|shard| shard.is_forked)),
         ("divergent_shards", "Shards with divergent heads", count_shards(&|shard| shard.is_divergent)),

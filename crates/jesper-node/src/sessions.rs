@@ -1,5 +1,5 @@
 //! Authenticates connections against the current membership, and decodes their frames into events.
-//! Calls of services bypass the core, so that they do not wait for its rounds.
+//! Calls of services bypass the core, so that they do not wait for its iterations.
 
 use std::sync::Arc;
 

@@ -168,29 +168,29 @@ impl Context {
         self.commit_clocks.entry(descriptor.slot.id).or_default()
     }
 
-    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+    pub fn send_message(&mut self, to: NodeId, message: PeerMessage) {
         if to != self.me.node {
             self.work_shares.add_message(&message);
             self.outputs.push_back(Output::Send(to, message));
         }
     }
 
-    pub fn reply(&mut self, token: u64, response: Response) {
+    pub fn send_reply(&mut self, token: u64, response: Response) {
         self.counters.refused_requests += u64::from(matches!(response, Response::Refused(_)));
         self.work_shares.add_response(&response);
         self.outputs.push_back(Output::Reply(token, response));
     }
 
-    pub fn refuse(&mut self, token: u64, refusal: Refusal) {
-        self.reply(token, Response::Refused(refusal));
+    pub fn send_refusal(&mut self, token: u64, refusal: Refusal) {
+        self.send_reply(token, Response::Refused(refusal));
     }
 
     pub fn send_shard_message(&mut self, to: NodeId, shard: ShardId, message: ShardMessage) {
-        self.send(to, PeerMessage::Shard(shard, message));
+        self.send_message(to, PeerMessage::Shard(shard, message));
     }
 
-    pub fn sign_when_durable(&mut self, statement: Statement, rule: sabotage::Rule) {
-        let position = if sabotage::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
+    pub fn sign_when_durable(&mut self, statement: Statement, rule: fault_injection::Rule) {
+        let position = if fault_injection::is_enforced(rule) { self.ledger.appended_position() } else { 0 };
         self.statements.push_back((position, statement));
     }
 
@@ -223,13 +223,13 @@ impl Context {
     }
 
     /// Checks whether `node` answers, unless it just did.
-    pub fn probe(&mut self, node: NodeId) {
-        self.probe_with_urgency(node, Urgency::Awaited);
+    pub fn probe_node(&mut self, node: NodeId) {
+        self.probe_node_with_urgency(node, Urgency::Awaited);
     }
 
-    pub fn probe_with_urgency(&mut self, node: NodeId, urgency: Urgency) {
+    pub fn probe_node_with_urgency(&mut self, node: NodeId, urgency: Urgency) {
         if node != self.me.node && self.liveness.start_probe(node, self.now, urgency) {
-            self.send(node, PeerMessage::Ping);
+            self.send_message(node, PeerMessage::Ping);
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 
 use jesper_store::Ledger;
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::Refusal,
     *,
 };
@@ -113,7 +113,9 @@ impl Context {
             descriptors.iter().flat_map(|descriptor| descriptor.replicas).map(|replica| replica.node),
         );
         nodes.retain(|node| !self.membership.is_retired(node));
-        nodes.into_iter().for_each(|node| self.send(node, PeerMessage::Lineage(vec![succession.clone()])));
+        nodes
+            .into_iter()
+            .for_each(|node| self.send_message(node, PeerMessage::Lineage(vec![succession.clone()])));
     }
 }
 

@@ -61,7 +61,7 @@ impl LinkRepair {
             let with_values =
                 context.ledger.get_shard(&link.shard_id).is_some_and(|shard| shard.keeps_values());
             let request = LinkMessage::Request { key: link.key.clone(), hash: link.hash, with_values };
-            context.send(*source, PeerMessage::Link(link.shard_id, request));
+            context.send_message(*source, PeerMessage::Link(link.shard_id, request));
         }
     }
 
@@ -76,7 +76,7 @@ impl LinkRepair {
                         self.continue_search(context, from.lab, (id, key), &hash, with_values)
                 {
                     context.transfer_budget.record_page(from.lab, get_encoded_length(&links) as usize, 0);
-                    context.send(from, PeerMessage::Link(id, LinkMessage::Links(links)));
+                    context.send_message(from, PeerMessage::Link(id, LinkMessage::Links(links)));
                 }
             }
             LinkMessage::Links(links) if links.is_empty() => {

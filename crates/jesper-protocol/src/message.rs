@@ -69,12 +69,12 @@ pub enum ShardMessage {
         id: u64,
         reply: FetchReply,
     },
-    /// Asks the receiver to copy and follow the shard without a vote.
+    /// Asks the receiver to copy and follow the shard as a learner.
     Learn,
     Propose(Box<SealPlan>),
     Approve(Receipt),
     /// The sender's own probes or audits of `node` failed.
-    Complaint {
+    SuspicionReport {
         node: NodeId,
         reason: SuspicionReason,
     },

@@ -77,7 +77,7 @@ impl RollbackDetector {
         let is_proof = (position.member > context.me
             || position.member == context.me && self.own.is_rollback_of(position))
             && context.verifier.verify(&context.me.node.key, position).is_ok()
-            && sabotage::is_enforced(sabotage::Rule::DetectRollback);
+            && fault_injection::is_enforced(fault_injection::Rule::DetectRollback);
         is_proof.then_some(position.member.incarnation)
     }
 

@@ -7,7 +7,7 @@
 use jesper_store::Ledger;
 use jesper_types::{
     LabId,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::{Refusal, Response},
 };
 

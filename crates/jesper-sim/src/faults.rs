@@ -209,7 +209,7 @@ impl Simulation {
         if labs.len() < MAX_FAULTY_LABS || self.config.has_mass_loss {
             labs.insert(lab);
         }
-        // The only owner holds no values, so it can be a third gone member, which leads to forced seals.
+        // The only owner holds no values, so it can be a third permanently removed member, which leads to forced seals.
         labs.contains(&lab) || (lab, self.config.owner_count) == (0, 1)
     }
 
@@ -272,7 +272,7 @@ impl Simulation {
             .list_endpoints()
             .into_iter()
             .partition(|&endpoint| endpoint == Endpoint::Node(index) || self.rng.random_bool(share));
-        // A liar that reaches both sides can vote for both.
+        // A liar that reaches both sides can join the quorums of both.
         let is_honest = |endpoint: &Endpoint| !matches!(endpoint, Endpoint::Node(index) if self.config.threat == Threat::LyingLab(self.nodes[*index].lab));
         let mut sides = [inside, outside].map(|side| Vec::from_iter(side.into_iter().filter(is_honest)));
         sides.rotate_left(self.rng.random_range(0..2));

@@ -19,7 +19,7 @@ use crate::{
 /// An opening abandons at most this many of the target's last heads.
 const MAX_ABANDONED_COUNT: u64 = 3;
 /// The round trips in which the owner answers the fetches that its opening causes.
-const FETCH_ROUND_COUNT: usize = 3;
+const FETCH_ATTEMPT_COUNT: usize = 3;
 
 /// The log prefix that an opening extends.
 struct Prefix {
@@ -65,7 +65,7 @@ impl Simulation {
             let mut messages =
                 address_to_replicas(ShardMessage::Append { commit: commit.clone(), certificate: None });
             messages.retain(|_| self.rng.random_bool(0.8));
-            for _ in 0..FETCH_ROUND_COUNT {
+            for _ in 0..FETCH_ATTEMPT_COUNT {
                 let requests = exchange_messages(self, messages)?.into_iter();
                 messages = Vec::from_iter(requests.filter_map(|(from, message)| match message {
                     ShardMessage::Fetch(request) => {

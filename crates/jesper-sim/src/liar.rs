@@ -1,4 +1,4 @@
-//! A lying replica: a production core whose output is rewritten, and which signs any vote with its key.
+//! A lying replica: a production core whose output is rewritten, and which signs any receipt or promise with its key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_protocol::{
@@ -145,8 +145,8 @@ impl Simulation {
     }
 
     /// If node `index` lies, receipts any commit without storing it, and promises any term with an empty log.
-    pub fn send_false_vote(&mut self, index: usize, packet: &Packet) {
-        if let Some(message) = self.create_false_vote(index, packet) {
+    pub fn send_false_statement(&mut self, index: usize, packet: &Packet) {
+        if let Some(message) = self.create_false_statement(index, packet) {
             self.nodes[index].has_lied = true;
             self.send_packet(Packet {
                 source: packet.destination,
@@ -156,7 +156,7 @@ impl Simulation {
         }
     }
 
-    fn create_false_vote(&mut self, index: usize, packet: &Packet) -> Option<PeerMessage> {
+    fn create_false_statement(&mut self, index: usize, packet: &Packet) -> Option<PeerMessage> {
         let node = &self.nodes[index];
         let liar = node.liar.as_ref().filter(|liar| liar.lies_to_peers)?;
         let (Endpoint::Node(sender), Payload::Peer(PeerMessage::Shard(id, message))) =
@@ -168,7 +168,7 @@ impl Simulation {
         let (member_index, member) =
             (0..).zip(shard.descriptor.replicas).find(|(_, member)| member.node == node.id)?;
         let pool_id = self.verifier.pool();
-        let vote = match *message {
+        let statement = match *message {
             ShardMessage::Append { ref commit, .. } => {
                 let signature = node
                     .key
@@ -197,7 +197,7 @@ impl Simulation {
             }
             _ => return None,
         };
-        Some(PeerMessage::Shard(*id, vote))
+        Some(PeerMessage::Shard(*id, statement))
     }
 }
 

@@ -24,7 +24,7 @@ mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use jesper_types::sabotage::{DISABLED_RULE, Rule, SIMULATES_SIGNATURES};
+use jesper_types::fault_injection::{DISABLED_RULE, Rule, SIMULATES_SIGNATURES};
 
 use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 pub use crate::{

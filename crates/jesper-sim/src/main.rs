@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, builder::PossibleValuesParser};
 use jesper_sim::{Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
-use jesper_types::sabotage::{HAS_SWITCHES, Rule};
+use jesper_types::fault_injection::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
 
 #[global_allocator]

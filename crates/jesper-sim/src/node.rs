@@ -6,7 +6,7 @@ use jesper_protocol::{Core, Output};
 use jesper_store::{DiskRead, Ledger, MemoryDisk, StoreConfig, StoreError, WriteBatch};
 use jesper_types::{
     NodeId, SecretKey, Timestamp,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::Request,
 };
 use rand::Rng;
@@ -207,7 +207,7 @@ impl Simulation {
             let delay = self.sample_latency();
             return self.report_lost_packet(packet, delay, true);
         }
-        self.send_false_vote(index, &packet);
+        self.send_false_statement(index, &packet);
         if self.nodes[index].liar.as_mut().is_some_and(|liar| !liar.filter_packet(&packet)) {
             return;
         }

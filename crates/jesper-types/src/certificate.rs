@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     BatchedRecord, Claim, Descriptor, Hash, Head, MAX_SIGNATURE_PATH_LENGTH, Member, Membership, QUORUM_SIZE,
     Signable, Signature, Signed, Verifier, VerifyError, WRITER_INDEX,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
 };
 
 /// What a storage receipt signs: `member` has the head and all its ancestors on disk.

@@ -61,7 +61,7 @@ pub struct Seal {
     pub excluded: Vec<(NodeId, SuspicionReason)>,
     /// Three replicas' signatures on the [`SealPlan`], sorted by member index. A forced seal has none.
     pub approvals: Vec<Receipt>,
-    /// Present if gone members prevent a term start. The range may then have lost saved writes.
+    /// Present if permanently removed members prevent a term start. The range may then have lost saved writes.
     pub forced: Option<ForcedStart>,
 }
 
@@ -74,7 +74,7 @@ pub struct ForcedStart {
     pub incarnations: Vec<Signed<Incarnation>>,
 }
 
-/// A node's statement, under its own key, that its lower incarnations never vote again.
+/// A node's statement, under its own key, that its lower incarnations never join a quorum again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Incarnation {
     pub member: Member,

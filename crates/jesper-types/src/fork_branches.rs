@@ -1,5 +1,5 @@
 //! The branches of a fork that may be saved. A saved head had three replicas as holders, so it is known from the
-//! promises unless replicas are gone: each gone replica may have held any branch.
+//! promises unless replicas are permanently removed: each permanently removed replica may have held any branch.
 
 use crate::{Hash, Head, Promise, QUORUM_SIZE, REPLICA_COUNT, Signed, Term};
 
@@ -47,7 +47,7 @@ pub fn is_resumable_head(adopted: Option<&Head>, promises: &[&Signed<Promise>]) 
 }
 
 /// Lists the branches, each up to its last head that may be saved. None of them is a prefix of another.
-/// A replica that is missing from `promises` is gone.
+/// A replica that is missing from `promises` is permanently removed.
 pub fn list_possibly_saved<'a>(promises: &[&'a Signed<Promise>]) -> Vec<LogSuffix<'a>> {
     let required_count = (QUORUM_SIZE - 1).saturating_sub(REPLICA_COUNT.saturating_sub(promises.len()));
     let promises = Vec::from_iter(promises.iter().filter(|promise| promise.last_head.is_some()));

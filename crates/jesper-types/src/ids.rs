@@ -124,7 +124,7 @@ impl fmt::Debug for NodeId {
     }
 }
 
-/// A node with one generation of its disk. Only members vote.
+/// A node with one generation of its disk. Only members join quorums.
 #[derive(
     Clone,
     Copy,

@@ -9,7 +9,7 @@ use crate::{
     Certificate, CertifiedHead, Claim, Descriptor, ForcedStart, Hash, Head, HeadKind, MAX_TREE_KEY_BYTES,
     Member, Membership, QUORUM_SIZE, SavedRecord, Seal, ShardId, Signed, Verifier, VerifyError, WRITER_INDEX,
     Witness,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
 };
 
 /// A certified seal: the link from a shard to its successors.
@@ -79,8 +79,13 @@ impl Seal {
 }
 
 impl ForcedStart {
-    /// Returns whether `member` provably never votes again.
-    pub fn is_gone(&self, member: &Member, membership: &Membership, verifier: &Verifier) -> bool {
+    /// Returns whether `member` provably never joins a quorum again.
+    pub fn is_permanently_removed(
+        &self,
+        member: &Member,
+        membership: &Membership,
+        verifier: &Verifier,
+    ) -> bool {
         membership.is_retired(&member.node)
             || membership.get_member(&member.node).incarnation > member.incarnation
             || self.incarnations.iter().any(|notice| {
@@ -97,8 +102,9 @@ impl ForcedStart {
         membership: &Membership,
         verifier: &Verifier,
     ) -> Vec<u8> {
-        let is_remaining =
-            |index: &u8| !self.is_gone(&descriptor.replicas[usize::from(*index)], membership, verifier);
+        let is_remaining = |index: &u8| {
+            !self.is_permanently_removed(&descriptor.replicas[usize::from(*index)], membership, verifier)
+        };
         (0..WRITER_INDEX).filter(is_remaining).chain([WRITER_INDEX]).collect()
     }
 }
@@ -192,20 +198,20 @@ impl Shard {
             }
             return certified.verify_quorum(&self.descriptor, membership, verifier);
         }
-        // If a later forced seal certifies this one, only the membership shows who is gone.
+        // If a later forced seal certifies this one, only the membership shows who is permanently removed.
         let forced = seal.forced.clone().unwrap_or_default();
         let remaining = forced.list_remaining(&self.descriptor, membership, verifier);
         let has_receipt =
             |index: &u8| certified.receipts.iter().any(|receipt| receipt.member_index == *index);
         if remaining.len() > QUORUM_SIZE || !remaining.iter().all(has_receipt) {
             return Err(VerifyError::InvalidSeal(
-                "a forced seal needs two gone replicas and all remaining members",
+                "a forced seal needs two permanently removed replicas and all remaining members",
             ));
         }
         if is_enforced(Rule::WitnessForcedSeal) {
             self.verify_witnesses(witnesses, certified.receipts.len() - 1, membership, verifier)?;
         }
-        // Once all replicas are gone, no replica keeps the owner from naming its own keys.
+        // Once all replicas are permanently removed, no replica keeps the owner from naming its own keys.
         let mut nodes = seal.successors[0].replicas.iter().map(|replica| replica.node);
         if let Some(node) =
             nodes.find(|node| !self.descriptor.has_replica_node(node) && !membership.is_known_node(node))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crate::{
     CitedPromise, Descriptor, ForcedStart, Head, HeadKind, QUORUM_SIZE, RecordHeader, ShardId, Succession,
+    fault_injection::{Rule, is_enforced},
     list_possibly_saved,
-    sabotage::{Rule, is_enforced},
 };
 
 /// This many promises include an honest replica's.
@@ -103,7 +103,7 @@ impl Succession {
 
 impl ForcedStart {
     /// Returns whether the promises leave fewer than four possible holders for every head outside the log of
-    /// `seal_head`. Gone members and one liar count as holders of every head.
+    /// `seal_head`. Permanently removed members and one liar count as holders of every head.
     fn excludes_other_certificates(&self, seal_head: &Head) -> bool {
         let adopted = self.adopted.as_ref().map(|adopted| &adopted.head);
         let is_support = |cited: &&CitedPromise| {

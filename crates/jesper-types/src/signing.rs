@@ -91,7 +91,7 @@ impl SecretKey {
 
     fn sign_root(&self, root: &Hash) -> [u8; 64] {
         #[cfg(feature = "simulation")]
-        if let Some(bytes) = crate::sabotage::simulate_signature(&self.public_key, root) {
+        if let Some(bytes) = crate::fault_injection::simulate_signature(&self.public_key, root) {
             return bytes;
         }
         self.key_pair.sign(root).as_ref().try_into().expect("signatures have 64 bytes")

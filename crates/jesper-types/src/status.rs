@@ -101,7 +101,7 @@ pub enum ShardRole {
     /// A node of the owner that holds an index but is not the writer.
     Standby,
     Replica,
-    /// Holds a copy without a vote.
+    /// Holds a copy but joins no quorum.
     Learner,
 }
 

@@ -36,7 +36,7 @@ pub struct Claim {
 impl Verifier {
     pub fn new(pool: PoolId) -> Self {
         let cache_size =
-            if crate::sabotage::is_simulated() { SIMULATED_ROOT_CACHE_SIZE } else { ROOT_CACHE_SIZE };
+            if crate::fault_injection::is_simulated() { SIMULATED_ROOT_CACHE_SIZE } else { ROOT_CACHE_SIZE };
         let verified = (0..cache_size / CACHE_PAGE_LENGTH).map(|_| Mutex::default()).collect();
         Self { pool, verified, keys: RwLock::default() }
     }
@@ -69,7 +69,7 @@ impl Verifier {
     pub fn verify_batch(&self, mut claims: Vec<Claim>) -> bool {
         #[cfg(feature = "simulation")]
         claims.retain(|claim| {
-            crate::sabotage::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes)
+            crate::fault_injection::simulate_signature(&claim.key, &claim.root) != Some(claim.bytes)
         });
         claims.retain(|claim| !self.is_cached(claim));
         if claims.is_empty() {

@@ -106,7 +106,7 @@ pub enum Request {
     },
 }
 
-/// What a resumption does if a replica is gone, and several branches of the fork may hold saved writes.
+/// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ResumePolicy {
     /// Refuses to resume.

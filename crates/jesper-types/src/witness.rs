@@ -12,7 +12,7 @@ use crate::{Membership, NodeId, Shard, ShardId, Signable, Signed, Timestamp, Ver
 pub const MAX_WITNESS_SPREAD_US: u64 = 600_000_000;
 const MIN_WITNESS_COUNT: usize = 3;
 
-/// A directory node's statement that it knows no seal of `shard`, of whose replicas `remaining_count` are not gone.
+/// A directory node's statement that it knows no seal of `shard`, of whose replicas `remaining_count` are not permanently removed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
     pub node: NodeId,

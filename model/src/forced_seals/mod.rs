@@ -36,10 +36,10 @@ pub enum Mutation {
     SkipRemainingPromise,
     /// A forced seal does not wait for the receipt of every remaining replica.
     SkipRemainingReceipt,
-    /// A delayed term start that only gone replicas promised replaces a forced seal of a lower term.
-    AcceptTermOfGoneReplicas,
+    /// A delayed term start that only permanently removed replicas promised replaces a forced seal of a lower term.
+    AcceptTermOfRemovedReplicas,
     /// A branch counts as possibly saved only if three remaining replicas hold it.
-    IgnoreGoneHolders,
+    IgnoreRemovedHolders,
     /// A resumption selects one of several possibly saved branches without the operator.
     GuessBranch,
     /// Selecting a branch needs the promises of all five replicas.
@@ -81,8 +81,10 @@ impl Model for Config {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let unopened_terms = (1..=self.failovers).filter(|&term| state.openings[usize::from(term)].is_none());
-        for (replica, own) in state.replicas.iter().enumerate().filter(|(_, own)| !own.is_gone) {
-            if state.replicas.iter().filter(|other| other.is_gone).count() < REPLICA_COUNT - 1 {
+        for (replica, own) in state.replicas.iter().enumerate().filter(|(_, own)| !own.is_permanently_removed)
+        {
+            if state.replicas.iter().filter(|other| other.is_permanently_removed).count() < REPLICA_COUNT - 1
+            {
                 actions.push(Action::Destroy { replica });
             }
             let terms = unopened_terms.clone().filter(|&term| term > own.promised_term);
@@ -111,7 +113,7 @@ impl Model for Config {
         match action {
             Action::Destroy { replica } => {
                 let own = &mut next.replicas[replica];
-                (own.is_gone, own.last_head, own.promised_term) = (true, Head::Ancestor, 0);
+                (own.is_permanently_removed, own.last_head, own.promised_term) = (true, Head::Ancestor, 0);
             }
             Action::Promise { replica, term } => {
                 let own = &mut next.replicas[replica];
@@ -127,7 +129,9 @@ impl Model for Config {
                 let bit = Head::Opening { term }.get_bit();
                 for replica in &mut next.replicas {
                     let promise = replica.promises[usize::from(term)].take();
-                    if let Some(reported) = promise.filter(|_| !(opening.is_forced && replica.is_gone)) {
+                    if let Some(reported) =
+                        promise.filter(|_| !(opening.is_forced && replica.is_permanently_removed))
+                    {
                         replica.citations |= if opening.is_forced { bit } else { 0 };
                         // No forced seal precedes term 1, so its supporters would only add states.
                         replica.supports |=
@@ -142,7 +146,7 @@ impl Model for Config {
         (next.newly_certified, next.certified) =
             (newly_certified, state.certified | newly_certified.map_or(0, Head::get_bit));
         // These bits can no longer affect any rule or invariant.
-        for replica in next.replicas.iter_mut().filter(|replica| replica.is_gone) {
+        for replica in next.replicas.iter_mut().filter(|replica| replica.is_permanently_removed) {
             replica.receipts &= !next.certified;
         }
         next.replicas.sort_unstable();

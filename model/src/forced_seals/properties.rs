@@ -8,7 +8,7 @@ pub fn check_reporting(config: &Config, state: &State) -> bool {
     list_losses(config, state).all(|(_, later)| state.list_log(later).any(|head| state.is_forced_seal(head)))
 }
 
-/// Unless the operator accepts the loss, a certified head is abandoned only if all its holders are gone.
+/// Unless the operator accepts the loss, a certified head is abandoned only if all its holders are permanently removed.
 pub fn check_saved_writes(config: &Config, state: &State) -> bool {
     let is_held = |head: Head| state.list_remaining().any(|replica| replica.receipts & head.get_bit() != 0);
     config.accepts_loss || list_losses(config, state).all(|(lost, _)| !is_held(lost))
@@ -19,7 +19,9 @@ pub fn check_progress(config: &Config, state: &State) -> bool {
     let config = Config { accepts_loss: true, ..*config };
     let held = state.list_remaining().flat_map(|replica| state.list_log(replica.last_head));
     held.flat_map(|adopted| [false, true].map(|is_forced| Opening { adopted, is_forced })).any(|opening| {
-        config.permits_opening(state, opening, |replica| (!replica.is_gone).then_some(replica.last_head))
+        config.permits_opening(state, opening, |replica| {
+            (!replica.is_permanently_removed).then_some(replica.last_head)
+        })
     })
 }
 

@@ -33,7 +33,7 @@ impl Config {
     pub(super) fn is_superseded_opening(&self, state: &State, replica: &Replica, head: Head) -> bool {
         let supporters = state.replicas.iter().filter(|other| other.supports & head.get_bit() != 0);
         let citations = supporters.fold(0, |bits, other| bits | other.citations);
-        !self.has_mutation(Mutation::AcceptTermOfGoneReplicas)
+        !self.has_mutation(Mutation::AcceptTermOfRemovedReplicas)
             && state
                 .list_log(replica.last_head)
                 .any(|own| state.is_forced_seal(own) && citations & own.get_bit() == 0)
@@ -48,13 +48,16 @@ impl Config {
             || state.is_forced_seal(head) && missing_count <= tolerated_count
     }
 
-    /// Returns whether `adopted` is the last head of a branch that may be saved. A gone replica may have held any.
+    /// Returns whether `adopted` is the last head of a branch that may be saved. A permanently removed replica may have held any.
     fn can_resume(&self, state: &State, adopted: Head, reported: &[Head]) -> bool {
-        let gone_count =
-            if self.has_mutation(Mutation::IgnoreGoneHolders) { 0 } else { REPLICA_COUNT - reported.len() };
+        let removed_count = if self.has_mutation(Mutation::IgnoreRemovedHolders) {
+            0
+        } else {
+            REPLICA_COUNT - reported.len()
+        };
         let may_be_saved = |head: &Head| {
             let holder_count = reported.iter().filter(|last| state.is_in_log(*head, **last)).count();
-            holder_count > 0 && holder_count + gone_count >= REPLICA_MAJORITY
+            holder_count > 0 && holder_count + removed_count >= REPLICA_MAJORITY
         };
         let accepts_loss = self.accepts_loss || self.has_mutation(Mutation::GuessBranch);
         let is_kept =

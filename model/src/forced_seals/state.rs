@@ -29,7 +29,7 @@ pub struct Opening {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Replica {
-    pub is_gone: bool,
+    pub is_permanently_removed: bool,
     pub last_head: Head,
     pub promised_term: u8,
     /// Per term, the head that this replica's promise reported.
@@ -96,6 +96,6 @@ impl State {
     }
 
     pub fn list_remaining(&self) -> impl Iterator<Item = &Replica> + Clone {
-        self.replicas.iter().filter(|replica| !replica.is_gone)
+        self.replicas.iter().filter(|replica| !replica.is_permanently_removed)
     }
 }

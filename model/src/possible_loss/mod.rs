@@ -36,8 +36,8 @@ pub enum Liar {
 pub enum Mutation {
     /// Every report counts as true.
     IgnoreLiar,
-    /// A gone replica counts as a holder of nothing.
-    IgnoreGoneHolders,
+    /// A permanently removed replica counts as a holder of nothing.
+    IgnoreRemovedHolders,
     /// One replica's report of a fork shows that the writer is the liar.
     TrustOneForkReport,
     /// A first shard counts as unused if no report has a head, whatever terms were promised.
@@ -111,7 +111,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
     is_liar: bool,
-    is_gone: bool,
+    is_permanently_removed: bool,
     has_promised: bool,
     last_head: Head,
     report: Option<Report>,
@@ -189,7 +189,11 @@ impl Config {
 impl State {
     /// Returns the reports of the remaining replicas, once all have reported.
     fn list_reports(&self) -> Option<Vec<Report>> {
-        self.replicas.iter().filter(|replica| !replica.is_gone).map(|replica| replica.report).collect()
+        self.replicas
+            .iter()
+            .filter(|replica| !replica.is_permanently_removed)
+            .map(|replica| replica.report)
+            .collect()
     }
 
     fn overwrite_key(&mut self) {
@@ -214,7 +218,7 @@ impl Model for Config {
         if is_idle {
             actions.extend([Action::Reconfigure, Action::ChangeGroup, Action::Accept]);
         }
-        for replica in (0..REPLICA_COUNT).filter(|&replica| !state.replicas[replica].is_gone) {
+        for replica in (0..REPLICA_COUNT).filter(|&replica| !state.replicas[replica].is_permanently_removed) {
             self.list_replica_actions(state, replica, actions);
         }
         // This includes adoptions that replicas reject, so the rule does not depend on their validation.
@@ -227,7 +231,7 @@ impl Model for Config {
             Action::PromiseFirstTerm { replica } => next.replicas[replica].has_promised = true,
             Action::Receipt { replica, head } => next.replicas[replica].last_head = head,
             Action::Destroy { replica } => {
-                (next.replicas[replica].is_gone, next.replicas[replica].report) = (true, None);
+                (next.replicas[replica].is_permanently_removed, next.replicas[replica].report) = (true, None);
             }
             Action::Report { replica, report } => next.replicas[replica].report = Some(report),
             Action::ForceSeal { adopted } => self.apply_forced_seal(&mut next, adopted)?,

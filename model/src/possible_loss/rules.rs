@@ -13,12 +13,12 @@ impl Config {
         });
         let lying_replica_count =
             usize::from(!is_forked && !is_unused && !self.has_mutation(Mutation::IgnoreLiar));
-        let gone_count =
-            if self.has_mutation(Mutation::IgnoreGoneHolders) { 0 } else { REPLICA_COUNT - reports.len() };
+        let removed_count =
+            if self.has_mutation(Mutation::IgnoreRemovedHolders) { 0 } else { REPLICA_COUNT - reports.len() };
         [Head::Write, Head::ForkedWrite].into_iter().filter(|&head| head != adopted).all(|head| {
             let reported_count = reports.iter().filter(|report| report.last_head == head).count();
             // A seal cites no report of the writer, so it is always a possible holder.
-            1 + reported_count + gone_count + lying_replica_count < QUORUM_SIZE
+            1 + reported_count + removed_count + lying_replica_count < QUORUM_SIZE
         })
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::lock::Mutex;
 use jesper_types::{
     Counter, KeyRange, QUORUM_SIZE, RecordHeader,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::{Request, Response},
 };
 

@@ -160,7 +160,7 @@ impl<E: Environment> RecordClient<E> {
         self.resume_with_successors(shard, ResumePolicy::Lossless).await
     }
 
-    /// As [`Self::resume_shard`], but also if a replica is gone and several branches may hold saved writes.
+    /// As [`Self::resume_shard`], but also if a replica is permanently removed and several branches may hold saved writes.
     /// It then keeps the branch of this client's watermark, and reads fail with [`Error::PossibleLoss`].
     pub async fn force_resume_shard(&self, shard: &Shard) -> Result<()> {
         let route = self.find_route(shard.descriptor.owner, &shard.descriptor.range.start).await?;

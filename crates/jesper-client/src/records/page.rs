@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use jesper_tree::{ProvedEntry, verify_proof};
 use jesper_types::{
-    CertifiedHead, Hash, KeyRange, LabId, PossibleLoss, Proof, Query, RecordHeader, Shard, hash_values,
-    sabotage::{Rule, is_enforced},
+    CertifiedHead, Hash, KeyRange, LabId, PossibleLoss, Proof, Query, RecordHeader, Shard,
+    fault_injection::{Rule, is_enforced},
+    hash_values,
     wire::Record,
 };
 

@@ -2,7 +2,7 @@
 
 use jesper_types::{
     Counter, QUORUM_SIZE, REPLICA_COUNT,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::Freshness,
 };
 

@@ -9,8 +9,9 @@ use std::sync::{
 use foldhash::HashMap;
 use jesper_types::{
     Directory, LabId, Membership, MembershipUpdate, NodeId, PossibleLoss, REPLICA_COUNT, Shard, ShardId,
-    Succession, Timestamp, Verifier, VerifyError, find_unaccepted_loss,
-    sabotage::{Rule, is_enforced},
+    Succession, Timestamp, Verifier, VerifyError,
+    fault_injection::{Rule, is_enforced},
+    find_unaccepted_loss,
 };
 use parking_lot::{Mutex, RwLock};
 

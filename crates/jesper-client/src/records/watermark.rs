@@ -9,7 +9,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use jesper_types::{
     CertifiedHead, Head, Query, ShardId, Succession, Timestamp,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::{Content, Request, Response},
 };
 use parking_lot::Mutex;

@@ -82,7 +82,7 @@ mod tests {
     }
 
     /// Returns the number of admitted writes.
-    fn run_round(window: &WriteWindow, latency_us: u64, is_saved: bool) -> usize {
+    fn run_period(window: &WriteWindow, latency_us: u64, is_saved: bool) -> usize {
         let permit_count = acquire_permits(window).len();
         (0..permit_count).for_each(|_| window.record_outcome(permit_count, latency_us, is_saved));
         permit_count
@@ -91,30 +91,30 @@ mod tests {
     #[test]
     fn slow_writes_lower_the_limit_in_proportion_and_only_fast_saved_writes_raise_it() {
         let window = WriteWindow::new(None);
-        assert_eq!(run_round(&window, SLOW_WRITE_US, true), OFFERED_COUNT);
-        let counts = [0; 4].map(|_| run_round(&window, 4 * FAST_WRITE_US, true));
+        assert_eq!(run_period(&window, SLOW_WRITE_US, true), OFFERED_COUNT);
+        let counts = [0; 4].map(|_| run_period(&window, 4 * FAST_WRITE_US, true));
         assert_eq!(counts, [1000, 250, 62, MIN_LIMIT]);
-        assert_eq!(run_round(&window, FAST_WRITE_US, true), MIN_LIMIT);
-        assert_eq!(run_round(&window, 0, false), MIN_LIMIT);
-        assert_eq!(run_round(&window, 0, true), MIN_LIMIT);
-        assert_eq!(run_round(&window, 0, true), 2 * MIN_LIMIT);
+        assert_eq!(run_period(&window, FAST_WRITE_US, true), MIN_LIMIT);
+        assert_eq!(run_period(&window, 0, false), MIN_LIMIT);
+        assert_eq!(run_period(&window, 0, true), MIN_LIMIT);
+        assert_eq!(run_period(&window, 0, true), 2 * MIN_LIMIT);
     }
 
     #[test]
     fn slow_writes_raise_the_limit_only_if_their_latency_does_not_grow_with_it() {
         let [slow_disk, queue] = [0; 2].map(|_| WriteWindow::new(None));
-        let counts = [0; 10].map(|_| run_round(&slow_disk, 4 * FAST_WRITE_US, true));
+        let counts = [0; 10].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true));
         assert_eq!(counts, [1000, 250, 62, 32, 32, 64, 128, 256, 512, 1000]);
-        run_round(&slow_disk, 0, true);
+        run_period(&slow_disk, 0, true);
         assert_eq!(
-            [0; 6].map(|_| run_round(&slow_disk, 4 * FAST_WRITE_US, true)),
+            [0; 6].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true)),
             [1000, 250, 62, 32, 32, 32]
         );
         slow_disk.record_outage();
-        assert_eq!([0; 3].map(|_| run_round(&slow_disk, 4 * FAST_WRITE_US, true)), [32, 32, 64]);
+        assert_eq!([0; 3].map(|_| run_period(&slow_disk, 4 * FAST_WRITE_US, true)), [32, 32, 64]);
 
         queue.lower_limit(0);
-        let counts = [0; 8].map(|_| run_round(&queue, 20_000 * queue.get_limit() as u64, true));
+        let counts = [0; 8].map(|_| run_period(&queue, 20_000 * queue.get_limit() as u64, true));
         assert_eq!(counts, [32, 32, 64, 32, 32, 32, 32, 32]);
     }
 

@@ -1,5 +1,5 @@
 //! Estimates what input costs the core's thread. Only the ratios matter for fairness; the scale sets the length of
-//! a busy round.
+//! a busy iteration.
 
 use jesper_protocol::message::FetchReply;
 use jesper_protocol::{PeerMessage, ShardMessage};

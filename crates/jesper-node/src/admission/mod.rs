@@ -1,7 +1,7 @@
-//! Admission control: each lab gets an equal share of every round of the event loop and of every disk write.
+//! Admission control: each lab gets an equal share of every iteration of the event loop and of every disk write.
 //!
 //! Input within its lab's share reaches the core at once. The rest waits here, in one bounded queue per lab and
-//! class, and the next round starts without a sleep, so a lab can use all the capacity that others leave.
+//! class, and the next iteration starts without a sleep, so a lab can use all the capacity that others leave.
 //! On a machine whose CPUs are contended, that capacity belongs to other processes, and the share is a hard limit.
 //! A request that does not fit or waits too long is refused with a retry hint. A delayed commit delays its receipt,
 //! which slows its owner's writers and clients; one that does not fit is dropped, and the replica fetches it later.
@@ -20,9 +20,9 @@ use self::cost::estimate_event_cost;
 pub use self::cost::estimate_response_cost;
 use crate::inbox::Event;
 
-/// The CPU time that one lab's input of one class may take in a round.
+/// The CPU time that one lab's input of one class may take in an iteration.
 const MAX_SHARE_US: u64 = 8_000;
-/// All shares in use together stay within this time, which bounds a round's length.
+/// All shares in use together stay within this time, which bounds an iteration's length.
 const MAX_TOTAL_SHARE_US: u64 = 32_000;
 /// At full CPU contention, one lab's input of one class may take this fraction of the time.
 const CONTENDED_TIME_FRACTION: f64 = 0.25;
@@ -43,7 +43,7 @@ pub struct AdmissionControl<T> {
     flows: foldhash::HashMap<(LabId, Class), Flow<T>>,
     share_us: u64,
     total_queued_us: u64,
-    round_started_at: Option<Instant>,
+    iteration_started_at: Option<Instant>,
     /// From 0 on an uncontended machine to 1.
     contention: f64,
     last_committing_lab: Option<LabId>,
@@ -80,7 +80,7 @@ struct Decisions<T> {
 }
 
 struct Flow<T> {
-    /// Includes what earlier rounds took beyond their shares.
+    /// Includes what earlier iterations took beyond their shares.
     spent_us: u64,
     disk_bytes: u64,
     queue: VecDeque<(T, Cost, Instant)>,
@@ -88,10 +88,10 @@ struct Flow<T> {
 }
 
 impl AdmissionControl<Event> {
-    /// Replaces the new `events` by those of this round. Returns the number of refused requests and dropped messages.
+    /// Replaces the new `events` by those of this iteration. Returns the number of refused requests and dropped messages.
     pub fn filter_events(&mut self, now: Instant, events: &mut Vec<Event>) -> usize {
         let mut decisions = Decisions { admitted: Vec::with_capacity(events.len()), rejected: Vec::new() };
-        self.start_round(now, &mut decisions);
+        self.start_iteration(now, &mut decisions);
         for event in events.drain(..) {
             match estimate_event_cost(&event) {
                 Some(cost) => self.offer_item(now, event, cost, &mut decisions),
@@ -113,12 +113,12 @@ impl AdmissionControl<Event> {
 
 impl<T> AdmissionControl<T> {
     /// Renews the shares of CPU time, and decides on the queued items that are due.
-    fn start_round(&mut self, now: Instant, decisions: &mut Decisions<T>) {
+    fn start_iteration(&mut self, now: Instant, decisions: &mut Decisions<T>) {
         self.competed_at.take_if(|time| now - *time > COMPETITION_TIMEOUT);
-        let elapsed = now - self.round_started_at.replace(now).unwrap_or(now);
+        let elapsed = now - self.iteration_started_at.replace(now).unwrap_or(now);
         let mut share_us = self.compute_share();
         if self.is_throttling() {
-            // The lower bound lets a lab within its fraction catch up after a long round.
+            // The lower bound lets a lab within its fraction catch up after a long iteration.
             let earned_us =
                 (elapsed.as_micros() as f64 * CONTENDED_TIME_FRACTION).clamp(1.0, MAX_TOTAL_SHARE_US as f64);
             share_us = share_us.clamp(earned_us as u64, (earned_us / self.contention.min(1.0)) as u64);
@@ -170,7 +170,7 @@ impl<T> AdmissionControl<T> {
         self.contention = contention;
     }
 
-    /// Returns whether the shares grow with the elapsed time, so that an early round admits no more.
+    /// Returns whether the shares grow with the elapsed time, so that an early iteration admits no more.
     pub fn is_throttling(&self) -> bool {
         self.contention > 0.0 && self.competed_at.is_some()
     }
@@ -191,7 +191,7 @@ impl<T> AdmissionControl<T> {
         }
     }
 
-    /// Returns whether queued items wait for nothing but further rounds.
+    /// Returns whether queued items wait for nothing but further iterations.
     pub fn has_backlog(&self) -> bool {
         self.flows.values().any(|flow| !flow.queue.is_empty() && flow.disk_bytes < DISK_SHARE_BYTES)
     }
@@ -200,7 +200,7 @@ impl<T> AdmissionControl<T> {
         self.flows.values().map(|flow| flow.queue.len()).sum()
     }
 
-    /// Returns the largest share with which the last round's demands fit in a round: max-min fairness.
+    /// Returns the largest share with which the last iteration's demands fit in an iteration: max-min fairness.
     fn compute_share(&self) -> u64 {
         let demands = self.flows.values().map(|flow| (flow.spent_us + flow.queued_us).min(MAX_SHARE_US));
         if demands.clone().sum::<u64>() <= MAX_TOTAL_SHARE_US {
@@ -217,7 +217,7 @@ impl<T> AdmissionControl<T> {
 }
 
 impl<T> Flow<T> {
-    /// The last item of a round may exceed the share, so that no item is too large.
+    /// The last item of an iteration may exceed the share, so that no item is too large.
     fn try_charge(&mut self, cost: Cost, share_us: u64) -> bool {
         let is_within_share = self.spent_us < share_us && self.disk_bytes < DISK_SHARE_BYTES;
         if is_within_share {
@@ -240,7 +240,7 @@ impl<T> Default for AdmissionControl<T> {
             flows: Default::default(),
             share_us: MAX_SHARE_US,
             total_queued_us: 0,
-            round_started_at: None,
+            iteration_started_at: None,
             contention: 0.0,
             last_committing_lab: None,
             competed_at: None,

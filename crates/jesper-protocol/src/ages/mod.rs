@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use jesper_store::Ledger;
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -142,7 +142,7 @@ impl AgeTracker {
         match message {
             AgeMessage::Request if ages.answered_labs.insert(from.lab) => {
                 let report = AgeMessage::Report(ages.log.list_samples(self.now));
-                context.send(from, PeerMessage::Age(shard.id, report));
+                context.send_message(from, PeerMessage::Age(shard.id, report));
             }
             AgeMessage::Report(samples)
                 if shard.descriptor.has_replica_node(&from) && samples.len() <= MAX_REPORT_SAMPLES =>
@@ -180,7 +180,7 @@ impl ShardAges {
             (REQUEST_BACKOFF_FACTOR * self.request_interval).clamp(SAMPLE_INTERVAL, MAX_REQUEST_INTERVAL);
         for replica in &shard.descriptor.replicas {
             if !context.is_down(&replica.node) {
-                context.send(replica.node, PeerMessage::Age(shard.id, AgeMessage::Request));
+                context.send_message(replica.node, PeerMessage::Age(shard.id, AgeMessage::Request));
             }
         }
     }

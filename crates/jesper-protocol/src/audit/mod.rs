@@ -58,7 +58,7 @@ struct Challenge {
     headers: Vec<RecordHeader>,
     /// The retry intervals in which the peer was reachable, and all of them.
     attempt_count: u64,
-    round_count: u64,
+    period_count: u64,
     started_at: Timestamp,
 }
 
@@ -67,7 +67,7 @@ impl Challenge {
     fn is_overdue(&self, context: &Context) -> bool {
         let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
         self.attempt_count >= MAX_ATTEMPT_COUNT && context.has_elapsed(self.started_at, grace_period)
-            || self.round_count >= MAX_ATTEMPT_COUNT + 2 * grace_period / RETRY_INTERVAL
+            || self.period_count >= MAX_ATTEMPT_COUNT + 2 * grace_period / RETRY_INTERVAL
     }
 }
 
@@ -87,8 +87,10 @@ impl Auditor {
             });
             for (shard, address) in &self.repairs {
                 if let Some(&peer) = shards[shard].list_peers(context).choose(&mut context.rng) {
-                    context
-                        .send(peer, PeerMessage::Audit(*shard, AuditMessage::RequestValue(address.clone())));
+                    context.send_message(
+                        peer,
+                        PeerMessage::Audit(*shard, AuditMessage::RequestValue(address.clone())),
+                    );
                 }
             }
         }
@@ -129,7 +131,8 @@ impl Auditor {
                 if records.len() > MAX_SAMPLE_COUNT => {}
             AuditMessage::Challenge { nonce, records } => {
                 let answers = self.answer_challenge(context, &shard, nonce, records);
-                context.send(from, PeerMessage::Audit(shard, AuditMessage::Answer { nonce, answers }));
+                context
+                    .send_message(from, PeerMessage::Audit(shard, AuditMessage::Answer { nonce, answers }));
             }
             AuditMessage::Answer { nonce, answers } => {
                 self.check_answers(context, gossip, local, from, nonce, answers)
@@ -166,7 +169,8 @@ impl Auditor {
                     (key.0, key.1) == (shard, from.lab) && records.contains(&address)
                 });
                 if !is_withheld && let Some((_, Some(value))) = read_value(context, &shard, &address) {
-                    context.send(from, PeerMessage::Audit(shard, AuditMessage::Value(address, value)));
+                    context
+                        .send_message(from, PeerMessage::Audit(shard, AuditMessage::Value(address, value)));
                 }
             }
             AuditMessage::Value(address, value) => {
@@ -205,7 +209,7 @@ impl Auditor {
             return;
         }
         let challenge =
-            Challenge { nonce: 0, headers, attempt_count: 0, round_count: 0, started_at: context.now };
+            Challenge { nonce: 0, headers, attempt_count: 0, period_count: 0, started_at: context.now };
         self.send_challenge(context, local, peer, challenge);
     }
 
@@ -223,7 +227,7 @@ impl Auditor {
         challenge.attempt_count += u64::from(is_reachable);
         if challenge.attempt_count > 0 {
             for other in local.list_peers(context).into_iter().filter(|other| *other != peer) {
-                context.send(
+                context.send_message(
                     other,
                     PeerMessage::Audit(
                         shard,
@@ -235,7 +239,7 @@ impl Auditor {
         }
         if is_reachable {
             challenge.nonce = context.rng.random();
-            context.send(
+            context.send_message(
                 peer,
                 PeerMessage::Audit(shard, AuditMessage::Challenge { nonce: challenge.nonce, records }),
             );
@@ -246,7 +250,7 @@ impl Auditor {
     fn retry_challenges(&mut self, context: &mut Context, shards: &BTreeMap<ShardId, LocalShard>) {
         let mut challenges = Vec::from_iter(std::mem::take(&mut self.challenges));
         // After a seal, two challenges can be for one shard. The older one then replaces the newer one.
-        challenges.sort_by_key(|(_, challenge)| challenge.round_count);
+        challenges.sort_by_key(|(_, challenge)| challenge.period_count);
         for ((shard, peer), mut challenge) in challenges {
             if !context.has_elapsed(challenge.started_at, RETRY_INTERVAL) {
                 self.challenges.insert((shard, peer), challenge);
@@ -259,13 +263,13 @@ impl Auditor {
             let is_replaced = !local.descriptor().has_replica_node(&peer)
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
             let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
-            challenge.round_count += 1;
+            challenge.period_count += 1;
             if challenge.is_overdue(context) {
                 if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
                     record_failure(context, local, peer, first);
                 }
             } else {
-                context.probe(peer);
+                context.probe_node(peer);
                 self.send_challenge(context, local, peer, challenge);
             }
         }
@@ -381,7 +385,7 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
         );
         context.failed_audits.insert(node, suspicion);
         for peer in local.list_peers(context) {
-            context.send(
+            context.send_message(
                 peer,
                 PeerMessage::Audit(shard, AuditMessage::Recheck { node, record: get_address(header) }),
             );

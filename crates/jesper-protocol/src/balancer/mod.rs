@@ -17,8 +17,8 @@ use crate::{
     shard::LocalShard,
 };
 
-/// A node delegates at most one writer per round.
-const ROUND_INTERVAL: u64 = 4 * SECOND;
+/// A node delegates at most one writer per period.
+const BALANCING_PERIOD: u64 = 4 * SECOND;
 /// The time constant of the mean CPU utilization, in ticks. Single seconds vary by more than machines differ.
 const CPU_AVERAGING_TICKS: f64 = 100.0;
 /// Below this CPU utilization, queueing delays a write less than a handover does.
@@ -26,8 +26,8 @@ const BUSY_CPU_PERCENT: u8 = 75;
 const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 /// Fewer updates per second are a small part of a busy machine's load, so a handover would only delay them.
 const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
-const WRITER_TARGETS_PER_ROUND: usize = 4;
-const REPLICA_OFFERS_PER_ROUND: usize = 8;
+const WRITER_TARGETS_PER_PERIOD: usize = 4;
+const REPLICA_OFFERS_PER_PERIOD: usize = 8;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
 const MIN_REPLICA_SIZE_DIVISOR: u64 = 256;
 /// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size,
@@ -39,7 +39,7 @@ type Shards = BTreeMap<ShardId, LocalShard>;
 
 #[derive(Default)]
 pub(crate) struct Balancer {
-    round_started_at: Timestamp,
+    period_started_at: Timestamp,
     mean_cpu_percent: f64,
     may_delegate_writer: bool,
     route_hash: u64,
@@ -48,12 +48,12 @@ pub(crate) struct Balancer {
     has_min_group_count: bool,
     /// The last reported bytes of each other node of this lab, scaled to this node's weight.
     peer_bytes: BTreeMap<NodeId, f64>,
-    /// The size of each shard of which this node was a replica or learner when the round started.
+    /// The size of each shard of which this node was a replica or learner when the period started.
     shard_bytes: BTreeMap<ShardId, u64>,
     reported_bytes: u64,
-    /// The shards of the groups that this node would move in this round, by target node.
+    /// The shards of the groups that this node would move in this period, by target node.
     offers: BTreeMap<NodeId, Vec<ShardId>>,
-    /// The bytes of the replicas that this node has held for two rounds and has not asked to move in this one.
+    /// The bytes of the replicas that this node has held for two periods and has not asked to move in this one.
     kept_bytes: f64,
     max_kept_bytes: f64,
 }
@@ -62,8 +62,8 @@ impl Balancer {
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &Gossip, shards: &mut Shards) {
         self.mean_cpu_percent +=
             (f64::from(context.cpu_percent) - self.mean_cpu_percent) / CPU_AVERAGING_TICKS;
-        let is_round = context.poll_interval(&mut self.round_started_at, ROUND_INTERVAL);
-        if self.poll_route_change(context) && !self.has_min_group_count || is_round {
+        let is_due = context.poll_interval(&mut self.period_started_at, BALANCING_PERIOD);
+        if self.poll_route_change(context) && !self.has_min_group_count || is_due {
             let owner_count = context
                 .membership
                 .list_labs()
@@ -71,7 +71,7 @@ impl Balancer {
                 .count();
             self.has_min_group_count = !groups::assign_groups(context, shards, owner_count);
         }
-        if !is_round {
+        if !is_due {
             return;
         }
         self.select_offers(context, shards);
@@ -80,9 +80,9 @@ impl Balancer {
         if self.may_delegate_writer {
             let mut nodes = context.membership.list_lab_nodes(&context.me.node.lab);
             nodes.retain(|node| !context.is_on_same_host(node));
-            targets.extend(nodes.choose_multiple(&mut context.rng, WRITER_TARGETS_PER_ROUND));
+            targets.extend(nodes.choose_multiple(&mut context.rng, WRITER_TARGETS_PER_PERIOD));
         }
-        targets.into_iter().for_each(|node| context.send(node, PeerMessage::Ping));
+        targets.into_iter().for_each(|node| context.send_message(node, PeerMessage::Ping));
     }
 
     pub fn get_load(&self, context: &Context) -> NodeLoad {
@@ -155,7 +155,7 @@ impl Balancer {
                 groups.entry((descriptor.owner, descriptor.slot.id)).or_default().push(*id);
             }
             let groups = Vec::from_iter(groups.into_values());
-            let offered = groups.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_ROUND);
+            let offered = groups.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_PERIOD);
             self.offers.extend(
                 offered.filter_map(|ids| Some((shards[&ids[0]].find_move_target(context)?, ids.clone()))),
             );

@@ -52,7 +52,7 @@ impl ChangeWaiters {
                     || context.has_elapsed(waiter.started_at, CHANGE_WAIT_US)
                     || waiter.poll_change(context);
                 if is_finished {
-                    context.reply(waiter.token, Response::Done);
+                    context.send_reply(waiter.token, Response::Done);
                 }
                 !is_finished
             });

@@ -204,8 +204,8 @@ impl Core {
             _ if !publication.remaining_parts.is_empty() => {
                 self.deferred_input.publications.push(publication)
             }
-            Some(error) => context.refuse(publication.token, Refusal::Invalid(error.to_string())),
-            None => context.reply(publication.token, Response::Done),
+            Some(error) => context.send_refusal(publication.token, Refusal::Invalid(error.to_string())),
+            None => context.send_reply(publication.token, Response::Done),
         }
     }
 }

@@ -60,13 +60,13 @@ impl Core {
         response: Response,
     ) {
         if self.verify_head(head).is_err() {
-            self.context.reply(token, response);
+            self.context.send_reply(token, response);
         } else if self.context.keep_head(head, HeadSource::Direct(lab)) {
             let reply =
                 PendingReply { token, response, key: compute_head_key(head), received_at: self.context.now };
             self.head_exchange.pending_replies.push(reply);
         } else {
-            self.context.reply(
+            self.context.send_reply(
                 token,
                 keep_evidence_or_refuse(response, Refusal::Overloaded { retry_after_ms: 1000 }),
             );
@@ -92,8 +92,10 @@ impl Core {
     pub(super) fn handle_forwarded_heads(&mut self, from: NodeId, mut heads: Vec<Signed<Head>>) {
         heads.truncate(MAX_HEADS_PER_MESSAGE);
         heads.retain(|head| self.accept_head(from, head, HeadSource::Forwarded(from.lab)));
-        self.context
-            .send(from, PeerMessage::ConfirmHeads(heads.iter().map(|head| compute_head_key(head)).collect()));
+        self.context.send_message(
+            from,
+            PeerMessage::ConfirmHeads(heads.iter().map(|head| compute_head_key(head)).collect()),
+        );
     }
 
     pub(super) fn handle_confirmed_heads(&mut self, from: NodeId, keys: &[HeadKey]) {
@@ -126,7 +128,7 @@ impl Core {
         keys.iter().for_each(|key| self.review_head(key, &mut batches));
         for (node, heads) in batches {
             for chunk in heads.chunks(MAX_HEADS_PER_MESSAGE) {
-                self.context.send(node, PeerMessage::CompareHeads(chunk.to_vec()));
+                self.context.send_message(node, PeerMessage::CompareHeads(chunk.to_vec()));
             }
         }
     }
@@ -166,13 +168,15 @@ impl Core {
                     && entry.position.is_some_and(|position| position <= context.ledger.durable_position())
             });
             if is_replicated {
-                context.reply(reply.token, reply.response);
+                context.send_reply(reply.token, reply.response);
             } else if context.has_elapsed(reply.received_at, ACKNOWLEDGEMENT_TIMEOUT) {
                 let cause = format!(
                     "the head is not yet on this node's disk and on {REQUIRED_HOLDER_COUNT} other replicas"
                 );
-                context
-                    .reply(reply.token, keep_evidence_or_refuse(reply.response, Refusal::Unavailable(cause)));
+                context.send_reply(
+                    reply.token,
+                    keep_evidence_or_refuse(reply.response, Refusal::Unavailable(cause)),
+                );
             } else {
                 self.head_exchange.pending_replies.push(reply);
             }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -24,7 +24,7 @@ impl Invitations {
         if !descriptor.has_replica_node(&from) {
             return from.lab == descriptor.owner;
         }
-        descriptor.replicas.iter().for_each(|replica| context.probe(replica.node));
+        descriptor.replicas.iter().for_each(|replica| context.probe_node(replica.node));
         is_placed_on_this_node(context, shard)
             || self.0.insert(shard.id, (from.lab, context.now)).is_some_and(|(lab, _)| lab != from.lab)
             || !is_enforced(Rule::VerifyInvitation)

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::*,
     *,
 };
@@ -56,7 +56,7 @@ impl Core {
             let mut updates = self.context.membership.list_missing_updates(&MembershipDigest::default());
             let names_node = |list: &NodeList| list.nodes.iter().any(|entry| entry.key == node.key);
             updates.retain(|update| matches!(update, MembershipUpdate::NodeList(list) if names_node(list)));
-            self.context.send(node, PeerMessage::Gossip(GossipMessage::Membership(updates)));
+            self.context.send_message(node, PeerMessage::Gossip(GossipMessage::Membership(updates)));
         }
     }
 
@@ -97,7 +97,7 @@ impl Core {
         let requests = self.lifecycle.lineage_requests.entry(from.lab).or_default();
         if requests.len() < MAX_LINEAGE_REQUESTS_PER_LAB && !requests.contains_key(&id) {
             requests.insert(id, self.context.now);
-            self.context.send(from, PeerMessage::RequestLineage(id));
+            self.context.send_message(from, PeerMessage::RequestLineage(id));
         }
     }
 
@@ -127,8 +127,10 @@ impl Core {
         let is_expired =
             |request: &mut SealRequest| context.has_elapsed(request.received_at, SEAL_REQUEST_TIMEOUT);
         for request in Vec::from_iter(self.lifecycle.seal_requests.extract_if(.., is_expired)) {
-            context
-                .refuse(request.token, Refusal::OutcomeUnknown("the seal has not been certified yet".into()));
+            context.send_refusal(
+                request.token,
+                Refusal::OutcomeUnknown("the seal has not been certified yet".into()),
+            );
         }
         for (id, local) in
             self.shards.extract_if(.., |_, local| local.is_surplus(context)).collect::<Vec<_>>()
@@ -203,7 +205,7 @@ impl Core {
             );
             nodes
                 .into_iter()
-                .for_each(|node| context.send(node, PeerMessage::Lineage(vec![succession.clone()])));
+                .for_each(|node| context.send_message(node, PeerMessage::Lineage(vec![succession.clone()])));
             self.gossip.publish_succession(context, succession.clone());
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
@@ -217,7 +219,7 @@ impl Core {
         LocalShard::delete_metadata(context, &id);
         for request in self.lifecycle.seal_requests.extract_if(.., |request| request.shard == id) {
             let is_done = request.is_split && successors.len() == 2;
-            context.reply(
+            context.send_reply(
                 request.token,
                 if is_done { Response::Done } else { Response::Refused(moved.clone()) },
             );
@@ -249,7 +251,7 @@ impl Core {
             .map_or_else(Vec::new, |local| local.list_peers(context));
         for (nodes, urgency) in [(lab_nodes, Urgency::Background), (replicas, Urgency::Awaited)] {
             if let Some(&node) = nodes.choose(&mut context.rng) {
-                context.probe_with_urgency(node, urgency);
+                context.probe_node_with_urgency(node, urgency);
             }
         }
     }

@@ -33,12 +33,14 @@ impl Core {
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
             PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
-            PeerMessage::Ping if context.is_stopping => context.send(from, PeerMessage::Leaving),
-            PeerMessage::Ping => context.send(from, PeerMessage::Pong(self.balancer.get_load(context))),
+            PeerMessage::Ping if context.is_stopping => context.send_message(from, PeerMessage::Leaving),
+            PeerMessage::Ping => {
+                context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))
+            }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(id) => {
-                context.send(from, PeerMessage::Lineage(context.directory.get_lineage(&id)))
+                context.send_message(from, PeerMessage::Lineage(context.directory.get_lineage(&id)))
             }
             PeerMessage::Lineage(successions) => match successions
                 .iter()
@@ -142,12 +144,12 @@ impl Core {
             &shard.descriptor.range,
             MAX_ROUTE_SUCCESSIONS,
         );
-        self.context.send(from, PeerMessage::Lineage(successions));
+        self.context.send_message(from, PeerMessage::Lineage(successions));
     }
 
-    /// An old disk may have forgotten promises and receipts, so it never votes under its incarnation again.
+    /// An old disk may have forgotten promises and receipts, so it never joins a quorum under its incarnation again.
     pub(super) fn take_new_incarnation(&mut self, lower_bound: u64) {
-        if !sabotage::is_enforced(sabotage::Rule::NewIncarnation) {
+        if !fault_injection::is_enforced(fault_injection::Rule::NewIncarnation) {
             return;
         }
         let context = &mut self.context;

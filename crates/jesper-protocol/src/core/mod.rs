@@ -46,7 +46,7 @@ const QUIESCENT_TICK_INTERVAL: u64 = 500 * MILLISECOND;
 /// An idle node frees its caches and buffers this often.
 const MEMORY_RELEASE_INTERVAL: u64 = 20 * SECOND;
 /// The tails that become due within this time share one batch verification.
-const SETTLE_ROUND_INTERVAL: u64 = SECOND;
+const SETTLE_POLL_INTERVAL: u64 = SECOND;
 
 /// All protocol state of one node process.
 pub struct Core {
@@ -152,7 +152,7 @@ impl Core {
             self.shards.values_mut().for_each(|local| local.add_evidence(&mut self.context, &evidence));
         }
         self.certify_commits();
-        self.for_each_dirty(|local, context| local.advance(context));
+        self.for_each_dirty(|local, context| local.advance_protocols(context));
         self.sign_statements();
         // The writer's own receipts may have completed certificates.
         self.certify_commits();
@@ -256,7 +256,9 @@ impl Core {
     pub fn begin_shutdown(&mut self, now: Timestamp) {
         (self.context.now, self.context.is_stopping, self.ticked_at) = (now, true, 0);
         self.ages.store_state(&mut self.context.ledger);
-        self.list_lab_nodes().into_iter().for_each(|node| self.context.send(node, PeerMessage::Leaving));
+        self.list_lab_nodes()
+            .into_iter()
+            .for_each(|node| self.context.send_message(node, PeerMessage::Leaving));
     }
 
     /// Returns whether every accepted write has been answered.
@@ -319,7 +321,7 @@ impl Core {
         let context = &mut self.context;
         for node in context.liveness.handle_tick(context.now) {
             if !context.membership.is_retired(&node) {
-                context.send(node, PeerMessage::Ping);
+                context.send_message(node, PeerMessage::Ping);
             }
         }
         let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
@@ -334,7 +336,7 @@ impl Core {
         self.auditor.handle_tick(context, &self.shards);
         self.link_repair.handle_tick(context, &self.shards);
         self.balancer.handle_tick(context, &self.gossip, &mut self.shards);
-        if context.poll_interval(&mut self.settled_at, SETTLE_ROUND_INTERVAL) {
+        if context.poll_interval(&mut self.settled_at, SETTLE_POLL_INTERVAL) {
             LocalShard::settle_due_tails(context, self.shards.values_mut());
             LocalShard::measure_owner_loads(context, &self.gossip, self.shards.values_mut().collect());
         }

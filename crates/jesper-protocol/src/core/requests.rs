@@ -37,9 +37,9 @@ impl Core {
             }
         };
         match result {
-            Ok(Some(response)) => self.context.reply(token, response),
+            Ok(Some(response)) => self.context.send_reply(token, response),
             Ok(None) => {}
-            Err(refusal) => self.context.refuse(token, refusal),
+            Err(refusal) => self.context.send_refusal(token, refusal),
         }
     }
 
@@ -172,7 +172,7 @@ impl Core {
         let writers = writers
             .filter_map(|(index, node)| (index < MAX_PROBED_WRITERS || node == writer).then_some(node));
         for node in writers.chain(descriptor.replicas.map(|replica| replica.node)) {
-            context.probe_with_urgency(node, Urgency::Background);
+            context.probe_node_with_urgency(node, Urgency::Background);
         }
         Ok(())
     }

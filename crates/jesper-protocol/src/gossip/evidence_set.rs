@@ -89,7 +89,7 @@ impl EvidenceSet {
         evidence: &Evidence,
     ) -> Result<bool, VerifyError> {
         if !borsh::object_length(evidence).is_ok_and(|length| length <= MAX_EVIDENCE_BYTES) {
-            return Err(VerifyError::InvalidEvidence("it is larger than 64 KiB"));
+            return Err(VerifyError::InvalidEvidence("the encoded evidence exceeds 64 KiB"));
         }
         evidence.verify(&context.membership, &context.verifier)?;
         let id = evidence.compute_id();

@@ -13,7 +13,7 @@ pub(super) fn compute_checksum(value: &impl BorshSerialize) -> u64 {
 }
 
 pub(super) fn send_message(context: &mut Context, to: NodeId, message: GossipMessage) {
-    context.send(to, PeerMessage::Gossip(message));
+    context.send_message(to, PeerMessage::Gossip(message));
 }
 
 /// Sends `items` to each of `recipients` in messages of bounded size, and nothing if there is no item.

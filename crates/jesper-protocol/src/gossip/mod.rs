@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use jesper_types::sabotage::{Rule, is_enforced};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;

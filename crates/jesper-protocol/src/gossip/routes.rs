@@ -11,7 +11,7 @@ use crate::{context::Context, message::PeerMessage};
 
 /// The most successions or sizes in the answer to one request. It bounds the receiver's verification time.
 const MAX_ANSWER_ITEMS: usize = 256;
-/// The most owners that one anti-entropy round repairs.
+/// The most owners that one gossip round repairs.
 const MAX_OWNERS_PER_ROUND: usize = 8;
 const RECENT_SUCCESSION_COUNT: usize = 64;
 
@@ -96,7 +96,7 @@ impl Gossip {
         send_batches(context, [from], &sizes, GossipMessage::Sizes);
         // The lineage reveals it if `from` follows another seal of a shard than this node does.
         if let Some((unknown, _)) = shards.iter().find(|(shard, _)| !context.directory.has_shard(shard)) {
-            context.send(from, PeerMessage::RequestLineage(*unknown));
+            context.send_message(from, PeerMessage::RequestLineage(*unknown));
         }
     }
 

@@ -1,4 +1,4 @@
-//! A forced seal can abandon saved writes that a node without a vote still holds, such as one with an old disk.
+//! A forced seal can abandon saved writes that a node outside the quorums still holds, such as one with an old disk.
 //! Those may be the last copies, so the node quarantines them before it follows the seal.
 
 use jesper_types::{Commit, CommitBody, Seal};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jesper_types::*;
 
-use super::{LocalShard, placement::is_gone};
+use super::{LocalShard, placement::is_permanently_removed};
 use crate::{context::Context, message::TransferTarget};
 
 impl LocalShard {
@@ -119,8 +119,8 @@ impl LocalShard {
         counter < self.shard.base().map(|base| base.counter)
     }
 
-    /// Returns whether every replica whose receipt certifies the base is gone.
-    pub(super) fn are_base_holders_gone(&self, context: &Context) -> bool {
+    /// Returns whether every replica whose receipt certifies the base is permanently removed.
+    pub(super) fn are_base_holders_removed(&self, context: &Context) -> bool {
         let Some((creation, predecessors)) =
             self.shard.creation.as_ref().zip(find_predecessors(context, &self.shard))
         else {
@@ -129,7 +129,7 @@ impl LocalShard {
         let receipts = creation.certificate.certified.receipts.iter();
         receipts
             .filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)))
-            .all(|holder| is_gone(context, holder))
+            .all(|holder| is_permanently_removed(context, holder))
     }
 }
 

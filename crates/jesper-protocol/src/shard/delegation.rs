@@ -23,7 +23,7 @@ impl LocalShard {
         self.handle_delegation(context, node);
         let preferred = Self::find_preferred_writer(context, self.descriptor());
         for recipient in preferred.filter(|preferred| *preferred != node).into_iter().chain([node]) {
-            self.send(context, recipient, ShardMessage::Delegate(node));
+            self.send_message(context, recipient, ShardMessage::Delegate(node));
         }
     }
 

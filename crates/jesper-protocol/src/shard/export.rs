@@ -152,8 +152,8 @@ impl LocalShard {
             }
             _ => FetchReply::Refused,
         };
-        self.comparison.has_lost_receipted_head |= self.has_unrepairable_tail(context);
-        self.send(context, from, ShardMessage::Fetched { id: request.id, reply });
+        self.anti_entropy.has_lost_receipted_head |= self.has_unrepairable_tail(context);
+        self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 
     pub(super) fn handle_fetch_more(
@@ -213,7 +213,7 @@ impl LocalShard {
             if is_last {
                 self.exports.cancel(context, &to);
             }
-            self.send(context, to, ShardMessage::Fetched { id, reply });
+            self.send_message(context, to, ShardMessage::Fetched { id, reply });
         }
     }
 

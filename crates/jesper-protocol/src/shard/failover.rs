@@ -1,8 +1,8 @@
-//! A candidate's campaign: check that a quorum is reachable and copy the index (pre-vote), collect
+//! A candidate's campaign: check that a quorum is reachable and copy the index (quorum check), collect
 //! promises, catch up to the highest promised head, and open the term.
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 use rand::Rng;
@@ -10,7 +10,7 @@ use rand::Rng;
 use super::{
     LocalShard,
     election::{Election, list_named_writers, remove_contested_promises, select_term_number},
-    placement::is_gone,
+    placement::is_permanently_removed,
     resumption::LogEntry,
     validation::REPLICA_MAJORITY,
 };
@@ -57,7 +57,7 @@ impl LocalShard {
             return None;
         }
         let Some(term) = election.term() else {
-            self.finish_pre_vote(context, election.started_at());
+            self.finish_quorum_check(context, election.started_at());
             return None;
         };
         // The term was selected before the evidence or the request to resume arrived.
@@ -130,17 +130,19 @@ impl LocalShard {
         self.send_prepares(context, self.list_required_writers(context));
         self.probe_donors(context);
         self.request_witnesses(context);
-        self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
+        self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
     }
 
-    fn finish_pre_vote(&mut self, context: &mut Context, started_at: Timestamp) {
+    fn finish_quorum_check(&mut self, context: &mut Context, started_at: Timestamp) {
         let has_answered =
             |member: &Member| *member == context.me || self.get_report_since(member, started_at).is_some();
         let replicas = &self.descriptor().replicas;
-        let signer = self.get_voting_head(context).map(|head| head.signer);
+        let signer = self.get_quorum_head(context).map(|head| head.signer);
         let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
-        let have_all_answered =
-            replicas.iter().chain(&signer).all(|member| has_answered(member) || is_gone(context, member));
+        let have_all_answered = replicas
+            .iter()
+            .chain(&signer)
+            .all(|member| has_answered(member) || is_permanently_removed(context, member));
         if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
             return;
         }
@@ -149,7 +151,7 @@ impl LocalShard {
         }
         let number = select_term_number(
             self.list_promised_terms().map(|(_, term)| term.number).collect(),
-            self.vote.term().number,
+            self.promise_state.term().number,
             self.may_have_lost_values(context),
             |number| self.skip_forked_eras(number),
         );
@@ -225,7 +227,7 @@ impl LocalShard {
         if promises.iter().copied().filter(is_replica).count() < required_count {
             remove_contested_promises(&mut promises, self.get_last_term(context), |_| false);
             let signer = self.get_state(context).last_head()?.signer;
-            promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerVote))?;
+            promises.iter().find(|promise| promise.member == signer || !is_enforced(Rule::OwnerPromise))?;
         }
         promises.retain(is_replica);
         if !self.permits_term_start(&self.describe_adoption(context, &promises)) {

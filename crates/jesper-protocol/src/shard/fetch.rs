@@ -92,7 +92,7 @@ impl LocalShard {
         // The owner's nodes hold values only in their tails.
         let has_values = |node: &NodeId| {
             node.lab != self.descriptor().owner
-                || self.comparison.reports[node].0.get_certified_counter() <= last_counter
+                || self.anti_entropy.reports[node].0.get_certified_counter() <= last_counter
         };
         sources.retain(|node| !context.is_down(node) && (self.is_owner(context) || has_values(node)));
         if self.role.as_candidate().is_some_and(|election| election.ignores_owner_heads) {
@@ -157,8 +157,8 @@ impl LocalShard {
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
         };
         self.record_request(context, request.id, source, 0);
-        context.probe(source);
-        self.send(context, source, ShardMessage::Fetch(request));
+        context.probe_node(source);
+        self.send_message(context, source, ShardMessage::Fetch(request));
     }
 
     pub(super) fn handle_fetched(
@@ -173,30 +173,36 @@ impl LocalShard {
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
         let result = match reply {
-            FetchReply::Refused => Err("the source refused".to_owned()),
+            FetchReply::Refused => Err("the source refused the fetch".to_owned()),
             FetchReply::Page { index, .. } if index != requested_index => return,
             // Such a node keeps no settled values. It could serve only an ancestor's state that no replica has replayed.
             FetchReply::Page { .. }
                 if from.lab == self.descriptor().owner
                     && !self.is_owner(context)
-                    && sabotage::is_enforced(sabotage::Rule::ValidateTransfer) =>
+                    && fault_injection::is_enforced(fault_injection::Rule::ValidateTransfer) =>
             {
                 Err("a node of the owner sent a state transfer with values".to_owned())
             }
-            FetchReply::Page { index, target, page } => match self
-                .import_page(context, gossip, index, target, *page)
-            {
-                Ok(false) => {
-                    self.record_request(context, id, from, index + 1);
-                    return self.send(context, from, ShardMessage::FetchMore { id, page_index: index + 1 });
+            FetchReply::Page { index, target, page } => {
+                match self.import_page(context, gossip, index, target, *page) {
+                    Ok(false) => {
+                        self.record_request(context, id, from, index + 1);
+                        return self.send_message(
+                            context,
+                            from,
+                            ShardMessage::FetchMore { id, page_index: index + 1 },
+                        );
+                    }
+                    result => result.map(drop),
                 }
-                result => result.map(drop),
-            },
+            }
             FetchReply::Tail { commits, omitted, anchor, certified } => {
                 // A replica gives up its copy only for one that another replica holds, in a term that it can receipt.
                 let can_switch = self.is_owner(context)
                     || self.descriptor().has_replica_node(&from)
-                        && anchor.as_ref().is_some_and(|anchor| anchor.head.counter.term >= self.vote.term());
+                        && anchor
+                            .as_ref()
+                            .is_some_and(|anchor| anchor.head.counter.term >= self.promise_state.term());
                 if can_switch
                     && let Some((seal, _)) =
                         commits.iter().find(|(commit, _)| self.is_abandoned_by(context, gossip, commit))

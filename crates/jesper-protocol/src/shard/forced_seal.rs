@@ -1,11 +1,11 @@
-//! Forced seals: how a shard continues when members are gone for good. Every remaining replica must
+//! Forced seals: how a shard continues when members are permanently removed. Every remaining replica must
 //! promise and receipt, and the seal adopts the latest state whose values one of them still holds.
 //! If none remains, all nodes of the owner promise instead, and the successor continues from the latest other copy.
 
 use std::collections::BTreeSet;
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -13,7 +13,7 @@ use super::{
     LocalShard,
     ancestor_state::find_predecessors,
     election::{Election, remove_contested_promises},
-    placement::is_gone,
+    placement::is_permanently_removed,
     validation::REPLICA_MAJORITY,
 };
 use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
@@ -27,13 +27,13 @@ impl LocalShard {
         self.list_remaining_replicas(context).count() < QUORUM_SIZE || self.may_have_lost_base(context)
     }
 
-    /// Returns whether every copy of a saved value may be gone.
+    /// Returns whether every copy of a saved value may be lost.
     pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
         self.list_remaining_replicas(context).count() < REPLICA_MAJORITY || self.may_have_lost_base(context)
     }
 
     pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
-        self.descriptor().replicas.into_iter().filter(|member| !is_gone(context, member))
+        self.descriptor().replicas.into_iter().filter(|member| !is_permanently_removed(context, member))
     }
 
     /// Returns the promises of the remaining replicas, once all have promised.
@@ -76,7 +76,7 @@ impl LocalShard {
             Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
         };
         self.list_donors(context).iter().any(|donor| {
-            self.comparison
+            self.anti_entropy
                 .reports
                 .get(donor)
                 .is_none_or(|(report, _)| self.find_settled_head(report).map(|head| head.counter) > adopted)
@@ -86,7 +86,7 @@ impl LocalShard {
     /// Requests the reports that [`Self::awaits_latest_copy`] needs.
     pub(super) fn probe_donors(&self, context: &mut Context) {
         for node in self.list_donors(context) {
-            context.probe(node);
+            context.probe_node(node);
             self.send_probe(context, node);
         }
     }
@@ -122,7 +122,7 @@ impl LocalShard {
         let overdue_seal =
             self.get_last_counter(context).filter(|_| overdue.is_some() && self.is_sealed(context));
         let cannot_replay = |report: &Report| {
-            let base = self.shard.base().filter(|_| !self.are_base_holders_gone(context));
+            let base = self.shard.base().filter(|_| !self.are_base_holders_removed(context));
             report.last_head.as_ref().or(base).map(|head| head.counter) < settled.max(overdue_seal)
                 || self.find_settled_head(report).is_some_and(|head| !self.has_head(context, head))
         };
@@ -175,12 +175,12 @@ impl LocalShard {
         let mut covered = self.list_covered_promises(context, election);
         // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
         let is_excused = |member: &Member| {
-            is_gone(context, member)
+            is_permanently_removed(context, member)
                 || election.promises().keys().any(|other| other.node == member.node && other != member)
         };
         remove_contested_promises(&mut covered, self.get_last_term(context), is_excused);
         let signer =
-            self.get_voting_head(context).map(|head| head.signer).filter(|signer| !is_excused(signer));
+            self.get_quorum_head(context).map(|head| head.signer).filter(|signer| !is_excused(signer));
         let writers =
             self.list_required_writers(context).into_iter().map(|node| context.membership.get_member(&node));
         let mut members = promises.iter().map(|promise| promise.member).chain(signer).chain(writers);
@@ -210,13 +210,13 @@ impl LocalShard {
         report.certified.as_ref().map(|certified| &certified.head).or(ancestor)
     }
 
-    /// Returns whether the certified copies of the base are gone, and no remaining replica is known to hold it.
+    /// Returns whether the certified copies of the base are lost, and no remaining replica is known to hold it.
     fn may_have_lost_base(&self, context: &Context) -> bool {
         let holds_base = |member: Member| match self.get_report(&member) {
             Some(report) => report.certified.is_some(),
             None => member == context.me && self.has_base(context),
         };
-        self.are_base_holders_gone(context) && !self.list_remaining_replicas(context).any(holds_base)
+        self.are_base_holders_removed(context) && !self.list_remaining_replicas(context).any(holds_base)
     }
 }
 

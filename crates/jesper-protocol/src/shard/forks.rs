@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::Refusal,
     *,
 };
@@ -64,7 +64,10 @@ impl LocalShard {
             // The last one is then of the highest term that the shard has not reached, or else of the oldest one.
             let get_term = |evidence: &Evidence| evidence.as_fork().map(Fork::term);
             self.forks.sort_by_key(|evidence| {
-                (get_term(evidence).filter(|term| *term > self.vote.term()), Reverse(get_term(evidence)))
+                (
+                    get_term(evidence).filter(|term| *term > self.promise_state.term()),
+                    Reverse(get_term(evidence)),
+                )
             });
             self.forks.pop();
         }
@@ -102,13 +105,13 @@ impl LocalShard {
             context.directory.get_shard(&head.shard).into_iter().flat_map(|shard| shard.descriptor.replicas);
         for peer in BTreeSet::from_iter(replicas.map(|replica| replica.node).chain(self.list_peers(context)))
         {
-            context.send(peer, PeerMessage::CompareHeads(vec![head.clone()]));
+            context.send_message(peer, PeerMessage::CompareHeads(vec![head.clone()]));
         }
     }
 
     /// Returns the `branch` of this member's promise.
     pub(super) fn list_branch_hashes(&self, context: &Context) -> Vec<Hash> {
-        let last_term = self.get_voting_head(context).map(|head| head.counter.term);
+        let last_term = self.get_quorum_head(context).map(|head| head.counter.term);
         if self.list_forked_terms().all(|term| Some(term) < last_term) {
             return Vec::new();
         }
@@ -127,7 +130,7 @@ impl LocalShard {
 
     /// Returns the evidence of a fork after which the owner has not resumed the shard.
     pub(super) fn find_stopping_fork(&self, context: &Context) -> Option<&Evidence> {
-        self.find_stopping_fork_since(context, self.get_voting_head(context).map(|head| head.counter.term))
+        self.find_stopping_fork_since(context, self.get_quorum_head(context).map(|head| head.counter.term))
     }
 
     /// Returns the evidence of a reached fork in the era of `first_term` or in a later one.
@@ -149,7 +152,7 @@ impl LocalShard {
     ) -> Option<&Evidence> {
         let is_reached = |fork: &Fork| {
             is_selected(fork.term())
-                && fork.term() <= self.vote.term()
+                && fork.term() <= self.promise_state.term()
                 && fork.list_retired_signers(&context.membership).all(|node| {
                     let certified = self
                         .get_state(context)
@@ -190,7 +193,7 @@ impl LocalShard {
     fn find_term_writer(&self, context: &Context, term: Term) -> Option<NodeId> {
         let mut heads = self.get_state(context).term_heads().iter().rev().chain(self.shard.base());
         let writer = heads.find(|head| head.counter.term == term).map(|head| head.signer);
-        writer.or_else(|| self.vote.find_writer(term)).map(|writer| writer.node)
+        writer.or_else(|| self.promise_state.find_writer(term)).map(|writer| writer.node)
     }
 }
 

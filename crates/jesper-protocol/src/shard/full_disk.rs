@@ -54,7 +54,7 @@ impl DiskSpace {
 impl LocalShard {
     /// Fails if full disks leave too few replicas for a value. It then requests new reports.
     pub(super) fn check_replica_space(&mut self, context: &mut Context) -> Result<(), wire::Refusal> {
-        if !self.comparison.reports.values().any(|(report, _)| report.is_disk_full)
+        if !self.anti_entropy.reports.values().any(|(report, _)| report.is_disk_full)
             || self.count_writable_replicas(context) >= REPLICA_MAJORITY
         {
             return Ok(());

@@ -55,15 +55,15 @@ impl LocalShard {
             let preferred = Self::find_preferred_writer(context, self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
             // The previous writer keeps serving until this node has the index and sends its `Prepare`.
-            let head = self.find_reported_head().or(self.get_voting_head(context));
+            let head = self.find_reported_head().or(self.get_quorum_head(context));
             let previous = head
-                .filter(|head| head.counter.term >= self.vote.term())
+                .filter(|head| head.counter.term >= self.promise_state.term())
                 .map(|head| head.signer.node)
                 .filter(|node| node.lab == context.me.node.lab && *node != context.me.node)
                 .filter(|node| context.membership.is_known_node(node));
             let selected = delegate.or(preferred);
             let hint = if selected == Some(context.me.node) { previous } else { selected };
-            hint.inspect(|node| context.probe(*node));
+            hint.inspect(|node| context.probe_node(*node));
             if context.is_stopping
                 || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
             {
@@ -72,7 +72,7 @@ impl LocalShard {
                 // The nodes of one machine fail together, and their timeouts must not add up.
                 let (writers, me) = (context.membership.list_writers(self.descriptor()), context.me.node);
                 let predecessors = writers.into_iter().take_while(|node| *node != me);
-                predecessors.take(MAX_PROBED_WRITERS).for_each(|node| context.probe(node));
+                predecessors.take(MAX_PROBED_WRITERS).for_each(|node| context.probe_node(node));
             }
         }
         let is_selected = delegate.map_or(self.leadership.is_preferred, |node| node == context.me.node);
@@ -89,7 +89,7 @@ impl LocalShard {
         } else if !self.role.is_candidate()
             && context.has_elapsed(self.leadership.delay.0, self.leadership.delay.1)
         {
-            self.role.start_election(Election::start_pre_vote(context.now));
+            self.role.start_election(Election::start_quorum_check(context.now));
             self.probe_members(context);
         }
     }
@@ -101,8 +101,8 @@ impl LocalShard {
             .list_remaining_replicas(context)
             .chain([context.me])
             .map(|member| member.node)
-            .chain(self.get_voting_head(context).map(|head| head.signer.node));
-        let has_quorum_without = |node| self.count_other_voters(context, node) >= QUORUM_SIZE;
+            .chain(self.get_quorum_head(context).map(|head| head.signer.node));
+        let has_quorum_without = |node| self.count_other_available_replicas(context, node) >= QUORUM_SIZE;
         let replicas = &self.descriptor().replicas;
         election.has_timed_out(context.now, nodes.filter(|node| !context.is_down(node)))
             || election.is_superseded(context.now, replicas, self.list_promised_terms(), has_quorum_without)
@@ -117,7 +117,7 @@ impl LocalShard {
         self.leadership.delay = (context.now, context.rng.random_range(CAMPAIGN_DELAY));
     }
 
-    /// Stops the writer if replicas no longer receipt, because they promised a higher term or are gone.
+    /// Stops the writer if replicas no longer receipt, because they promised a higher term or are permanently removed.
     pub(super) fn check_writer_term(&mut self, context: &mut Context) {
         let Some(writer) = self.role.as_writer() else { return };
         let is_superseded = |replica: &&Member| {
@@ -128,7 +128,7 @@ impl LocalShard {
         // On slow disks every commit stalls, also the first one of the next term.
         let explains_stall = |claimant| {
             writer.is_stalled(context)
-                && (self.count_other_voters(context, claimant) + 1 < QUORUM_SIZE
+                && (self.count_other_available_replicas(context, claimant) + 1 < QUORUM_SIZE
                     || context.has_elapsed(writer.started_at, MIN_TERM_DURATION))
         };
         let claimant = claimants.next();
@@ -154,8 +154,8 @@ impl LocalShard {
         }
     }
 
-    /// Counts the replicas other than `node` that are neither gone nor down.
-    fn count_other_voters(&self, context: &Context, node: NodeId) -> usize {
+    /// Counts the replicas other than `node` that are neither permanently removed nor down.
+    fn count_other_available_replicas(&self, context: &Context, node: NodeId) -> usize {
         self.list_remaining_replicas(context)
             .filter(|replica| replica.node != node && !context.is_down(&replica.node))
             .count()
@@ -163,7 +163,7 @@ impl LocalShard {
 
     /// Returns the highest head that a member has reported. It is not verified.
     fn find_reported_head(&self) -> Option<&Signed<Head>> {
-        let heads = self.comparison.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
+        let heads = self.anti_entropy.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
         heads.max_by_key(|head| head.counter)
     }
 }

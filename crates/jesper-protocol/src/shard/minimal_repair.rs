@@ -7,11 +7,11 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::{LocalShard, placement::is_gone};
+use super::{LocalShard, placement::is_permanently_removed};
 use crate::context::Context;
 
 impl LocalShard {
-    /// Lists each member that may replace a gone, draining or `excluded` replica, with the resulting replicas.
+    /// Lists each member that may replace a permanently removed, draining or `excluded` replica, with the resulting replicas.
     pub(super) fn list_minimal_repairs(
         &self,
         context: &Context,
@@ -19,7 +19,7 @@ impl LocalShard {
     ) -> Vec<(Member, [Member; REPLICA_COUNT])> {
         let current = self.descriptor().replicas;
         let is_usable = |member: &Member| {
-            !is_gone(context, member)
+            !is_permanently_removed(context, member)
                 && context.membership.is_active(&member.node)
                 && excluded.iter().all(|(node, _)| *node != member.node)
         };

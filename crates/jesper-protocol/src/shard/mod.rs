@@ -1,10 +1,10 @@
 //! One node's part in one shard. The ledger owns the log and the trees; a [`LocalShard`] owns the
-//! rest, of which only its [`Vote`] is durable. Each submodule adds one protocol.
+//! rest, of which only its [`PromiseState`] is durable. Each submodule adds one protocol.
 
 mod abandoned;
 mod ancestor_state;
+mod anti_entropy;
 mod catch_up;
-mod comparison;
 mod delegation;
 mod election;
 mod export;
@@ -20,6 +20,7 @@ mod minimal_repair;
 mod move_backoff;
 mod page_records;
 mod placement;
+mod promise_state;
 mod quota;
 mod reads;
 mod reconfiguration;
@@ -34,7 +35,6 @@ mod term_opening;
 mod test_values;
 mod unfinished_replays;
 mod validation;
-mod vote;
 mod witnesses;
 mod write_load;
 mod write_queue;
@@ -50,9 +50,9 @@ use jesper_types::{
 };
 
 use self::{
-    catch_up::CatchUp, comparison::Comparison, export::Exports, leadership::Leadership, reads::WaitingReads,
-    replica::Tail, resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, vote::Vote,
-    write_queue::WriteQueue,
+    anti_entropy::AntiEntropy, catch_up::CatchUp, export::Exports, leadership::Leadership,
+    promise_state::PromiseState, reads::WaitingReads, replica::Tail, resumption::ResumeRequests, role::Role,
+    unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
 pub(crate) use self::{forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
@@ -62,9 +62,9 @@ pub(crate) struct LocalShard {
     /// The ledger position from which a restart finds this shard, and its base if it has that.
     base_position: u64,
     opened_at: Timestamp,
-    vote: Vote,
+    promise_state: PromiseState,
     tail: Tail,
-    comparison: Comparison,
+    anti_entropy: AntiEntropy,
     catch_up: CatchUp,
     unfinished_replays: UnfinishedReplays,
     disk_space: full_disk::DiskSpace,
@@ -93,9 +93,9 @@ impl LocalShard {
         let mut local = Self {
             base_position: context.ledger.appended_position(),
             opened_at: context.now,
-            vote: Vote::load(context, &shard),
+            promise_state: PromiseState::load(context, &shard),
             tail: Tail::default(),
-            comparison: Comparison::new(context.now),
+            anti_entropy: AntiEntropy::new(context.now),
             catch_up: CatchUp::default(),
             unfinished_replays: UnfinishedReplays::default(),
             disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
@@ -160,8 +160,8 @@ impl LocalShard {
             ShardMessage::Learn => self.handle_learn(context),
             ShardMessage::Propose(plan) if is_from_owner => self.handle_proposal(context, from, &plan),
             ShardMessage::Approve(approval) => self.handle_approval(context, approval),
-            ShardMessage::Complaint { node, reason } if self.is_member_node(&from) => {
-                self.handle_complaint(context, from, node, reason);
+            ShardMessage::SuspicionReport { node, reason } if self.is_member_node(&from) => {
+                self.handle_suspicion_report(context, from, node, reason);
             }
             ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
             ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
@@ -171,7 +171,7 @@ impl LocalShard {
     }
 
     /// Runs whatever the input since the last flush has made possible.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance_protocols(&mut self, context: &mut Context) {
         self.finish_recovery(context);
         self.start_fetch(context);
         self.advance_handover(context);
@@ -181,7 +181,7 @@ impl LocalShard {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, gossip: &mut Gossip) {
-        self.tick_comparison(context);
+        self.tick_anti_entropy(context);
         self.tick_catch_up(context);
         self.tick_forks(context);
         self.tick_tail(context, gossip);
@@ -205,7 +205,7 @@ impl LocalShard {
 
     pub fn delete_metadata(context: &mut Context, id: &ShardId) {
         ancestor_state::delete_ancestor_states(context, id);
-        context.ledger.delete_metadata(&vote::get_metadata_key(id));
+        context.ledger.delete_metadata(&promise_state::get_metadata_key(id));
     }
 
     pub fn get_status(&self, context: &Context) -> ShardStatus {
@@ -265,8 +265,8 @@ impl LocalShard {
         context.ledger.get_shard(&self.shard.id).expect("the ledger holds every open shard")
     }
 
-    /// Returns the head that this member stands for in votes: its last one, or the base while it lacks that.
-    fn get_voting_head<'a>(&'a self, context: &'a Context) -> Option<&'a Signed<Head>> {
+    /// Returns the head that this member reports in promises and votes: its last one, or the base while it lacks that.
+    fn get_quorum_head<'a>(&'a self, context: &'a Context) -> Option<&'a Signed<Head>> {
         if self.has_usable_log(context) { self.get_state(context).last_head() } else { self.shard.base() }
     }
 
@@ -283,7 +283,7 @@ impl LocalShard {
 
     /// Returns whether the log has the base, or holds an ancestor's state that may have to replace a lost base.
     fn has_usable_log(&self, context: &Context) -> bool {
-        self.has_base(context) || self.are_base_holders_gone(context)
+        self.has_base(context) || self.are_base_holders_removed(context)
     }
 
     pub fn has_head(&self, context: &Context, head: &Head) -> bool {
@@ -303,18 +303,19 @@ impl LocalShard {
         node.lab == self.descriptor().owner || self.descriptor().has_replica_node(node)
     }
 
-    fn can_vote(&self, context: &Context) -> bool {
-        (!self.is_recovering() || !sabotage::is_enforced(sabotage::Rule::RecoverBeforeVoting))
+    fn can_join_quorum(&self, context: &Context) -> bool {
+        (!self.is_recovering()
+            || !fault_injection::is_enforced(fault_injection::Rule::RecoverBeforeJoiningQuorums))
             && (self.is_owner(context) || self.get_replica_index(context).is_some())
     }
 
-    fn send(&self, context: &mut Context, to: NodeId, message: ShardMessage) {
+    fn send_message(&self, context: &mut Context, to: NodeId, message: ShardMessage) {
         context.send_shard_message(to, self.shard.id, message);
     }
 
     fn send_to_peers(&self, context: &mut Context, message: &ShardMessage) {
         for replica in &self.descriptor().replicas {
-            self.send(context, replica.node, message.clone());
+            self.send_message(context, replica.node, message.clone());
         }
     }
 }

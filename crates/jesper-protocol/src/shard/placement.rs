@@ -23,8 +23,8 @@ impl LocalShard {
     }
 
     pub fn request_move(&self, context: &mut Context, target: NodeId) {
-        if let Some(signer) = self.get_voting_head(context).map(|head| head.signer.node) {
-            self.send(context, signer, ShardMessage::RequestMove(target));
+        if let Some(signer) = self.get_quorum_head(context).map(|head| head.signer.node) {
+            self.send_message(context, signer, ShardMessage::RequestMove(target));
         }
     }
 
@@ -39,7 +39,7 @@ impl LocalShard {
         }
         let mut is_supported = true;
         for (node, _) in plan.excluded.iter().filter(|entry| !self.list_exclusions().contains(entry)) {
-            context.probe(*node);
+            context.probe_node(*node);
             is_supported &= context.get_suspicion(node).is_some();
         }
         let current = &self.descriptor().replicas;
@@ -65,7 +65,7 @@ impl LocalShard {
         }
         if is_supported {
             let signature = context.key.sign(context.verifier.pool(), plan.clone()).signature;
-            self.send(context, from, ShardMessage::Approve(Receipt { member_index, signature }));
+            self.send_message(context, from, ShardMessage::Approve(Receipt { member_index, signature }));
         }
     }
 
@@ -81,7 +81,7 @@ impl LocalShard {
     /// Reports suspected co-replicas to the writer. Without a writer, restores the copy count on learners.
     pub(super) fn monitor_replicas(&mut self, context: &mut Context) {
         let Some(signer) = self
-            .get_voting_head(context)
+            .get_quorum_head(context)
             .map(|head| head.signer.node)
             .filter(|_| self.get_replica_index(context).is_some())
         else {
@@ -90,20 +90,24 @@ impl LocalShard {
         let mut excluded = self.list_exclusions().to_vec();
         let mut is_degraded = false;
         for replica in self.descriptor().replicas {
-            is_degraded |= is_gone(context, &replica);
+            is_degraded |= is_permanently_removed(context, &replica);
             if let Some(reason) = context.get_suspicion(&replica.node) {
                 is_degraded = true;
                 excluded.push((replica.node, reason));
-                self.send(context, signer, ShardMessage::Complaint { node: replica.node, reason });
+                self.send_message(
+                    context,
+                    signer,
+                    ShardMessage::SuspicionReport { node: replica.node, reason },
+                );
             }
         }
         if is_degraded {
-            context.probe(signer);
+            context.probe_node(signer);
         }
         if is_degraded && context.is_down(&signer) {
             let mut learners = self.place_members(context, &excluded, &[]);
             learners.retain(|member| !self.descriptor().replicas.contains(member));
-            learners.iter().for_each(|learner| self.send(context, learner.node, ShardMessage::Learn));
+            learners.iter().for_each(|learner| self.send_message(context, learner.node, ShardMessage::Learn));
         }
     }
 
@@ -165,7 +169,7 @@ impl LocalShard {
         for addition in additions {
             let get_priority = |member: &Member| {
                 let has_own_substitute = placed.iter().any(|other| other.node.lab == member.node.lab);
-                let is_unhealthy = is_gone(context, member)
+                let is_unhealthy = is_permanently_removed(context, member)
                     || context.is_down(&member.node)
                     || !context.membership.is_active(&member.node);
                 (member.node.lab == addition.node.lab, !has_own_substitute, is_unhealthy)
@@ -181,7 +185,7 @@ impl LocalShard {
         replicas
     }
 
-    /// Returns the plan that keeps the remaining replicas and replaces those that are gone. Three remaining
+    /// Returns the plan that keeps the remaining replicas and replaces those that are permanently removed. Three remaining
     /// replicas can approve an ordinary move later, so the plan then replaces none.
     pub(super) fn plan_forced_replacement(&self, context: &Context) -> Option<SealPlan> {
         let excluded = self.list_exclusions().to_vec();
@@ -195,8 +199,9 @@ impl LocalShard {
             }
         }
         let replicas = *replicas.first_chunk::<REPLICA_COUNT>()?;
-        let voter_count = replicas.iter().filter(|member| !is_gone(context, member)).count();
-        (voter_count + 1 >= QUORUM_SIZE).then_some(SealPlan {
+        let remaining_count =
+            replicas.iter().filter(|member| !is_permanently_removed(context, member)).count();
+        (remaining_count + 1 >= QUORUM_SIZE).then_some(SealPlan {
             shard: self.shard.id,
             is_split: false,
             replicas,
@@ -214,7 +219,7 @@ impl LocalShard {
         })
     }
 
-    /// Lists the members that can replace gone ones in a forced seal, in order of preference.
+    /// Lists the members that can replace permanently removed ones in a forced seal, in order of preference.
     fn list_substitutes(&self, context: &Context) -> Vec<Member> {
         let [preferred, suspected] =
             [self.list_exclusions(), &[]].map(|excluded| self.place_members(context, excluded, &[]));
@@ -222,8 +227,8 @@ impl LocalShard {
     }
 }
 
-/// Returns whether `member` is retired or has a later incarnation, so that it never votes again.
-pub(super) fn is_gone(context: &Context, member: &Member) -> bool {
+/// Returns whether `member` is retired or has a later incarnation, so that it never joins a quorum again.
+pub(super) fn is_permanently_removed(context: &Context, member: &Member) -> bool {
     context.membership.is_retired(&member.node)
         || context.membership.get_member(&member.node).incarnation > member.incarnation
 }

@@ -105,7 +105,7 @@ impl LocalShard {
         }
     }
 
-    /// Counts an appended commit against the owner's allowances. Any member can send one that fails to append.
+    /// Counts an appended commit against the owner's limits. Any member can send one that fails to append.
     pub(super) fn record_admission(&mut self, context: &mut Context, commit: &Commit, excess_growth: u64) {
         let owner = self.descriptor().owner;
         if opens_term(commit) {

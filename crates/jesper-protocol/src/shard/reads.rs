@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jesper_store::{ReadAccount, ReadError, ReadTicket};
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::*,
     *,
 };
@@ -64,7 +64,7 @@ impl WaitingReads {
     }
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
-        self.reads.drain(..).for_each(|read| context.refuse(read.token, refusal.clone()));
+        self.reads.drain(..).for_each(|read| context.send_refusal(read.token, refusal.clone()));
     }
 
     fn add_read(&mut self, read: WaitingRead) -> Result<(), Refusal> {
@@ -117,10 +117,10 @@ impl LocalShard {
     /// Returns the vote even if a fork stops the shard, because evidence never undoes a saved commit.
     pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
         context.require_current_shard(self.shard.id)?;
-        if !self.can_vote(context) {
+        if !self.can_join_quorum(context) {
             return Err(Refusal::CatchingUp);
         }
-        let last_head = self.get_voting_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
+        let last_head = self.get_quorum_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
         let counter = match last_head.or(self.shard.base()) {
             Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,
             _ => context.ledger.get_max_sequence(&self.shard.id, range).map_or_else(
@@ -135,7 +135,7 @@ impl LocalShard {
         Ok(Freshness {
             incarnation: context.me.incarnation,
             counter,
-            promised_term: self.vote.term(),
+            promised_term: self.promise_state.term(),
             is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
         })
     }
@@ -230,17 +230,17 @@ impl LocalShard {
                 }
                 false => Refusal::Overloaded { retry_after_ms: 100 },
             };
-            context.refuse(read.token, refusal);
+            context.send_refusal(read.token, refusal);
         }
     }
 
     pub(super) fn request_certificate(&mut self, context: &mut Context, sequence: u64) {
         if sequence > self.tail.requested_sequence
-            && let Some(head) = self.get_voting_head(context)
+            && let Some(head) = self.get_quorum_head(context)
         {
             let signer = head.signer.node;
             self.tail.requested_sequence = sequence.min(head.counter.sequence);
-            self.send(context, signer, ShardMessage::RequestCertificate { sequence });
+            self.send_message(context, signer, ShardMessage::RequestCertificate { sequence });
         }
     }
 
@@ -274,7 +274,7 @@ impl LocalShard {
         if context.ledger.count_queued_reads(account) >= MAX_QUEUED_DISK_READS
             && context.ledger.cancel_deferral()
         {
-            context.refuse(read.token, Refusal::Overloaded { retry_after_ms: 100 });
+            context.send_refusal(read.token, Refusal::Overloaded { retry_after_ms: 100 });
             return true;
         }
         read.ticket = context.ledger.end_deferral(account, Some(self.shard.id));
@@ -298,7 +298,7 @@ impl LocalShard {
             }
         };
         context.counters.served_reads += 1;
-        context.reply(read.token, response);
+        context.send_reply(read.token, response);
         true
     }
 }

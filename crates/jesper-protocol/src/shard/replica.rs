@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -90,7 +90,7 @@ impl LocalShard {
         commit: &Arc<Commit>,
     ) -> Result<(), Rejection> {
         if self.is_owner(context)
-            || (commit.head.counter.term < self.vote.term() && is_enforced(Rule::HonorPromise))
+            || (commit.head.counter.term < self.promise_state.term() && is_enforced(Rule::HonorPromise))
         {
             return Err(Rejection::StaleTerm);
         }
@@ -121,8 +121,8 @@ impl LocalShard {
 
     /// Returns the member index under which this node may now receipt the head, whose commit is durable.
     pub fn authorize_receipt(&self, context: &Context, counter: Counter, head_hash: &Hash) -> Option<u8> {
-        let is_allowed = self.can_vote(context)
-            && (counter.term >= self.vote.term() || !is_enforced(Rule::HonorPromise))
+        let is_allowed = self.can_join_quorum(context)
+            && (counter.term >= self.promise_state.term() || !is_enforced(Rule::HonorPromise))
             && context.ledger.get_head_hash(&self.shard.id, counter.sequence) == Some(*head_hash);
         let writer_index =
             self.role.as_writer().filter(|writer| writer.term == counter.term).map(|_| WRITER_INDEX);
@@ -135,7 +135,7 @@ impl LocalShard {
         }
         self.tail.last_receipt = Some((counter, receipt.clone()));
         if let Some(signer) = self.get_state(context).last_head().map(|head| head.signer.node) {
-            self.send(context, signer, ShardMessage::Receipt { counter, receipt });
+            self.send_message(context, signer, ShardMessage::Receipt { counter, receipt });
         }
         // The request then shares the receipt's packet.
         if std::mem::take(&mut self.tail.has_hot_reads) {
@@ -156,7 +156,7 @@ impl LocalShard {
         let counter = commit.head.counter;
         let term = anchor_term.unwrap_or(counter.term);
         // A candidate adopts heads below its own promise. It never receipts them.
-        if term < self.vote.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
+        if term < self.promise_state.term() && !self.is_owner(context) && is_enforced(Rule::HonorPromise) {
             return Err(Rejection::StaleTerm);
         }
         if self.is_stopped_term(context, term) && !self.is_owner(context) {
@@ -251,7 +251,7 @@ impl LocalShard {
         from: NodeId,
         notice: CertificateNotice,
     ) {
-        if from.lab == self.descriptor().owner && notice.counter.term >= self.vote.term() {
+        if from.lab == self.descriptor().owner && notice.counter.term >= self.promise_state.term() {
             self.note_gap(context, notice.counter);
         }
         let Some(head) = self.get_state(context).get_tail_head(notice.counter.sequence) else { return };

@@ -1,7 +1,7 @@
 //! Requests to resume a shard, and the selection of the branch from which a forked one resumes.
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::*,
     *,
 };
@@ -33,11 +33,11 @@ impl ResumeRequests {
     }
 
     fn complete_all(&mut self, context: &mut Context) {
-        self.0.drain(..).for_each(|(token, ..)| context.reply(token, Response::Done));
+        self.0.drain(..).for_each(|(token, ..)| context.send_reply(token, Response::Done));
     }
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
-        self.0.drain(..).for_each(|(token, ..)| context.refuse(token, refusal.clone()));
+        self.0.drain(..).for_each(|(token, ..)| context.send_refusal(token, refusal.clone()));
     }
 }
 
@@ -54,7 +54,7 @@ impl LocalShard {
             .into_iter()
             .flat_map(|list| list.0.extract_if(.., |(.., time)| context.has_elapsed(*time, RESUME_TIMEOUT)));
         for (token, ..) in Vec::from_iter(expired) {
-            context.refuse(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+            context.send_refusal(token, Refusal::Unavailable(self.describe_missing_quorum(context)));
         }
     }
 
@@ -63,7 +63,7 @@ impl LocalShard {
     fn confirm_resume_requests(&mut self, context: &mut Context) {
         let Some(&(.., received_at)) = self.unconfirmed_resume_requests.0.last() else { return };
         let is_running = |replica: &&Member| {
-            self.comparison
+            self.anti_entropy
                 .reports
                 .get(&replica.node)
                 .is_some_and(|(report, time)| *time > received_at && !report.is_forked)
@@ -124,7 +124,7 @@ impl LocalShard {
         let forced = self.resume_requests.find_forced();
         if branches.len() > 1 && forced.is_none() && is_enforced(Rule::ResumeWithoutLoss) {
             return Err(Refusal::Invalid(format!(
-                "{} branches of the fork may hold saved writes, because a replica is gone; resume with --force to keep one",
+                "{} branches of the fork may hold saved writes, because a replica is permanently removed; resume with --force to keep one",
                 branches.len()
             )));
         }

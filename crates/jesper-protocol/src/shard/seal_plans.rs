@@ -69,7 +69,7 @@ impl LocalShard {
         learners.filter(|learner| self.has_full_disk(learner)).map(|learner| learner.node).collect()
     }
 
-    pub(super) fn handle_complaint(
+    pub(super) fn handle_suspicion_report(
         &mut self,
         context: &mut Context,
         from: NodeId,
@@ -79,15 +79,15 @@ impl LocalShard {
         if !context.membership.is_known_node(&node) {
             return;
         }
-        context.probe(node);
+        context.probe_node(node);
         if let Some(writer) = self.role.as_writer_mut().filter(|_| from.lab != context.me.node.lab) {
-            writer.reconfiguration.add_complaint(context.now, from.lab, node, reason);
+            writer.reconfiguration.add_suspicion_report(context.now, from.lab, node, reason);
         } else if from.lab == self.descriptor().owner
-            // Only a replica with a vote can approve the exclusion that its complaint causes.
+            // Only a replica that counts in quorums can approve the exclusion that its suspicion report causes.
             && self.get_replica_index(context).is_some()
             && let Some(reason) = context.get_suspicion(&node)
         {
-            self.send(context, from, ShardMessage::Complaint { node, reason });
+            self.send_message(context, from, ShardMessage::SuspicionReport { node, reason });
         }
     }
 
@@ -207,9 +207,9 @@ impl LocalShard {
         let target = state.replace_learner_target(self.get_certified_counter(context));
         let mut ready = Vec::new();
         for learner in state.learners() {
-            context.probe(learner.node);
+            context.probe_node(learner.node);
             if !context.is_down(&learner.node) {
-                self.send(context, learner.node, ShardMessage::Learn);
+                self.send_message(context, learner.node, ShardMessage::Learn);
                 self.send_probe(context, learner.node);
                 ready.extend(
                     self.get_report(learner)
@@ -269,14 +269,14 @@ impl LocalShard {
     ) -> Vec<(NodeId, SuspicionReason)> {
         for Member { node, .. } in self.descriptor().replicas.iter().chain(state.learners()) {
             if let Some(reason) = context.get_suspicion(node) {
-                self.send_to_peers(context, &ShardMessage::Complaint { node: *node, reason });
+                self.send_to_peers(context, &ShardMessage::SuspicionReport { node: *node, reason });
             }
         }
         let mut excluded = state.collect_suspects(context.now, |node| context.is_down(node));
         // An earlier exclusion keeps its reason.
         excluded.extend(self.list_exclusions().iter().copied());
         excluded.retain(|node, reason| {
-            context.probe(*node);
+            context.probe_node(*node);
             let has_returned = *reason == SuspicionReason::Unreachable && context.liveness.has_answered(node);
             context.membership.is_active(node) && !has_returned
         });
@@ -292,7 +292,7 @@ impl LocalShard {
             return;
         };
         if state.poll_standby_refresh(standby, update_count) {
-            self.send(context, standby, ShardMessage::Learn);
+            self.send_message(context, standby, ShardMessage::Learn);
         }
     }
 }

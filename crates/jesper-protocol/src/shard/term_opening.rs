@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -87,7 +87,7 @@ impl LocalShard {
         let is_below_base = self.is_below_base(adopted.map(|head| head.counter));
         let extends_all =
             supporters.len() == promises.len() && (promises.len() < QUORUM_SIZE || is_below_base);
-        (!is_below_base || self.are_base_holders_gone(context))
+        (!is_below_base || self.are_base_holders_removed(context))
             && (extends_all || promises.len() < REPLICA_COUNT && is_resumable_head(*adopted, promises))
     }
 
@@ -113,7 +113,7 @@ impl LocalShard {
                 head.verify_ancestor(&adopted.head, &adopted.path)?;
             }
             None if head.counter.sequence == 0 => {}
-            _ => return Err(VerifyError::InvalidTermStart("the adopted head is not its parent")),
+            _ => return Err(VerifyError::InvalidTermStart("the adopted head is not the commit's parent")),
         }
         let is_ancestor = |index: usize, reported: &Head| {
             Some(reported.counter) <= adopted.map(|adopted| adopted.head.counter)
@@ -121,7 +121,9 @@ impl LocalShard {
         };
         let adoption = Adoption::new(adopted.map(|adopted| &*adopted.head), promises, is_ancestor);
         if self.is_superseded_adoption(context, &adoption) {
-            return Err(VerifyError::InvalidTermStart("only replicas that a forced seal omits support it"));
+            return Err(VerifyError::InvalidTermStart(
+                "only replicas that a forced seal omits support the adopted head",
+            ));
         }
         let is_permitted = match commit.body.get_forced_start() {
             None => self.permits_term_start(&adoption),
@@ -142,7 +144,7 @@ impl LocalShard {
     }
 
     /// Returns whether the log holds a forced seal that shares no replica with the supporters of `adoption`.
-    /// Those promised before they were gone, so they cannot show that the seal is uncertified.
+    /// Those promised before they were permanently removed, so they cannot show that the seal is uncertified.
     fn is_superseded_adoption(&self, context: &Context, adoption: &Adoption) -> bool {
         let is_disjoint = |forced: &ForcedStart| {
             !forced.promises.is_empty()

@@ -1,7 +1,7 @@
 //! The rules that a commit must satisfy before the ledger replays it.
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -35,6 +35,14 @@ pub(crate) enum Rejection {
     OverQuota,
     #[error("invalid work receipt: {0}")]
     InvalidWorkReceipt(String),
+    #[error("mutation_count is {0}, outside 1..={MAX_COMMIT_MUTATIONS}")]
+    InvalidMutationCount(usize),
+    #[error("byte_count of the term start or seal is {0}, above {MAX_CONTROL_COMMIT_BYTES}")]
+    OversizedControlCommit(usize),
+    #[error("timestamp is {timestamp}, below the previous head's {previous}")]
+    DecreasingTimestamp { timestamp: Timestamp, previous: Timestamp },
+    #[error("follows_seal of the term start must be {expected}")]
+    WrongFollowsSeal { expected: bool },
 }
 
 impl LocalShard {
@@ -43,15 +51,18 @@ impl LocalShard {
         let head = &commit.head;
         let previous = self.get_state(context).last_head();
         let follows_seal = self.is_sealed(context);
-        if previous.is_some_and(|previous| previous.timestamp > head.timestamp) {
-            return Err(VerifyError::InvalidRecord("the head's timestamp decreases").into());
+        if let Some(previous) = previous.filter(|previous| previous.timestamp > head.timestamp) {
+            return Err(Rejection::DecreasingTimestamp {
+                timestamp: head.timestamp,
+                previous: previous.timestamp,
+            });
         }
         if commit.body.kind() != HeadKind::Write && commit.count_bytes() > MAX_CONTROL_COMMIT_BYTES {
-            return Err(VerifyError::InvalidRecord("the term start or seal is larger than 2 MiB").into());
+            return Err(Rejection::OversizedControlCommit(commit.count_bytes()));
         }
         self.validate_term(context, previous, commit)?;
         if !opens_term(commit) && follows_seal {
-            return Err(VerifyError::InvalidSeal("only a term start may follow it").into());
+            return Err(VerifyError::InvalidSeal("only a term start may follow a seal").into());
         }
         if !opens_term(commit) && !self.has_base(context) {
             return Err(VerifyError::InvalidSeal("only a forced seal may replace the base").into());
@@ -59,13 +70,13 @@ impl LocalShard {
         match &commit.body {
             // No key's charge would cover an empty commit, and a header can be 200 times as large as its mutation.
             CommitBody::Write(mutations) if !(1..=MAX_COMMIT_MUTATIONS).contains(&mutations.len()) => {
-                Err(VerifyError::InvalidRecord("the commit has no mutations or too many").into())
+                Err(Rejection::InvalidMutationCount(mutations.len()))
             }
             CommitBody::Write(mutations) => {
                 mutations.iter().try_for_each(|mutation| self.validate_work_receipt(context, mutation))
             }
             CommitBody::TermStart(start) if start.follows_seal == follows_seal => Ok(()),
-            CommitBody::TermStart(_) => Err(VerifyError::InvalidTermStart("follows_seal is wrong").into()),
+            CommitBody::TermStart(_) => Err(Rejection::WrongFollowsSeal { expected: follows_seal }),
             CommitBody::Seal(seal) => Ok(self.validate_seal(context, head, seal)?),
         }
     }
@@ -133,12 +144,12 @@ impl LocalShard {
         if !opens_term(commit) {
             let continues_term =
                 previous.is_some_and(|previous| (previous.counter.term, previous.signer) == (term, signer));
-            return continues_term
-                .then_some(())
-                .ok_or(VerifyError::InvalidTermStart("the head's term and signer have none"));
+            return continues_term.then_some(()).ok_or(VerifyError::InvalidTermStart(
+                "the log has no term start for the head's term and signer",
+            ));
         }
         if previous.is_some_and(|previous| previous.counter.term >= term) {
-            return Err(VerifyError::InvalidTermStart("its term does not increase"));
+            return Err(VerifyError::InvalidTermStart("the term does not exceed the previous head's term"));
         }
         self.validate_term_opening(context, commit)
     }
@@ -163,7 +174,7 @@ impl LocalShard {
             let is_kept = |member: &Member| {
                 replicas.contains(member)
                     || forced.promises.len() < REPLICA_MAJORITY
-                        && forced.is_gone(member, &context.membership, &context.verifier)
+                        && forced.is_permanently_removed(member, &context.membership, &context.verifier)
             };
             // Placement can change after a replica has accepted the seal, and the others must then follow it.
             let is_placed = self.is_forced_placement(context, &replicas)
@@ -186,7 +197,7 @@ impl LocalShard {
         if seal.approvals.len() < REPLICA_MAJORITY && is_enforced(Rule::ApproveSeal)
             || !seal.approvals.is_sorted_by(|first, second| first.member_index < second.member_index)
         {
-            return Err(VerifyError::InvalidSeal("it lacks three replicas' approvals"));
+            return Err(VerifyError::InvalidSeal("fewer than 3 replicas approved the seal"));
         }
         seal.approvals
             .iter()

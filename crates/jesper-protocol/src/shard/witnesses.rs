@@ -1,11 +1,11 @@
 //! Before a forced seal that may lose values, the candidate asks the directory nodes whether they know a seal whose
-//! holders are all gone. Their signed answers are the seal's witnesses.
+//! holders are all permanently removed. Their signed answers are the seal's witnesses.
 
 use std::collections::BTreeSet;
 
 use jesper_types::*;
 
-use super::{LocalShard, election::Election, placement::is_gone};
+use super::{LocalShard, election::Election, placement::is_permanently_removed};
 use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
@@ -19,8 +19,12 @@ impl LocalShard {
         {
             return;
         }
-        let remaining_count =
-            shard.descriptor.replicas.iter().filter(|member| !is_gone(context, member)).count() as u8;
+        let remaining_count = shard
+            .descriptor
+            .replicas
+            .iter()
+            .filter(|member| !is_permanently_removed(context, member))
+            .count() as u8;
         let witness = Witness { node, shard: shard.id, remaining_count, signed_at: context.now };
         let witness = Box::new(context.key.sign(context.verifier.pool(), witness));
         context.send_shard_message(to, shard.id, ShardMessage::Witness(witness));
@@ -43,13 +47,13 @@ impl LocalShard {
                 .get(&node)
                 .is_some_and(|witness| self.is_usable_witness(context, witness))
             {
-                context.probe(node);
-                self.send(context, node, ShardMessage::RequestWitness);
+                context.probe_node(node);
+                self.send_message(context, node, ShardMessage::RequestWitness);
             }
         }
     }
 
-    /// Returns whether a directory node may know a seal whose holders are all gone. A second seal would contradict it.
+    /// Returns whether a directory node may know a seal whose holders are all permanently removed. A second seal would contradict it.
     pub(super) fn awaits_witnesses(&self, context: &Context, election: &Election) -> bool {
         let nodes = self.list_consulted_directories(context);
         let silent = Vec::from_iter(nodes.iter().filter(|node| !election.witnesses().contains_key(node)));

@@ -79,7 +79,7 @@ impl LocalShard {
         for replica in self.descriptor().replicas.iter().filter(|_| self.role.is_writer()) {
             let contact = context.liveness.get_last_contact(&replica.node);
             if contact.is_none_or(|time| context.has_elapsed(time, REPLICA_SILENCE_TIMEOUT)) {
-                context.probe(replica.node);
+                context.probe_node(replica.node);
             }
         }
     }

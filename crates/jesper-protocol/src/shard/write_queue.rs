@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use foldhash::{HashSet, HashSetExt};
 use jesper_store::{PrefetchStep, ReadAccount, ReadError, ReadTicket};
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::*,
     *,
 };
@@ -72,7 +72,7 @@ impl WriteQueue {
 
     pub fn refuse_all(&mut self, context: &mut Context, refusal: &Refusal) {
         while let Some(write) = self.pop_write(context) {
-            context.refuse(write.token, refusal.clone());
+            context.send_refusal(write.token, refusal.clone());
         }
     }
 
@@ -202,7 +202,7 @@ impl LocalShard {
                     })
             };
             if let Some(response) = response {
-                context.reply(write.token, response);
+                context.send_reply(write.token, response);
                 continue;
             }
             if let Some(writer) = self.role.as_writer_mut() {
@@ -232,7 +232,7 @@ impl LocalShard {
             .is_some_and(|write| context.has_elapsed(write.received_at, self.get_write_timeout(context)))
             && let Some(write) = self.queue.pop_write(context)
         {
-            context.refuse(write.token, Refusal::Unavailable(self.describe_missing_quorum(context)));
+            context.send_refusal(write.token, Refusal::Unavailable(self.describe_missing_quorum(context)));
         }
     }
 

@@ -217,7 +217,7 @@ impl LocalShard {
         }
         self.send_to_peers(context, &message);
         for learner in learners.into_iter().filter(|learner| !self.descriptor().has_replica_node(learner)) {
-            self.send(context, learner, message.clone());
+            self.send_message(context, learner, message.clone());
         }
     }
 
@@ -280,7 +280,11 @@ impl LocalShard {
         if let Some(certified) =
             self.get_certified(context).filter(|certified| certified.head.counter.sequence >= sequence)
         {
-            self.send(context, from, ShardMessage::Certificate(CertificateNotice::from(&**certified)));
+            self.send_message(
+                context,
+                from,
+                ShardMessage::Certificate(CertificateNotice::from(&**certified)),
+            );
         } else if let Some(writer) = self.role.as_writer_mut() {
             writer.awaited_sequences[index] = writer.awaited_sequences[index].max(Some(sequence));
         }
@@ -289,14 +293,14 @@ impl LocalShard {
     pub(super) fn stop_writer(&mut self, context: &mut Context, reason: &str) {
         let Some(writer) = self.role.take_writer() else { return };
         for token in writer.unfinished_commit.into_iter().flat_map(|(_, tokens, _)| tokens) {
-            context.refuse(token, Refusal::NotWriter { hint: None });
+            context.send_refusal(token, Refusal::NotWriter { hint: None });
         }
         for pending in writer.pipeline {
             context.pending_write_bytes -= pending.byte_count;
             pending
                 .tokens
                 .into_iter()
-                .for_each(|token| context.refuse(token, Refusal::OutcomeUnknown(reason.into())));
+                .for_each(|token| context.send_refusal(token, Refusal::OutcomeUnknown(reason.into())));
         }
         self.delay_campaign(context);
     }
@@ -314,11 +318,11 @@ impl LocalShard {
             let expired =
                 writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, timeout));
             for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
-                context.refuse(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
+                context.send_refusal(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
             }
             // A probe makes a replica fetch what it lacks and repeat its last receipt.
             self.probe_members(context);
-            self.list_peers(context).into_iter().for_each(|peer| context.probe(peer));
+            self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
         }
         if is_certificate_due {
             self.send_unsent_certificate(context);
@@ -362,7 +366,7 @@ impl LocalShard {
                 (Ok(staged), _) => return Some(UnsignedCommit { staged, body, tokens }),
                 (Err(CommitError::Mutation { index, reason }), CommitBody::Write(mutations)) => {
                     mutations.remove(index);
-                    context.refuse(tokens.remove(index), Refusal::Invalid(reason));
+                    context.send_refusal(tokens.remove(index), Refusal::Invalid(reason));
                 }
                 (Err(error), _) if error.is_unfinished() => {
                     self.role.as_writer_mut()?.unfinished_commit = Some((body, tokens, walks));
@@ -370,9 +374,9 @@ impl LocalShard {
                 }
                 (Err(error), _) => {
                     tracing::warn!(shard = ?self.shard.id, %error, "the writer cannot build a commit");
-                    tokens
-                        .into_iter()
-                        .for_each(|token| context.refuse(token, Refusal::Unavailable(error.to_string())));
+                    tokens.into_iter().for_each(|token| {
+                        context.send_refusal(token, Refusal::Unavailable(error.to_string()))
+                    });
                     self.stop_writer(context, "the writer cannot build a commit");
                     break;
                 }
@@ -420,7 +424,7 @@ impl LocalShard {
                     record: BatchedRecord { header, batch_size, path },
                     certificate: certificate.clone(),
                 };
-                context.reply(token, Response::Saved(Box::new(saved)));
+                context.send_reply(token, Response::Saved(Box::new(saved)));
             }
         }
         self.apply_certificate(context, certified);

@@ -14,7 +14,7 @@ impl Simulation {
             return Ok(());
         }
         let owner = self.pool.labs[0].id;
-        // A lab's first term needs four replicas, because no node has the owner's vote yet.
+        // A lab's first term needs four replicas, because no node has the owner's promise yet.
         let has_term =
             self.history.iter().any(|call| call.owner == owner && call.get_certified_head().is_some());
         let lab_count = self.rng.random_range(1..=1 + usize::from(has_term));

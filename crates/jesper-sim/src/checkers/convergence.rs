@@ -144,7 +144,7 @@ impl Simulation {
                 let get_head = |replica: &Member| {
                     let ledger = self.get_core(self.node_indexes[&replica.node])?.ledger();
                     let state = ledger.get_shard(&shard.id)?;
-                    // Only a replica with a vote can have an uncertified head adopted.
+                    // Only a replica that counts in quorums can have an uncertified head adopted.
                     state
                         .last_head()
                         .filter(|_| ledger.incarnation() == replica.incarnation || state.settled().is_some())

@@ -23,7 +23,7 @@ pub fn restart_pool_on_slow_disks(simulation: &mut Simulation, _: Roles) -> Chec
     wait_for_later_term(simulation, term, 60 * SECOND, &[])
 }
 
-/// Every campaign and commit looks stalled, while one replica claims a higher promise and casts no vote.
+/// Every campaign and commit looks stalled, while one replica claims a higher promise and signs nothing.
 pub fn claim_promise_on_slow_disks(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,

@@ -62,14 +62,14 @@ pub fn split_and_repair_beside_unapproved_move(simulation: &mut Simulation, role
 }
 
 fn wait_for_replacement(simulation: &mut Simulation, index: usize) -> CheckResult {
-    let gone = Member { node: simulation.nodes[index].id, incarnation: 0 };
+    let removed_member = Member { node: simulation.nodes[index].id, incarnation: 0 };
     simulation.wait_until(SECOND, 120 * SECOND, |simulation| {
         let shards =
             simulation.merge_directories()?.list_shards(&simulation.pool.labs[0].id, &KeyRange::full());
         Ok(shards
             .iter()
-            .any(|shard| shard.descriptor.replicas.contains(&gone))
-            .then_some("the gone member is a replica"))
+            .any(|shard| shard.descriptor.replicas.contains(&removed_member))
+            .then_some("the permanently removed member is a replica"))
     })?;
     simulation.require_put().map(drop)
 }

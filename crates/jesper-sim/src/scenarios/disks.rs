@@ -14,7 +14,7 @@ use crate::{
     simulation::Simulation,
 };
 
-/// A replica that forgot its receipt must not copy an old state from its peers and then vote with them.
+/// A replica that forgot its receipt must not copy an old state from its peers and then form a quorum with them.
 pub fn return_with_empty_disk(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     simulation.start_lying(roles.replicas[4]);
     lose_receipted_write(simulation, roles, |simulation| {
@@ -39,7 +39,7 @@ pub fn return_with_old_disk(simulation: &mut Simulation, roles: Roles) -> CheckR
 }
 
 /// Of the members that are up, only a liar and a restored replica receipted the last write. The other two remember the
-/// replica's log position. It must not vote before it has heard from them, nor afterwards.
+/// replica's log position. It must not join a quorum before it has heard from them, nor afterwards.
 pub fn read_from_old_disk_and_liar(
     simulation: &mut Simulation,
     Roles { replicas, .. }: Roles,

@@ -131,7 +131,7 @@ pub fn fork_unreachable_term(simulation: &mut Simulation, Roles { writers, repli
     simulation.finish_run()
 }
 
-/// A resumption reaches no replica and is itself forked. The next one, on another node and with two replicas gone,
+/// A resumption reaches no replica and is itself forked. The next one, on another node and with two replicas permanently removed,
 /// needs the first node's promise but must not adopt its head.
 pub fn resume_below_another_writers_head(
     simulation: &mut Simulation,

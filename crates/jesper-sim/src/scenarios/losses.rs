@@ -41,7 +41,7 @@ pub fn retire_four_replicas(simulation: &mut Simulation, Roles { writers, replic
     simulation.require_forced_seal()
 }
 
-/// Learners restore the copies after each loss, but none of them has a vote when the owner returns without its index.
+/// Learners restore the copies after each loss, but none of them is a replica when the owner returns without its index.
 pub fn replace_all_replicas_with_owner_offline(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
@@ -120,7 +120,7 @@ pub fn refuse_after_loss_through_split_and_move(
 }
 
 /// Three replicas remain and support the adopted head, but one of them hides the last saved write.
-pub fn hide_write_of_three_gone_members(
+pub fn hide_write_of_three_removed_members(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {

@@ -30,7 +30,7 @@ pub fn hide_write_from_three_replicas(
     simulation.connect_only(&[writers[1], replicas[2], replicas[3], replicas[4]]);
     simulation.try_get()?;
     simulation.try_put()?;
-    // A fourth replica lets the pre-vote pass, but the candidate cannot fetch the write that it reports.
+    // A fourth replica lets the quorum check pass, but the candidate cannot fetch the write that it reports.
     simulation.connect_only(&[writers[1], replicas[1], replicas[2], replicas[3], replicas[4]]);
     simulation.drop_messages_to(&[writers[1], replicas[2], replicas[3]], crate::liar::is_fetch_reply);
     simulation.run_for(8 * SECOND)?;

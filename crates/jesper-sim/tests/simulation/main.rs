@@ -1,7 +1,7 @@
 //! Quick seeded runs. `docs/testing.md` describes the long ones.
 
 use jesper_sim::{Options, Property, SCENARIOS, Statistics, Violation, run_seed};
-use jesper_types::sabotage::Rule;
+use jesper_types::fault_injection::Rule;
 use rayon::prelude::*;
 use strum::VariantArray;
 
@@ -90,7 +90,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::FourPromises | Rule::AdoptHighestHead => {
             (Some("hide_write_from_three_replicas"), Property::Durability)
         }
-        Rule::OwnerVote => (Some("use_deposed_writer"), Property::Durability),
+        Rule::OwnerPromise => (Some("use_deposed_writer"), Property::Durability),
         Rule::OwnerReadVote => (Some("use_deposed_writer"), Property::Linearizability),
         Rule::ValidateTermStart | Rule::DeduplicateRequests | Rule::VerifyHeadSignature => {
             (None, Property::Authenticity)
@@ -103,7 +103,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::VerifyWorkReceipts => (None, Property::Authenticity),
         Rule::SealCoversKeys => (Some("read_from_replaced_replicas"), Property::Durability),
         Rule::NewIncarnation => (Some("return_with_empty_disk"), Property::Durability),
-        Rule::RecoverBeforeVoting | Rule::DetectRollback => {
+        Rule::RecoverBeforeJoiningQuorums | Rule::DetectRollback => {
             (Some("read_from_old_disk_and_liar"), Property::Linearizability)
         }
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
@@ -111,7 +111,7 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
         Rule::RefuseAfterLoss => {
             (Some("refuse_after_loss_through_split_and_move"), Property::Linearizability)
         }
-        Rule::CountLiarAsHolder => (Some("hide_write_of_three_gone_members"), Property::Linearizability),
+        Rule::CountLiarAsHolder => (Some("hide_write_of_three_removed_members"), Property::Linearizability),
         Rule::StopDivergentRange => (Some("find_second_seal_after_partition"), Property::Linearizability),
         Rule::WitnessForcedSeal => (Some("seal_old_shard_again"), Property::Authenticity),
         Rule::ValidateTransfer => (Some("serve_invented_ancestor_state"), Property::Isolation),

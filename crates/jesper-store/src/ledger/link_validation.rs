@@ -1,7 +1,7 @@
 //! The invariants that every header derived from a mutation has. Recovery, staging, the release queue and quotas
 //! depend on them. An import checks them, because a tree root authenticates any header that its signer chose.
 
-use jesper_types::sabotage::{Rule, is_enforced};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::{MAX_METADATA_BYTES, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader};
 
 use crate::ImportError;

@@ -96,7 +96,7 @@ impl Ledger {
         self.incarnation()
     }
 
-    /// The node may have signed for entries that the log has lost, so it must not vote under its incarnation again.
+    /// The node may have signed for entries that the log has lost, so it must not join a quorum under its incarnation again.
     fn replace_incarnation(&mut self, disk: &dyn Disk) -> Result<(), StoreError> {
         self.raise_incarnation(0);
         let batch = self.take_write_batch().expect("no batch is in flight");

@@ -72,9 +72,9 @@ pub struct NodeEntry {
 #[strum(serialize_all = "lowercase")]
 pub enum NodeState {
     Active,
-    /// Still votes, while its shards move to other nodes.
+    /// Still joins quorums, while its shards move to other nodes.
     Draining,
-    /// Never votes again. This is irreversible.
+    /// Never joins a quorum again. This is irreversible.
     Retired,
 }
 

@@ -105,7 +105,7 @@ fn forced_seal_without_a_quorum_needs_simultaneous_witnesses_of_distinct_labs() 
     assert!(matches!(result, Err(VerifyError::UnknownSigner(_))));
 }
 
-/// Adds notices that the first three replicas are gone, signed by the replicas at `signer_indexes`.
+/// Adds notices that the first three replicas are permanently removed, signed by the replicas at `signer_indexes`.
 fn force_seal(fixture: &Fixture, seal: &mut Seal, signer_indexes: [usize; 3]) {
     let replicas = fixture.shard.descriptor.replicas;
     let notices = signer_indexes.into_iter().zip(replicas).map(|(signer_index, replica)| {

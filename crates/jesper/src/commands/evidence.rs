@@ -41,7 +41,7 @@ enum Command {
     Resume {
         /// An evidence id, or a unique prefix of one
         id: String,
-        /// If a replica is gone and several branches may hold saved writes, keep one and lose the others
+        /// If a replica is permanently removed and several branches may hold saved writes, keep one and lose the others
         #[arg(long = "force")]
         is_forced: bool,
     },

@@ -24,7 +24,7 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
             if let Err(Error::Unavailable(_)) =
                 client.read_range(client.lab(), &shard.descriptor.range, 1, options).await
             {
-                // The owner's node changes nothing unless the shard's copies are provably gone.
+                // The owner's node changes nothing unless the shard's copies are provably lost.
                 resume_with_loss(&client, &shard).await?;
                 shard_count += 1;
             }

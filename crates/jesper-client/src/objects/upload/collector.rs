@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use jesper_types::sabotage::{Rule, is_enforced};
+use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RequestId};
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use jesper_types::{
     Counter, Member, REPLICA_COUNT, Timestamp,
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     wire::{Freshness, Refusal},
 };
 

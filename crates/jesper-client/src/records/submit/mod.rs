@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{Answer, Answers, Error, Result, Violation};
 
-/// A node is not probed for this time after it refused a write for overload. Its silence then means a long round,
+/// A node is not probed for this time after it refused a write for overload. Its silence then means a long iteration,
 /// and a failover would add to the load.
 const OVERLOAD_DURATION_US: u64 = 1_000_000;
 /// Per earlier failure, a value is sent again at most at this rate.

@@ -1,7 +1,7 @@
 //! Selects the node from which a copy catches up, and replaces one that is too slow.
 //!
 //! Sources take turns, and each timeout quadruples the time that the next one gets. A liar therefore delays a transfer
-//! by at most the first allowance or a constant multiple of an honest source's time, and a slow network still completes.
+//! by at most the first timeout or a constant multiple of an honest source's time, and a slow network still completes.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,13 @@ use rand::Rng;
 
 use crate::{SECOND, import_credit::ImportCredit, timer::has_elapsed};
 
-/// The first allowance for an index is this, plus the [`ImportCredit`] since the start of the turn.
-const INDEX_ALLOWANCE: u64 = SECOND / 2;
+/// The first timeout for an index is this, plus the [`ImportCredit`] since the start of the turn.
+const INDEX_TIMEOUT: u64 = SECOND / 2;
 /// Covers dialing a distant source. A standby lacks too few records to get more.
-const MIN_ALLOWANCE: u64 = SECOND;
+const MIN_TIMEOUT: u64 = SECOND;
 /// The same for values.
-const VALUE_ALLOWANCE: u64 = 10 * SECOND;
-const ALLOWANCE_FACTOR: u64 = 4;
+const VALUE_TIMEOUT: u64 = 10 * SECOND;
+const TIMEOUT_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -41,19 +41,19 @@ impl Sources {
         self.turn_start = (now, credit.get_total(is_index));
     }
 
-    /// Returns whether the current source has used up its allowance, and if so raises the next one's.
+    /// Returns whether the current source has exceeded its timeout, and if so raises the next one's.
     pub fn poll_timeout(&mut self, now: Timestamp, credit: &ImportCredit, is_index: bool) -> bool {
         let credit = credit.get_total(is_index).wrapping_sub(self.turn_start.1);
-        let allowance = if is_index { INDEX_ALLOWANCE } else { VALUE_ALLOWANCE }
+        let timeout = if is_index { INDEX_TIMEOUT } else { VALUE_TIMEOUT }
             .saturating_add(credit)
-            .max(MIN_ALLOWANCE)
-            .saturating_mul(ALLOWANCE_FACTOR.saturating_pow(self.timeout_count));
-        let is_exhausted = has_elapsed(now, self.turn_start.0, allowance);
+            .max(MIN_TIMEOUT)
+            .saturating_mul(TIMEOUT_FACTOR.saturating_pow(self.timeout_count));
+        let is_exhausted = has_elapsed(now, self.turn_start.0, timeout);
         self.timeout_count += u32::from(is_exhausted);
         is_exhausted
     }
 
-    /// Restores the first allowance once the log has reached the target of every abandoned transfer.
+    /// Restores the first timeout once the log has reached the target of every abandoned transfer.
     pub fn finish_turn(&mut self, last_counter: Option<Counter>) {
         if last_counter >= self.target {
             self.timeout_count = 0;

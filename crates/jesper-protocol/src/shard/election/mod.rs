@@ -7,7 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::{
-    sabotage::{Rule, is_enforced},
+    fault_injection::{Rule, is_enforced},
     *,
 };
 
@@ -30,7 +30,7 @@ const OVERDUE_PROMISE_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Election {
-    /// `None` during the pre-vote.
+    /// `None` during the quorum check.
     term: Option<Term>,
     promises: BTreeMap<Member, Signed<Promise>>,
     /// The nodes that have been sent a `Prepare`.
@@ -44,20 +44,20 @@ pub(super) struct Election {
     fetched_at: Timestamp,
     /// The last counter at `fetched_at`. A fetch that has raised it may be followed by another at once.
     fetched_after: Option<Counter>,
-    /// The highest counter that two replicas had reported as certified when the pre-vote first had a quorum.
+    /// The highest counter that two replicas had reported as certified when the quorum check first had a quorum.
     index_target: Option<Counter>,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
     pub ignores_owner_heads: bool,
 }
 
 impl Election {
-    pub fn start_pre_vote(now: Timestamp) -> Self {
+    pub fn start_quorum_check(now: Timestamp) -> Self {
         Self { started_at: now, promised_at: now, sent_at: now, ..Self::default() }
     }
 
     /// Starts to collect promises for `term`.
     pub fn start_for_term(now: Timestamp, term: Term) -> Self {
-        Self { term: Some(term), ..Self::start_pre_vote(now) }
+        Self { term: Some(term), ..Self::start_quorum_check(now) }
     }
 
     pub fn term(&self) -> Option<Term> {
@@ -156,12 +156,12 @@ pub(super) fn select_term_number(
     reported_numbers.sort_unstable();
     let highest = reported_numbers.pop().unwrap_or(0);
     let credible = skip_forked_eras(reported_numbers.pop().unwrap_or(0).max(own_number));
-    // If every member of a quorum may be gone, nobody reports its terms, but clients may have seen them.
+    // If every member of a quorum may be permanently removed, nobody reports its terms, but clients may have seen them.
     let step = if may_have_lost_values { MAX_TERM_STEP } else { 1 };
     highest.clamp(credible, credible.saturating_add(MAX_TERM_STEP)).saturating_add(step)
 }
 
-/// Returns the earlier writers that `promise` names. The owner's vote needs their promises.
+/// Returns the earlier writers that `promise` names. The owner's promise needs their promises.
 pub(super) fn list_named_writers(promise: &Promise) -> Vec<NodeId> {
     let last_term = promise.last_head.as_ref().map(|head| head.counter.term);
     let later_terms = promise.earlier_terms.iter().filter(|(_, term)| Some(*term) > last_term);
@@ -176,7 +176,7 @@ pub(super) fn remove_contested_promises(
     adopted_term: Option<Term>,
     is_excused: impl Fn(&Member) -> bool,
 ) {
-    while is_enforced(Rule::OwnerVote) {
+    while is_enforced(Rule::OwnerPromise) {
         let members: Vec<_> = promises.iter().map(|promise| promise.member).collect();
         promises.retain(|promise| {
             promise.earlier_terms.iter().all(|(member, term)| {

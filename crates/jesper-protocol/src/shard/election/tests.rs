@@ -24,7 +24,7 @@ fn build_promise(member: Member, earlier_terms: &[(Member, u64)]) -> Signed<Prom
 fn expects_one_promise_per_member_and_only_for_its_term() {
     let [member] = build_members();
     let promise = build_promise(member, &[]);
-    assert!(!Election::start_pre_vote(START_TIME).expects_promise(&promise));
+    assert!(!Election::start_quorum_check(START_TIME).expects_promise(&promise));
     assert!(!Election::start_for_term(START_TIME, build_term(TERM_NUMBER + 1)).expects_promise(&promise));
     let mut election = start_election();
     assert!(election.expects_promise(&promise));
@@ -35,7 +35,7 @@ fn expects_one_promise_per_member_and_only_for_its_term() {
 #[test]
 fn resends_prepares_only_to_nodes_without_a_promise() {
     let [responsive, silent] = build_members();
-    assert_eq!(Election::start_pre_vote(START_TIME).poll_prepare(silent.node), None);
+    assert_eq!(Election::start_quorum_check(START_TIME).poll_prepare(silent.node), None);
     let mut election = start_election();
     let poll_prepares = |election: &mut Election| {
         [responsive, silent].map(|member| election.poll_prepare(member.node).is_some())
@@ -85,7 +85,7 @@ fn single_claim_of_a_higher_term_ends_only_a_campaign_that_cannot_win() {
 
 #[test]
 fn index_target_does_not_follow_a_running_writer() {
-    let mut election = Election::start_pre_vote(START_TIME);
+    let mut election = Election::start_quorum_check(START_TIME);
     assert!(election.lacks_index(build_counter(1, 5), None));
     assert!(!election.lacks_index(build_counter(1, 9), Some(build_counter(1, 5))));
 }

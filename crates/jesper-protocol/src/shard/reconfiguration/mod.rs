@@ -16,7 +16,7 @@ use crate::{
 
 const REVIEW_INTERVAL: u64 = SECOND;
 const ACTIVE_REVIEW_INTERVAL: u64 = 300 * MILLISECOND;
-const COMPLAINT_LIFETIME: u64 = 10 * SECOND;
+const SUSPICION_REPORT_LIFETIME: u64 = 10 * SECOND;
 /// After this long, learners that are ready join without waiting for the others.
 const LEARNER_TIMEOUT: u64 = 5 * SECOND;
 /// A move that is proposed in this many reviews without being approved gives way to splits and minimal repairs.
@@ -26,8 +26,8 @@ pub(super) const STANDBY_UPDATE_COUNT: u64 = 20_000;
 
 #[derive(Default)]
 pub(super) struct Reconfiguration {
-    /// Per suspected node, the latest complaint of each member's lab.
-    complaints: BTreeMap<NodeId, BTreeMap<LabId, (SuspicionReason, Timestamp)>>,
+    /// Per suspected node, the latest suspicion report of each member's lab.
+    suspicion_reports: BTreeMap<NodeId, BTreeMap<LabId, (SuspicionReason, Timestamp)>>,
     learners: Vec<Member>,
     learners_chosen_at: Timestamp,
     /// The last counter at the previous review. A learner that has reached it is ready.
@@ -104,28 +104,37 @@ impl Reconfiguration {
         self.requested_node
     }
 
-    pub fn add_complaint(&mut self, now: Timestamp, reporter: LabId, node: NodeId, reason: SuspicionReason) {
-        self.complaints.entry(node).or_default().insert(reporter, (reason, now));
+    pub fn add_suspicion_report(
+        &mut self,
+        now: Timestamp,
+        reporter: LabId,
+        node: NodeId,
+        reason: SuspicionReason,
+    ) {
+        self.suspicion_reports.entry(node).or_default().insert(reporter, (reason, now));
     }
 
-    /// Removes the expired complaints, and returns the nodes that three labs suspect.
+    /// Removes the expired suspicion reports, and returns the nodes that three labs suspect.
     pub fn collect_suspects(
         &mut self,
         now: Timestamp,
         is_down: impl Fn(&NodeId) -> bool,
     ) -> BTreeMap<NodeId, SuspicionReason> {
         let mut suspects = BTreeMap::new();
-        self.complaints.retain(|node, complaints| {
-            // Complaints about a learner stop once it is excluded, so they last for as long as it is down.
-            complaints.retain(|_, (_, time)| is_down(node) || !has_elapsed(now, *time, COMPLAINT_LIFETIME));
-            if complaints.len() >= REPLICA_MAJORITY {
-                let audit_count =
-                    complaints.values().filter(|(reason, _)| *reason == SuspicionReason::FailedAudit).count();
+        self.suspicion_reports.retain(|node, suspicion_reports| {
+            // Suspicion reports about a learner stop once it is excluded, so they last for as long as it is down.
+            suspicion_reports
+                .retain(|_, (_, time)| is_down(node) || !has_elapsed(now, *time, SUSPICION_REPORT_LIFETIME));
+            if suspicion_reports.len() >= REPLICA_MAJORITY {
+                let audit_count = suspicion_reports
+                    .values()
+                    .filter(|(reason, _)| *reason == SuspicionReason::FailedAudit)
+                    .count();
                 let reason =
                     if audit_count > 1 { SuspicionReason::FailedAudit } else { SuspicionReason::Unreachable };
                 suspects.insert(*node, reason);
             }
-            !complaints.is_empty()
+            !suspicion_reports.is_empty()
         });
         suspects
     }

@@ -63,19 +63,19 @@ fn suspect_needs_three_labs_and_a_failed_audit_needs_two() {
         (third, Unreachable, Some(Unreachable)),
         (third, FailedAudit, Some(FailedAudit)),
     ] {
-        state.add_complaint(START_TIME, reporter.lab, suspect, reason);
+        state.add_suspicion_report(START_TIME, reporter.lab, suspect, reason);
         assert_eq!(state.collect_suspects(START_TIME, |_| false).remove(&suspect), expected);
     }
 }
 
 #[test]
-fn complaints_expire_unless_the_node_is_down() {
+fn suspicion_reports_expire_unless_the_node_is_down() {
     let [suspect, reporters @ ..] = build_members::<4>().map(|member| member.node);
     let mut state = Reconfiguration::default();
     for reporter in reporters {
-        state.add_complaint(START_TIME, reporter.lab, suspect, Unreachable);
+        state.add_suspicion_report(START_TIME, reporter.lab, suspect, Unreachable);
     }
-    let expiry_time = START_TIME + COMPLAINT_LIFETIME;
+    let expiry_time = START_TIME + SUSPICION_REPORT_LIFETIME;
     assert_eq!(state.collect_suspects(expiry_time - 1, |_| false).len(), 1);
     assert_eq!(state.collect_suspects(expiry_time, |_| true).len(), 1);
     assert_eq!(state.collect_suspects(expiry_time, |_| false).len(), 0);

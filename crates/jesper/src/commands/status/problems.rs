@@ -192,17 +192,18 @@ impl ProblemFinder<'_> {
                 format!("has {copy_count} of {REPLICA_COUNT} copies{consequence}; missing: {names}"),
             );
         }
-        let is_gone = |replica: &Member| {
+        let is_permanently_removed = |replica: &Member| {
             survey.membership.is_retired(&replica.node)
                 || survey.membership.get_member(&replica.node).incarnation > replica.incarnation
         };
-        let gone_count = descriptor.replicas.iter().filter(|replica| is_gone(replica)).count();
-        if gone_count >= QUORUM_SIZE - 1 {
+        let removed_count =
+            descriptor.replicas.iter().filter(|replica| is_permanently_removed(replica)).count();
+        if removed_count >= QUORUM_SIZE - 1 {
             self.add_range_problem(
                 ProblemKind::PossibleLoss,
                 descriptor,
                 format!(
-                    "may have lost saved writes: {gone_count} of its replicas are retired or lost their disks"
+                    "may have lost saved writes: {removed_count} of its replicas are retired or lost their disks"
                 ),
             );
         }
@@ -252,11 +253,11 @@ impl ProblemFinder<'_> {
                     "lost all its writes, because no copy remained".to_owned()
                 }
                 Some(forced) if forced.promises.iter().any(|cited| !cited.promise.branch.is_empty()) => {
-                    "may have lost writes saved on another branch of a fork, because replicas were gone"
+                    "may have lost writes saved on another branch of a fork, because replicas were permanently removed"
                         .to_owned()
                 }
                 _ => format!(
-                    "may have lost writes saved after {}, the time of its last remaining write, because replicas were gone",
+                    "may have lost writes saved after {}, the time of its last remaining write, because replicas were permanently removed",
                     format_timestamp(loss.succession.certificate.head().timestamp)
                 ),
             };

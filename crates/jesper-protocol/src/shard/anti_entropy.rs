@@ -1,5 +1,5 @@
 //! Members exchange reports until they agree. That exposes forks and gaps, ends recovery after a
-//! restart, and certifies the last head when the writer is gone. A converged shard sends nothing.
+//! restart, and certifies the last head when the writer is permanently removed. A converged shard sends nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,14 +17,14 @@ use crate::{
 };
 
 const ROTATION_INTERVAL: u64 = 1500 * MILLISECOND;
-/// A healthy member sends one message in this many rounds. It is coprime with the number of peers.
-const HEALTHY_ROUND_COUNT: u64 = 3;
+/// A healthy member sends one message in this many periods. It is coprime with the number of peers.
+const HEALTHY_PERIOD_COUNT: u64 = 3;
 const RECOVERY_PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 const RECOVERY_REPORT_COUNT: usize = 3;
 /// A learner keeps its copy for this long after the last request to follow the shard.
 const LEARNER_LEASE: u64 = 10 * SECOND;
 
-pub(super) struct Comparison {
+pub(super) struct AntiEntropy {
     /// The latest report of each member, and on the writer of each learner.
     pub reports: BTreeMap<NodeId, (Arc<Report>, Timestamp)>,
     /// While recovering: the certified counter in each member's first report.
@@ -34,15 +34,15 @@ pub(super) struct Comparison {
     sent_at: Timestamp,
     probed_all_at: Timestamp,
     sent_counter: Option<Counter>,
-    /// The certified counter in the previous round.
+    /// The certified counter in the previous period.
     certified_counter: Option<Counter>,
-    round: u64,
+    period_count: u64,
     learn_requested_at: Timestamp,
     /// False on a replica that a move has replaced. It keeps its copy for a while, but fetches nothing.
     has_learn_request: bool,
 }
 
-impl Comparison {
+impl AntiEntropy {
     pub fn new(now: Timestamp) -> Self {
         Self {
             reports: BTreeMap::new(),
@@ -52,7 +52,7 @@ impl Comparison {
             probed_all_at: 0,
             sent_counter: None,
             certified_counter: None,
-            round: 0,
+            period_count: 0,
             learn_requested_at: now,
             has_learn_request: false,
         }
@@ -71,23 +71,23 @@ impl Report {
 
 impl LocalShard {
     pub fn is_recovering(&self) -> bool {
-        self.comparison.recovery.is_some()
+        self.anti_entropy.recovery.is_some()
     }
 
     /// Marks a successor of a shard that had already recovered.
     pub fn skip_recovery(&mut self) {
-        self.comparison.recovery = None;
+        self.anti_entropy.recovery = None;
     }
 
     /// Returns whether a report proved that this node's disk is older than its own receipts.
     pub fn take_rollback_proof(&mut self) -> bool {
-        std::mem::take(&mut self.comparison.has_lost_receipted_head)
+        std::mem::take(&mut self.anti_entropy.has_lost_receipted_head)
     }
 
     /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
     pub fn is_surplus(&self, context: &Context) -> bool {
         !self.is_member_node(&context.me.node)
-            && context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE)
+            && context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE)
             && self
                 .descriptor()
                 .replicas
@@ -96,7 +96,7 @@ impl LocalShard {
     }
 
     pub(super) fn send_report(&self, context: &mut Context, to: NodeId) {
-        self.send(context, to, ShardMessage::Report(self.build_report(context)));
+        self.send_message(context, to, ShardMessage::Report(self.build_report(context)));
     }
 
     pub(super) fn send_probe(&self, context: &mut Context, to: NodeId) {
@@ -105,18 +105,18 @@ impl LocalShard {
 
     /// Probes the other replicas and the last writer.
     pub(super) fn probe_members(&mut self, context: &mut Context) {
-        (self.comparison.sent_at, self.comparison.probed_all_at) = (context.now, context.now);
-        let signer = self.get_voting_head(context).map(|head| head.signer.node);
+        (self.anti_entropy.sent_at, self.anti_entropy.probed_all_at) = (context.now, context.now);
+        let signer = self.get_quorum_head(context).map(|head| head.signer.node);
         self.send_probes(context, self.list_peers(context).into_iter().chain(signer));
     }
 
     pub(super) fn has_probed_within(&self, context: &Context, duration: u64) -> bool {
-        !context.has_elapsed(self.comparison.probed_all_at, duration)
+        !context.has_elapsed(self.anti_entropy.probed_all_at, duration)
     }
 
     pub(super) fn handle_learn(&mut self, context: &mut Context) {
-        self.comparison.learn_requested_at = context.now;
-        let is_repeated = std::mem::replace(&mut self.comparison.has_learn_request, true);
+        self.anti_entropy.learn_requested_at = context.now;
+        let is_repeated = std::mem::replace(&mut self.anti_entropy.has_learn_request, true);
         // The writer's own probes show a learner its gaps. A standby gets none.
         if !is_repeated || self.is_owner(context) || !self.has_probed_within(context, LEARNER_LEASE / 4) {
             self.probe_members(context);
@@ -141,9 +141,9 @@ impl LocalShard {
             return;
         }
         context.add_clock_sample(from, report.sent_at);
-        self.comparison.reports.insert(from, (report.clone(), context.now));
+        self.anti_entropy.reports.insert(from, (report.clone(), context.now));
         let acceptable = report.get_last_counter().filter(|&counter| {
-            counter.term >= self.vote.term() && !self.is_stopped_term(context, counter.term)
+            counter.term >= self.promise_state.term() && !self.is_stopped_term(context, counter.term)
                 || self.is_below_base(Some(counter))
         });
         let certified_counter = report
@@ -152,7 +152,7 @@ impl LocalShard {
             .filter(|certified| !self.shows_only_known_gap(context, certified, acceptable))
             .and_then(|certified| self.handle_reported_certificate(context, certified));
         if self.is_member_node(&from)
-            && let Some(recovery) = &mut self.comparison.recovery
+            && let Some(recovery) = &mut self.anti_entropy.recovery
             && context.compared_peers.contains(&from)
         {
             recovery.entry(from).or_insert(certified_counter);
@@ -167,11 +167,11 @@ impl LocalShard {
     }
 
     pub(super) fn finish_recovery(&mut self, context: &mut Context) {
-        let Some(recovery) = &self.comparison.recovery else { return };
+        let Some(recovery) = &self.anti_entropy.recovery else { return };
         let last_counter = self.get_last_counter(context);
-        // A node of the owner votes with what it has; a forked log cannot catch up before the next term.
+        // A node of the owner joins quorums with what it has; a forked log cannot catch up before the next term.
         let is_exempt = self.is_owner(context) || self.find_stopping_fork(context).is_some();
-        // If every copy of a certified head may be gone, a forced seal adopts the latest remaining one.
+        // If every copy of a certified head may be lost, a forced seal adopts the latest remaining one.
         let is_caught_up = is_exempt
             || recovery.values().all(|counter| *counter <= last_counter)
             || self.may_have_lost_values(context);
@@ -188,33 +188,36 @@ impl LocalShard {
         let probe_interval = if is_needed { RECOVERY_PROBE_INTERVAL } else { LEARNER_LEASE / 2 };
         if is_caught_up
             && lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT)
-            && !self.comparison.has_lost_receipted_head
+            && !self.anti_entropy.has_lost_receipted_head
         {
-            self.comparison.recovery = None;
+            self.anti_entropy.recovery = None;
             self.receipt_last_head(context);
-        } else if !self.catch_up.is_fetching() && context.has_elapsed(self.comparison.sent_at, probe_interval)
+        } else if !self.catch_up.is_fetching()
+            && context.has_elapsed(self.anti_entropy.sent_at, probe_interval)
         {
             self.probe_members(context);
         }
     }
 
-    pub(super) fn tick_comparison(&mut self, context: &mut Context) {
-        // All shards of a group have the same rounds and select the same peer, so their reports share a packet.
+    pub(super) fn tick_anti_entropy(&mut self, context: &mut Context) {
+        // All shards of a group have the same periods and select the same peer, so their reports share a packet.
         let phase =
             u64::from(context.me.node.key.0[0] ^ self.descriptor().slot.id as u8) * ROTATION_INTERVAL / 16;
-        let round = (context.now + phase) / ROTATION_INTERVAL;
+        let period = (context.now + phase) / ROTATION_INTERVAL;
         if self.is_recovering()
-            || round == self.comparison.round
-            || !context.has_elapsed(self.comparison.sent_at, ROTATION_INTERVAL / 2)
+            || period == self.anti_entropy.period_count
+            || !context.has_elapsed(self.anti_entropy.sent_at, ROTATION_INTERVAL / 2)
         {
             return;
         }
-        (self.comparison.round, self.comparison.sent_at) = (round, context.now);
+        (self.anti_entropy.period_count, self.anti_entropy.sent_at) = (period, context.now);
         let (last_counter, certified_counter) =
             (self.get_last_counter(context), self.get_certified_counter(context));
-        let is_changing = std::mem::replace(&mut self.comparison.sent_counter, last_counter) != last_counter;
+        let is_changing =
+            std::mem::replace(&mut self.anti_entropy.sent_counter, last_counter) != last_counter;
         let has_new_certificate =
-            std::mem::replace(&mut self.comparison.certified_counter, certified_counter) < certified_counter;
+            std::mem::replace(&mut self.anti_entropy.certified_counter, certified_counter)
+                < certified_counter;
         if self.awaits_resumption(context) {
             return self.probe_members(context);
         }
@@ -224,7 +227,7 @@ impl LocalShard {
         self.monitor_replicas(context);
         let last_head = self.get_state(context).last_head();
         let agrees = |node: &NodeId| {
-            self.comparison.reports.get(node).is_some_and(|(report, _)| {
+            self.anti_entropy.reports.get(node).is_some_and(|(report, _)| {
                 report.last_head.as_ref() == last_head && report.get_certified_counter() == last_counter
             })
         };
@@ -242,15 +245,15 @@ impl LocalShard {
             !context.is_down(node) && !has_converged
         });
         // A member that keeps receiving certificates is on the majority's branch, so it has little to learn.
-        let is_healthy = self.can_vote(context)
+        let is_healthy = self.can_join_quorum(context)
             && certified_counter.is_some()
             && (has_new_certificate && is_changing || certified_counter == last_counter);
-        if is_healthy && !round.is_multiple_of(HEALTHY_ROUND_COUNT) {
+        if is_healthy && !period.is_multiple_of(HEALTHY_PERIOD_COUNT) {
             return;
         }
         let mut rotation = self.list_peers(context);
         rotation.sort_unstable();
-        let first_index = (round % rotation.len() as u64) as usize;
+        let first_index = (period % rotation.len() as u64) as usize;
         rotation.rotate_left(first_index);
         let Some(next_peer) = rotation.into_iter().find(|node| peers.contains(node)) else { return };
         if is_changing {
@@ -259,7 +262,7 @@ impl LocalShard {
             self.send_probe(context, next_peer);
         } else {
             for peer in peers {
-                context.probe(peer);
+                context.probe_node(peer);
                 self.send_probe(context, peer);
             }
         }
@@ -267,7 +270,7 @@ impl LocalShard {
 
     /// Returns the latest report of `member` under its own incarnation.
     pub(super) fn get_report(&self, member: &Member) -> Option<&Report> {
-        self.comparison
+        self.anti_entropy
             .reports
             .get(&member.node)
             .map(|(report, _)| &**report)
@@ -275,17 +278,17 @@ impl LocalShard {
     }
 
     pub(super) fn get_report_since(&self, member: &Member, time: Timestamp) -> Option<&Report> {
-        self.get_report(member).filter(|_| self.comparison.reports[&member.node].1 >= time)
+        self.get_report(member).filter(|_| self.anti_entropy.reports[&member.node].1 >= time)
     }
 
     /// Lists the promises that members report. A lying lab can also have a learner and a replaced replica.
     pub(super) fn list_promised_terms(&self) -> impl Iterator<Item = (NodeId, Term)> {
-        let reports = self.comparison.reports.iter().filter(|(node, _)| self.is_member_node(node));
+        let reports = self.anti_entropy.reports.iter().filter(|(node, _)| self.is_member_node(node));
         reports.map(|(node, (report, _))| (*node, report.promised_term))
     }
 
     pub(super) fn list_nodes_ahead_of(&self, counter: Option<Counter>) -> Vec<NodeId> {
-        self.comparison
+        self.anti_entropy
             .reports
             .iter()
             .filter(|(_, (report, _))| report.get_last_counter() > counter)
@@ -308,8 +311,8 @@ impl LocalShard {
         self.descriptor().has_replica_node(&context.me.node)
             || self.role.is_candidate()
             || self.awaits_resumption(context)
-            || (self.comparison.has_learn_request || self.is_owner(context))
-                && !context.has_elapsed(self.comparison.learn_requested_at, LEARNER_LEASE / 4)
+            || (self.anti_entropy.has_learn_request || self.is_owner(context))
+                && !context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE / 4)
     }
 
     /// A node that has been silent since its last probe gets pings instead, which all shards share.
@@ -317,9 +320,9 @@ impl LocalShard {
         let report = self.build_report(context);
         for node in nodes {
             if context.liveness.admit_report_request(node, self.shard.id) {
-                self.send(context, node, ShardMessage::Probe(report.clone()));
+                self.send_message(context, node, ShardMessage::Probe(report.clone()));
             } else {
-                context.probe(node);
+                context.probe_node(node);
             }
         }
     }
@@ -337,7 +340,7 @@ impl LocalShard {
         Arc::new(Report {
             sent_at: context.now,
             incarnation: context.me.incarnation,
-            promised_term: self.vote.term(),
+            promised_term: self.promise_state.term(),
             is_forked: self.find_stopping_fork(context).is_some(),
             is_disk_full: self.disk_space.is_full(context) || self.lacks_import_space(context),
             last_head: last_head.cloned(),
@@ -392,7 +395,7 @@ impl LocalShard {
             && self.has_own_receipt(context, certified)
             && !may_have_dropped
         {
-            self.comparison.has_lost_receipted_head = true;
+            self.anti_entropy.has_lost_receipted_head = true;
         }
         Some(counter)
     }

@@ -1,7 +1,7 @@
-//! Promises. A vote is stored in the ledger's metadata and is durable before its promise is signed.
+//! Promises. Their state is stored in the ledger's metadata and is durable before a promise is signed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_types::{sabotage::Rule, *};
+use jesper_types::{fault_injection::Rule, *};
 
 use super::LocalShard;
 use crate::context::{Context, Statement};
@@ -10,14 +10,14 @@ use crate::context::{Context, Statement};
 const MAX_CANDIDATE_COUNT: usize = 256;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Vote {
+pub(super) struct PromiseState {
     /// The highest promised term with its writer.
     current: Option<(Member, Term)>,
     /// Per writer, the highest term promised before `current`.
     earlier: Vec<(Member, Term)>,
 }
 
-impl Vote {
+impl PromiseState {
     pub fn load(context: &Context, shard: &Shard) -> Self {
         match context.ledger.get_metadata(&get_metadata_key(&shard.id)) {
             Some(bytes) => decode(bytes).expect("the ledger returns the metadata that was stored"),
@@ -45,19 +45,19 @@ impl Vote {
 impl LocalShard {
     /// Promises `term` to `writer` if it is higher than every earlier promise.
     pub(super) fn raise_promise(&mut self, context: &mut Context, writer: Member, term: Term) {
-        if term <= self.vote.term() {
+        if term <= self.promise_state.term() {
             return;
         }
-        if let Some(previous) = self.vote.current.replace((writer, term)) {
-            self.vote.earlier.retain(|(member, _)| *member != previous.0);
-            self.vote.earlier.push(previous);
+        if let Some(previous) = self.promise_state.current.replace((writer, term)) {
+            self.promise_state.earlier.retain(|(member, _)| *member != previous.0);
+            self.promise_state.earlier.push(previous);
         }
         // Every adopted head extends the settled one, so terms up to that head's never matter again.
         let settled_term = self.get_settled_term(context);
-        self.vote.earlier.retain(|(_, term)| Some(*term) > settled_term);
-        context.ledger.put_metadata(&get_metadata_key(&self.shard.id), encode(&self.vote));
+        self.promise_state.earlier.retain(|(_, term)| Some(*term) > settled_term);
+        context.ledger.put_metadata(&get_metadata_key(&self.shard.id), encode(&self.promise_state));
         self.stop_writer(context, "a later term has started");
-        // During its pre-vote, a candidate learns the failed writer's term by replaying its commits.
+        // During its quorum check, a candidate learns the failed writer's term by replaying its commits.
         let is_superseded =
             |own_term: Option<Term>| own_term.map_or(!context.is_down(&writer.node), |own| own != term);
         if self.role.as_candidate().is_some_and(|election| is_superseded(election.term())) {
@@ -66,13 +66,13 @@ impl LocalShard {
     }
 
     pub(super) fn handle_prepare(&mut self, context: &mut Context, candidate: Member, term: Term) {
-        if self.can_vote(context)
+        if self.can_join_quorum(context)
             && self.admits_candidate(context, &candidate)
             && !self.is_stopped_term(context, term)
         {
             self.raise_promise(context, candidate, term);
         }
-        if !self.can_vote(context) || self.vote.current != Some((candidate, term)) {
+        if !self.can_join_quorum(context) || self.promise_state.current != Some((candidate, term)) {
             return self.send_report(context, candidate.node);
         }
         if self.find_stopping_fork(context).is_some() {
@@ -84,8 +84,8 @@ impl LocalShard {
             term,
             candidate,
             member: context.me,
-            last_head: self.get_voting_head(context).cloned(),
-            earlier_terms: self.vote.earlier.clone(),
+            last_head: self.get_quorum_head(context).cloned(),
+            earlier_terms: self.promise_state.earlier.clone(),
             branch: self.list_branch_hashes(context),
         };
         context.sign_when_durable(Statement::Promise(Box::new(promise)), Rule::FsyncBeforePromise);
@@ -93,7 +93,7 @@ impl LocalShard {
 
     fn admits_candidate(&self, context: &Context, candidate: &Member) -> bool {
         let settled_term = self.get_settled_term(context);
-        let entries = self.vote.earlier.iter().chain(&self.vote.current);
+        let entries = self.promise_state.earlier.iter().chain(&self.promise_state.current);
         entries.filter(|(member, term)| member != candidate && Some(*term) > settled_term).count()
             < MAX_CANDIDATE_COUNT
     }
