@@ -71,19 +71,32 @@ impl Simulation {
     ) -> CheckResult {
         let (lost, later) = (&self.history[lost_index], &self.history[later_index]);
         let Some(key) = lost.get_saved_write().map(|saved| &saved.header.key) else { return Ok(()) };
-        let mut links = chains.get(&(lost.owner, key.clone())).into_iter().flatten();
-        let rewrite = links.find(|link| !link.is_amendment && link.counter.commit > seal_counter);
+        let links = chains.get(&(lost.owner, key.clone())).into_iter().flatten();
+        // `chains` lacks a rewrite that a later loss has abandoned in turn.
+        let saved_writes = self
+            .history
+            .iter()
+            .filter(|call| call.owner == lost.owner)
+            .filter_map(|call| call.get_saved_write());
+        let rewrite = saved_writes
+            .filter(|saved| saved.header.key == *key)
+            .map(|saved| (saved.header.counter, saved.header.is_amendment))
+            .chain(links.map(|link| (link.counter, link.is_amendment)))
+            .filter_map(|(counter, is_amendment)| {
+                (!is_amendment && counter.commit > seal_counter).then_some(counter)
+            })
+            .min();
         let misses_write = match (later.get_page(), later.get_write().zip(later.get_saved_write())) {
             (Some(page), _) => {
                 let is_history = matches!(later.action, Action::Read(Read::History(_), _));
                 !page.is_stale
                     && page.covered.contains(key.as_bytes())
-                    && (is_history || rewrite.is_none_or(|link| link.counter.commit > page.head.head.counter))
+                    && (is_history || rewrite.is_none_or(|counter| counter.commit > page.head.head.counter))
             }
             (_, Some((write, saved))) => {
                 write.key == *key
                     && write.condition != Condition::Always
-                    && rewrite.is_none_or(|link| link.counter >= saved.header.counter)
+                    && rewrite.is_none_or(|counter| counter >= saved.header.counter)
             }
             _ => false,
         };
