@@ -23,8 +23,13 @@ impl ShiftedPool {
     /// Kills all nodes of `pool`, and starts them with `offset`, such as `+365d`.
     fn restart_nodes(pool: &TestPool, offset: &str) -> Self {
         let mut print_library = Command::new("faketime");
-        let library =
-            run_command(print_library.args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]), &[]).into_text();
+        print_library.args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]);
+        // `faketime` fails if a killed process with the same process id left its semaphore behind.
+        let library = (0..100)
+            .map(|_| run_command(&mut print_library, &[]))
+            .find(|output| !output.stderr.contains("File exists"))
+            .expect("100 process ids have stale faketime semaphores in /dev/shm")
+            .into_text();
         let variables =
             format!("LD_PRELOAD='{}' FAKETIME={offset} FAKETIME_DONT_FAKE_MONOTONIC=1", library.trim());
         let executable = pool.get_path(&format!("jesper{offset}"));
