@@ -139,15 +139,17 @@ fn overlapping_runs_report_no_violation_and_their_joint_history_is_complete() {
 fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     let directory = TempDir::new().unwrap();
     let _pool = start_pool(&directory);
-    let plan = "load 0 preload uniform --preload 60\n\na 2 run peak --rate 50 --duration 1s\n\
-        down 1 outage peak --down lab-00.n00 --duration 3s\n";
+    // Phases start on time, so `a` would otherwise race with the creation of its namespaces.
+    run_for_json(&directory, "run peak --dir pool --rate 10 --duration 100ms --seed 7");
+    let plan = "load 0 preload uniform --preload 60 --duration 60s\n\na 2 run peak --rate 50 --duration 1s\n\
+        down 1 outage peak --down lab-00.n00 --duration 6s\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let command = format!("phases plan --dir pool --output reports --start-at {start_at}");
     assert!(run_bench(&directory, &command).status.success());
     assert_eq!(run_for_json(&directory, "merge reports/load.json")["operations"]["put"]["counts"]["ok"], 60);
     let report = run_for_json(&directory, "merge reports/a.json");
-    assert!(report["saved_value_bytes"].as_u64() > Some(0));
+    assert!(report["saved_value_bytes"].as_u64() > Some(0), "{report}");
     assert!(report["outage"]["put with quorum"]["counts"]["ok"].as_u64() > Some(0));
     assert_eq!(run_for_json(&directory, "merge reports/down.json")["unwritable_shard_count"], 1);
     fs::write(directory.path().join("plan"), format!("{plan}b 1 walk peak")).unwrap();
@@ -158,7 +160,7 @@ fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
 fn growth_phases_in_two_sites_count_shards_and_pass_the_joint_check() {
     let directory = TempDir::new().unwrap();
     let _pool = start_pool(&directory);
-    let plan = "create 0 preload growth\nload 3 run growth --rate 100 --duration 2s --clients-per-lab 2\n";
+    let plan = "create 0 preload growth\nload 8 run growth --rate 100 --duration 2s --clients-per-lab 2\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let run_part = |part: u64| {
