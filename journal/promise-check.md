@@ -262,3 +262,25 @@ Eight labs of two nodes shared a 32-core machine with other work, at load averag
 
 At 1 million records, two further pauses cost only 0.05 s or less, so they presumably hit a node that had already handed
 over. The three fastest kills may have done the same.
+
+## Separate machines
+
+40 nodes on 20 one-core machines in two sites, 80 ms apart, with two clients. At `8370185`, with three partitions and power losses of 2 and then 12
+machines beside the plan's own faults, the check found no violation in 30,829 saved puts and 45,345 gets, and detected all 16 falsified records.
+A second run at `73c1fe9`, with one partition and five power losses, passed too.
+
+## Many seeds
+
+At `8370185`, from seed 1,000,000:
+
+| Runs | Passed | Failure |
+|---|---|---|
+| Random faults | 50,112 of 50,112 | |
+| `send_arbitrary_messages_during_faults` | 50,112 of 50,112 | |
+| `send_arbitrary_messages` | 100,031 of 100,032 | A bug. An honest replica on a fork's other branch answered an audit with its own record, failed it, and was replaced in honest owners' shards. Such an answer now leaves the challenge pending. |
+| `--mass-loss` | 20,159 of 20,160 | The checker. A key was rewritten after one loss, and a second loss removed that write from the chain in which the checker looked for it. |
+
+At `c05a7cb`, all seeds of the last two rows pass.
+
+`withhold_promise_beside_higher_one` certifies no later term in its 3 s at seed 11, one of 400. The higher promise is reported only after
+the first pre-vote, so the failover needs a third campaign.

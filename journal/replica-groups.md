@@ -58,3 +58,39 @@ Reno in place of the machines' BBR showed no gain (p99 239 at 6,000 updates/s), 
 The wrong guess was that every node should write a group: the small labs' moves took CPU time that the large ones needed.
 The slowest 1% of the second run had three causes: new connections in the first 1.3 s (about 1 s), the busiest lab's writer
 changes on a saturated machine (1 to 2.5 s), and other labs' group changes and moves (300 to 600 ms).
+
+## Alternating with db20a57
+
+Three pools of 60 servers each ran both builds, in 25 s phases after a ramp. Groups are `853bad0`. Each cell has the three pools.
+
+| Updates/s | Build | Put p50 | Put p99 | Owners within 250 | Refused | Packets per update | Median CPU % |
+|---|---|---|---|---|---|---|---|
+| 3,000 | db20a57 | 101, 106, 101 | 409, 274, 307 | 57, 53, 57 | 0 | 45, 45, 46 | 60, 61, 61 |
+| | Groups | 116, 118, 115 | 188, 178, 413 | 60, 59, 57 | 0 | 29, 27, 29 | 48, 45, 47 |
+| 4,500 | db20a57 | 117, 135, 114 | 614, 942, 385 | 57, 43, 55 | 0 | 37, 38, 38 | 73, 73, 72 |
+| | Groups | 122, 122, 119 | 227, 212, 307 | 59, 56, 55 | 0 | 24, 22, 24 | 57, 54, 56 |
+| 6,000 | db20a57 | 159, 172, 147 | 1,409, 1,490, 745 | 39, 16, 37 | 124, 0, 0 | 33, 33, 33 | 82, 83, 83 |
+| | Groups | 133, 128, 129 | 376, 294, 540 | 49, 43, 41 | 0, 0, 93 | 21, 20, 22 | 65, 63, 67 |
+| 9,000 | db20a57 | 249, 278, 239 | 6,160, timeout, timeout | 0, 0, 1 | 2,014, 4,283, 6,347 | 29, 29, 29 | 96, 97, 95 |
+| | Groups | 157, 157, 153 | 565, 1,507, 876 | 37, 14, 25 | 0, 127, 0 | 18, 18, 18 | 80, 77, 80 |
+
+The 93 refusals were one client's puts to one node during 12 s, while that node served other clients at its usual latency. A stalled
+link fits that, but the cause is not established. In the run with 413 ms, one machine's host withheld 51% of its CPU time.
+
+With the delegation of writers disabled, the second pool had a p99 of 307 at 6,000 updates/s for 180 s, and 49 owners within 250. The other two had
+266 and 223 with it. The pools differ by as much, so that decides nothing, and delegation stays.
+
+## A livelock of copies
+
+`growth` for 100 s on the same three pools, with one seed per pool:
+
+| Build | Put p99 | Refused |
+|---|---|---|
+| db20a57 | All time out | 27,314, 18,556, 22,018 |
+| `853bad0` | 2,523, timeout, 966 | 181, 78,504, 0 |
+| `8370185` | 729, 794, 638 | 0, 25, 0 |
+
+In the worst run, five learners each fetched 25 shards at once. A fetch's first page is exempt from the repair budget and timed out after
+2 s. Once a source's queue was longer than that, every reply was discarded and requested again: three sources sent 4 GB and reached
+their queue limit of 256 MiB, while the learners imported almost nothing. `8370185` allows two copies per source and doubles the timeout. Other changes
+lie between those commits too, and its second pool lost a machine in that run. The simulator has no send queues, so only unit tests cover the fix.

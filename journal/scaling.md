@@ -193,3 +193,67 @@ pool sealed 85 shards at the peak and 244 at twice that.
 - The last 300-machine plan sampled the disks while the bulk load was still retrying, and read no counts during the outages.
 - Its generator did not confirm resumptions with a read, as the command line does, and read back as too many labs.
 - One diagnostic run started without its binaries, and another lost the busiest machine's counters to an oversized log.
+
+## Figures of release 0.1.0
+
+| Servers + clients | Nodes | Shards | Records | Code | Result |
+|---|---|---|---|---|---|
+| 60 + 12 with two cores | 180 | 1,500 | 120,000 | `59f3af2` without `3186e06`, no LTO | One run of `full.plan`, below |
+| 288 + 12 with four cores | 900 | 7,500 | 600,000 | `bac9b47`, older | One run of a weaker plan. At 15,000 updates/s: put p50 102 ms, p99 315 ms, the busiest owner 454 ms. Three of 12 read-backs were incomplete. |
+| 1,000 | 3,000 | 6,200 | | Older still | 44,290 of 45,000 updates/s saved, at a p50 of 141 ms |
+| 1,000 | 3,000 | 25,000 | | Older still | Failed: a quarter of the machines lost their network links |
+
+### Rates
+
+The peak is 50 updates/s and 2 results/s per machine. Latencies are in ms, and no operation in this table was refused.
+The rates above the peak ran after the outages.
+
+| Updates/s | Seconds | Put p50 / p99 | Busiest owner | Owners within 250 ms | Get p99 | Range p99 | Median CPU |
+|---|---|---|---|---|---|---|---|
+| 1,500 | 15 | 88 / 163 | 97 / 145 | 60 | 176 | 206 | 36% |
+| 3,000, directly after that | 25 | 95 / 462 | 141 / 663 | 59 | 221 | 282 | 56% |
+| 3,000 (peak) | 180 | 94 / 247 | 143 / 335 | 59 | 192 | 239 | 55% |
+| 6,000, directly after 4,200 | 20 | 151 / 1,081 | 270 / 1,671 | 28 | 372 | 446 | 84% |
+| 6,000 | 180 | 137 / 512 | 266 / 655 | 36 | 299 | 368 | 80% |
+| 7,800 | 15 | 190 / 663 | 327 / 737 | 15 | 421 | 499 | |
+
+The highest throughput was not reached. **The busiest lab** has a quarter of the load on two machines, and sets the latency.
+At the peak they were 87 and 91% busy, including 17 points for which their hosts did not run them.
+
+### Outages, retry storm and forks
+
+At the peak, with five to ten resubmissions of each task. Each outage lasted 30 s.
+
+| | 19 of 180 nodes at random | Six labs |
+|---|---|---|
+| Shards that could not save; 1.6% are predicted for 10% at random | 1.5% | 10.3%, nearly all those labs' own |
+| Puts refused | 1.5% | 5.4% |
+| Puts refused on shards with a quorum, other than forked ones | 0 | 0 |
+| Put / get p99 on shards with a quorum, over all 30 s | 425 / 253 ms | 421 / 258 ms |
+| p99 of saved puts, 10 to 20 s after the kill | 356 ms | 315 ms |
+| Counts requested 18 s after the kill | 60 labelled as lower bounds, at most 34,102 | 54 complete, at most 38,085 |
+| Counts requested 20 s after the restart, all returned within 5 s | 60 exact: 34,246 | 60 exact: 38,986 |
+| Fork evidence at every running lab | 60 of 60, at most 0.5 s | 60 of 60, at most 2.7 s |
+
+The generator predicts each shard's quorum from the placement, without delegated writers.
+
+#### History checks
+
+Each client checks its own history and then reads its keys back; the histories are not checked jointly. Eleven clients found no violation.
+The twelfth, which wrote for about five labs, was still in the bulk load when the machines were stopped, so its history is unchecked.
+
+### Bulk load
+
+Values of 200 KB. Each passes a server's network interface 11 times, so at 55 to 130 MB/s a machine the roofline is 300 to 700 MB/s.
+
+| Measure | Result |
+|---|---|
+| Saved by 11 of the 12 clients | 99.8% of their 22 GB, because no put starts after 180 s; 3.7% of the attempts failed and were repeated |
+| Their rate | 257 MB/s for the first 50 s. Eight ended within 90 s and the last after 218 s, which makes 101 MB/s. |
+| The twelfth client | Not finished after 225 s |
+| Fullest disk after 180 s, with the earlier phases' data | 1.46 times the mean of the 178 nodes that answered |
+| Largest growth | 1.57 times the mean |
+
+**Three machines stayed saturated, partly by repeated values.** A client sends a value again when a busy node refuses it or answers
+late: one node received 4.7 GB, and stored 0.9 GB. Each client had 160 puts in flight. That code had no
+[window per writer](../docs/architecture.md), which removes the repetitions in a [reproduction on one machine](overload.md#large-values).
