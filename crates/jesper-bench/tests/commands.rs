@@ -141,8 +141,8 @@ fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
     let _pool = start_pool(&directory);
     // Phases start on time, so `a` would otherwise race with the creation of its namespaces.
     run_for_json(&directory, "run peak --dir pool --rate 10 --duration 100ms --seed 7");
-    let plan = "load 0 preload uniform --preload 60 --duration 60s\n\na 2 run peak --rate 50 --duration 1s\n\
-        down 1 outage peak --down lab-00.n00 --duration 6s\n";
+    let plan = "load 0 preload uniform --preload 60\n\na 2 run peak --rate 50 --duration 1s\n\
+        down 1 outage peak --down lab-00.n00 --duration 3s\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let command = format!("phases plan --dir pool --output reports --start-at {start_at}");
@@ -160,7 +160,7 @@ fn phases_write_one_report_each_and_a_bad_plan_names_its_line() {
 fn growth_phases_in_two_sites_count_shards_and_pass_the_joint_check() {
     let directory = TempDir::new().unwrap();
     let _pool = start_pool(&directory);
-    let plan = "create 0 preload growth\nload 8 run growth --rate 100 --duration 2s --clients-per-lab 2\n";
+    let plan = "create 0 preload growth\nload 3 run growth --rate 100 --duration 2s --clients-per-lab 2\n";
     fs::write(directory.path().join("plan"), plan).unwrap();
     let start_at = jesper_types::get_system_time() / 1_000_000;
     let run_part = |part: u64| {

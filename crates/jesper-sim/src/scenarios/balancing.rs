@@ -77,11 +77,7 @@ pub fn move_replicas_to_new_node(
     simulation.wait_until(SECOND, 90 * SECOND, |simulation| {
         let [old_count, new_count] = [replicas[0], simulation.nodes.len() - 1]
             .map(|index| count_shards(simulation, index, ShardRole::Replica));
-        // Only whole groups move.
-        let max_group_size =
-            super::groups::list_groups(simulation)?.values().map(Vec::len).fold(0, usize::max);
-        Ok((old_count.abs_diff(new_count) > max_group_size.clamp(3, 8))
-            .then(|| format!("the nodes hold {old_count} and {new_count}")))
+        Ok((old_count.abs_diff(new_count) > 3).then(|| format!("the nodes hold {old_count} and {new_count}")))
     })?;
     simulation.finish_run()
 }
