@@ -41,7 +41,8 @@ impl<T: Copy + Ord> RangeMarks<T> {
         });
     }
 
-    fn list_parts<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = (&'a Vec<u8>, Option<T>)> {
+    /// Returns the first key and the mark of each part of `range`, at least one.
+    pub fn list_parts<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = (&'a Vec<u8>, Option<T>)> {
         let later = self.0.range::<[u8], _>((Bound::Excluded(&range.start[..]), Bound::Unbounded));
         let parts = later.take_while(|(start, _)| range.contains(start)).map(|(start, mark)| (start, *mark));
         std::iter::once((&range.start, self.get_mark(&range.start))).chain(parts)

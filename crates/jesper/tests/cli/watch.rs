@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use jesper_client::{Client, WatchStart, WriteOptions};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use jesper_client::{ChangeBatch, Client, ObjectResult, WatchStart, WriteOptions};
 use jesper_types::{Key, KeyRange, Operation, VersionRange};
 
 use crate::diagnosis::read_metric;
@@ -89,6 +90,48 @@ async fn a_running_feed_reports_several_pages_of_changes_across_a_split() {
             split_before(&writer, "0600").await;
         }
     }
+}
+
+/// Starts a feed over three pages of keys, and returns it after its first page. It cannot have read the third.
+async fn start_paged_feed(client: &Client) -> BoxStream<'static, ObjectResult<ChangeBatch>> {
+    let keys = Vec::from_iter((0..2500).map(|index| Key::new("raw", format!("{index:04}")).unwrap()));
+    let puts = stream::iter(&keys).map(|key| client.put(key, "value")).buffer_unordered(100);
+    puts.try_collect::<Vec<_>>().await.unwrap();
+    let mut feed = client.watch(client.lab(), KeyRange::prefix("raw\0"), WatchStart::Beginning);
+    assert!(!feed.try_next().await.unwrap().unwrap().is_caught_up);
+    feed
+}
+
+async fn wait_for_second_version(feed: &mut BoxStream<'static, ObjectResult<ChangeBatch>>) {
+    let has_second_version = |batch: ChangeBatch| {
+        std::future::ready(batch.changes.iter().any(|change| change.info.header.version == 2))
+    };
+    // Without a notice from the replicas, the next read would follow after 30 s.
+    let wait = tokio::time::timeout(Duration::from_secs(25), feed.try_any(has_second_version));
+    assert!(wait.await.unwrap().unwrap());
+}
+
+#[tokio::test]
+async fn a_feed_follows_both_children_of_a_split_between_two_pages() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let mut feed = start_paged_feed(&client).await;
+    split_before(&client, "0500").await;
+    while !feed.try_next().await.unwrap().unwrap().is_caught_up {}
+    for name in ["0000", "0500", "2499"] {
+        put_key(&pool, name);
+        wait_for_second_version(&mut feed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_feed_wakes_for_a_change_to_an_earlier_page_of_its_pass() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let mut feed = start_paged_feed(&client).await;
+    client.put(&Key::new("raw", "0000").unwrap(), "value").await.unwrap();
+    while !feed.try_next().await.unwrap().unwrap().is_caught_up {}
+    wait_for_second_version(&mut feed).await;
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ pub enum WatchStart {
     /// The feed first reports every key and tombstone of the range.
     #[default]
     Beginning,
-    /// The feed reports every write that starts after the first batch with `is_caught_up`.
+    /// The first batch is empty and has `is_caught_up`. The feed reports every write that starts after it.
     Now,
     Cursor(WatchCursor),
 }
@@ -67,6 +67,7 @@ impl Client {
 struct Feed {
     client: Client,
     cursor: WatchCursor,
+    starts_now: bool,
     is_caught_up: bool,
     tasks: JoinSet<ObjectResult<ScannedPage>>,
 }
@@ -91,15 +92,14 @@ struct ScannedPage {
 
 impl Feed {
     fn new(client: Client, owner: LabId, range: KeyRange, start: WatchStart) -> ObjectResult<Self> {
-        let (pool, skips_existing_keys) =
-            (*client.records.verifier().pool(), matches!(start, WatchStart::Now));
+        let (pool, starts_now) = (*client.records.verifier().pool(), matches!(start, WatchStart::Now));
         let cursor = match start {
             WatchStart::Cursor(cursor) => cursor,
             _ => WatchCursor {
                 pool,
                 owner,
                 range: range.clone(),
-                skips_existing_keys,
+                skips_existing_keys: starts_now,
                 heads: RangeMarks::default(),
             },
         };
@@ -108,7 +108,7 @@ impl Feed {
                 "the cursor belongs to another pool, owner or prefix; use one cursor for each".into(),
             ));
         }
-        let mut feed = Self { client, cursor, is_caught_up: false, tasks: JoinSet::new() };
+        let mut feed = Self { client, cursor, starts_now, is_caught_up: false, tasks: JoinSet::new() };
         feed.tasks.spawn(feed.create_scan(range.start.clone(), range).read_changes());
         Ok(feed)
     }
@@ -124,6 +124,10 @@ impl Feed {
             // The first pass reads the shards in key order.
             self.is_caught_up |= page.covered.end == self.cursor.range.end;
             self.spawn_next_scans(assigned_range, page);
+            // An earlier cursor would have parts without a head, whose start a resumption would move.
+            if self.starts_now && !self.is_caught_up {
+                continue;
+            }
             if !changes.is_empty() || (self.is_caught_up && (has_advanced || !was_caught_up)) {
                 return Ok(ChangeBatch {
                     changes,
@@ -134,12 +138,20 @@ impl Feed {
         }
     }
 
+    /// Spawns tasks whose assigned ranges tile `assigned_range`.
     fn spawn_next_scans(&mut self, mut assigned_range: KeyRange, page: ProvedPage) {
         let shard_part = assigned_range.intersect(&page.shard.descriptor.range);
+        // A split between two pages moved the first keys to another shard.
+        if assigned_range.start < shard_part.start {
+            let start = std::mem::replace(&mut assigned_range.start, shard_part.start.clone());
+            let sibling_part = KeyRange { start: start.clone(), end: Some(shard_part.start.clone()) };
+            self.tasks.spawn(self.create_scan(start, sibling_part).read_changes());
+        }
         if page.covered.end == shard_part.end {
             assigned_range.start = page.next_start.clone().unwrap_or_default();
-            let scan = self.create_scan(shard_part.start.clone(), shard_part);
-            let (shard, sequence) = (page.shard, page.head.head.counter.sequence);
+            // The keys of an earlier page can have changed before the head of this one.
+            let sequence = self.cursor.heads.get_min_mark(&shard_part).unwrap_or_default().counter.sequence;
+            let (shard, scan) = (page.shard, self.create_scan(shard_part.start.clone(), shard_part));
             self.tasks.spawn(async move {
                 scan.client.records.wait_for_change(&shard, &scan.assigned_range, sequence).await;
                 scan.read_changes().await
@@ -183,11 +195,28 @@ impl Scan {
         let records = &self.client.records;
         let range = KeyRange { start: self.start.clone(), end: self.assigned_range.end.clone() };
         let shard_part = records.restrict_to_shard(self.owner, &range).await?;
-        let oldest_sequence = self.heads.get_min_mark(&shard_part).map(|head| head.counter.sequence);
-        let changed_since = oldest_sequence.or(self.skips_existing_keys.then_some(u64::MAX));
-        // A shard's first key has its newest mark. Later keys can be in a sibling that this client does not know yet.
-        let newest_head = self.heads.get_mark(&self.start).unwrap_or_default();
-        records.read_changed_headers(self.owner, range, changed_since, newest_head.counter).await
+        let changed_since =
+            self.heads.list_marks(&shard_part).map(|mark| self.get_changed_since(mark)).min().flatten();
+        // Later keys can be in a sibling that this client does not know yet, whose counters this shard may never reach.
+        let min_counter = self.heads.get_mark(&self.start).unwrap_or_default().counter;
+        let mut page = records.read_changed_headers(self.owner, range, changed_since, min_counter).await?;
+        // A lagging replica's head can precede the mark of a later part, and a shard that replaces a lost split can
+        // extend past `shard_part`. The next page then starts at that part, and so requires its mark.
+        let is_unanswered = |mark: Option<SeenHead>| {
+            mark.is_some_and(|head| head.counter > page.head.head.counter)
+                || self.get_changed_since(mark) < changed_since
+        };
+        let unanswered_part = self.heads.list_parts(&page.covered).find(|(_, mark)| is_unanswered(*mark));
+        if let Some(end) = unanswered_part.map(|(start, _)| start.clone()) {
+            page.records.retain(|record| record.header.key.as_bytes() < &end[..]);
+            (page.covered.end, page.next_start) = (Some(end.clone()), Some(end));
+        }
+        Ok(page)
+    }
+
+    /// Returns the sequence after which the feed reports the changes of a part with `mark`.
+    fn get_changed_since(&self, mark: Option<SeenHead>) -> Option<u64> {
+        mark.map(|head| head.counter.sequence).or(self.skips_existing_keys.then_some(u64::MAX))
     }
 
     /// Fails unless `page` holds every difference from the state that the cursor has reported. That relies on
@@ -195,9 +224,7 @@ impl Scan {
     async fn verify_cursor(&self, page: &ProvedPage) -> crate::Result<()> {
         for SeenHead { counter, hash } in BTreeSet::from_iter(self.heads.list_marks(&page.covered).flatten())
         {
-            if page.query.changed_since > Some(counter.sequence)
-                || !self.client.records.extends_head(page, counter, hash).await?
-            {
+            if !self.client.records.extends_head(page, counter, hash).await? {
                 return Err(Error::CursorExpired { sequence: counter.sequence });
             }
         }
