@@ -18,8 +18,9 @@ async def run_operation(operation: "Operation[Result]") -> Result:
     loop = asyncio.get_running_loop()
     queue = _queues.get(loop)
     if queue is None:
-        queue = _queues[loop] = CompletionQueue()
+        queue = CompletionQueue()
         loop.add_reader(queue.fileno(), queue.deliver_results)
+        _queues[loop] = queue
     future: asyncio.Future[Completion[Result]] = loop.create_future()
     task = queue.start_operation(operation, future)
     try:

@@ -1,6 +1,8 @@
 """Iterators over native streams.
 
 They are not generators, because a generator ends after an exception, and its listing would then appear complete.
+They index and delete instead of calling `popleft`, because CPython runs signal handlers after a built-in call, and a
+handler's exception would drop the item.
 """
 
 from collections import deque
@@ -14,26 +16,28 @@ Item = TypeVar("Item")
 
 
 class StreamIterator(Iterator[Item]):
-    def __init__(self, stream: "Stream[list[Item]]") -> None:
+    def __init__(self, stream: "Stream[Item]") -> None:
         self._stream = stream
         self._items: deque[Item] = deque()
 
     def __next__(self) -> Item:
         while not self._items:
-            if (batch := self._stream.read_batch().wait()) is None:
+            if not self._stream.read_batch(self._items).wait():
                 raise StopIteration
-            self._items.extend(batch)
-        return self._items.popleft()
+        item = self._items[0]
+        del self._items[0]
+        return item
 
 
 class AsyncStreamIterator(AsyncIterator[Item]):
-    def __init__(self, stream: "Stream[list[Item]]") -> None:
+    def __init__(self, stream: "Stream[Item]") -> None:
         self._stream = stream
         self._items: deque[Item] = deque()
 
     async def __anext__(self) -> Item:
         while not self._items:
-            if (batch := await run_operation(self._stream.read_batch())) is None:
+            if not await run_operation(self._stream.read_batch(self._items)):
                 raise StopAsyncIteration
-            self._items.extend(batch)
-        return self._items.popleft()
+        item = self._items[0]
+        del self._items[0]
+        return item

@@ -5,28 +5,69 @@ import errno
 import inspect
 import io
 import itertools
-from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+import threading
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
+from typing import TypeVar
 
 from jesper._native import CHUNK_BYTES, ObjectInfo, Reader, Saved, Writer
 from jesper._types import BytesLike, Readable
 
 MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
 
+Argument = TypeVar("Argument")
+Result = TypeVar("Result")
+
 
 class ObjectReader(io.BufferedReader):
-    """A seekable binary file with the bytes of the version `info`, whatever is written later."""
+    """A seekable binary file with the bytes of the version `info`, whatever is written later.
+
+    A read that raises leaves the position unchanged, so it can be repeated.
+    """
 
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
         self.info: ObjectInfo = reader.info
         self.size = self.info.size
+        self._lock = threading.RLock()
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return self._read_atomically(super().read, size)
+
+    def read1(self, size: int = -1, /) -> bytes:
+        return self._read_atomically(super().read1, size)
+
+    def readinto(self, buffer: BytesLike, /) -> int:
+        return self._read_atomically(super().readinto, buffer)
+
+    def readinto1(self, buffer: BytesLike, /) -> int:
+        return self._read_atomically(super().readinto1, buffer)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        return self._read_atomically(super().readline, size)
+
+    def readlines(self, hint: int = -1, /) -> list[bytes]:
+        return self._read_atomically(super().readlines, hint)
+
+    def peek(self, size: int = 0, /) -> bytes:
+        return self._read_atomically(super().peek, size)
+
+    def _read_atomically(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
+        """After an exception, `BufferedReader` drops the bytes that it has collected and stays past them."""
+        with self._lock:
+            position = self.tell()
+            try:
+                return read(argument)
+            except BaseException:
+                self.seek(position)
+                raise
 
 
 class ObjectWriter(io.BufferedIOBase):
     """A binary file whose contents become one version when it is closed. `saved` is then that version.
 
-    It saves nothing if a write fails, if its `with` block raises, or if it is never closed.
+    It saves nothing if a write fails, if its `with` block raises, or if it is never closed. After a failed `write`
+    or `close`, every `close` raises that error again. Threads can share it.
     """
 
     mode = "wb"
@@ -34,6 +75,8 @@ class ObjectWriter(io.BufferedIOBase):
     def __init__(self, writer: Writer) -> None:
         self.saved: Saved | None = None
         self._writer: Writer | None = writer
+        self._failure: BaseException | None = None
+        self._lock = threading.RLock()
         self._buffer = bytearray()
         self._position = 0
 
@@ -44,30 +87,39 @@ class ObjectWriter(io.BufferedIOBase):
         return self._position
 
     def write(self, data: BytesLike, /) -> int:
-        if self._writer is None:
-            raise ValueError("write to closed file")
-        view = memoryview(data)
-        try:
-            if view.nbytes < CHUNK_BYTES and view.format == "B":
-                self._buffer += view.tobytes()
-                if len(self._buffer) >= CHUNK_BYTES:
-                    self._send_buffer(self._writer)
-            else:
-                self._send_buffer(self._writer)
-                self._writer.write(data).wait()
-        except BaseException:
-            self.discard()
-            raise
-        self._position += view.nbytes
-        return view.nbytes
+        with self._lock:
+            if (writer := self._writer) is None:
+                raise ValueError("write to closed file")
+            view = memoryview(data)
+            try:
+                if view.nbytes < CHUNK_BYTES and view.format == "B":
+                    self._buffer += view.tobytes()
+                    if len(self._buffer) >= CHUNK_BYTES:
+                        self._send_buffer(writer)
+                else:
+                    self._send_buffer(writer)
+                    writer.write(data).wait()
+            except BaseException as error:
+                self._record_failure(error)
+                raise
+            self._position += view.nbytes
+            return view.nbytes
 
     def close(self) -> None:
         """Returns once the value is saved."""
-        writer = self._writer
-        self.discard()
-        if writer is not None:
-            self._send_buffer(writer)
-            self._finish_upload(writer)
+        with self._lock:
+            if self._failure is not None:
+                raise self._failure
+            writer = self._writer
+            try:
+                self._writer = None
+                super().close()
+                if writer is not None:
+                    self._send_buffer(writer)
+                    self._finish_upload(writer)
+            except BaseException as error:
+                self._record_failure(error)
+                raise
 
     def discard(self) -> None:
         """Closes the file without saving it."""
@@ -85,13 +137,22 @@ class ObjectWriter(io.BufferedIOBase):
     def __del__(self) -> None:
         self.discard()
 
+    def _record_failure(self, error: BaseException) -> None:
+        self._failure = error
+        self.discard()
+
     def _send_buffer(self, writer: Writer) -> None:
         if self._buffer:
-            writer.write(self._buffer).wait()
-            self._buffer.clear()
+            buffer, self._buffer = self._buffer, bytearray()
+            writer.write(buffer).wait()
 
     def _finish_upload(self, writer: Writer) -> None:
-        self.saved = writer.commit().wait()
+        try:
+            self.saved = writer.commit().wait()
+        except BaseException as error:
+            # An fsspec transaction calls this after `close`.
+            self._record_failure(error)
+            raise
 
 
 class _RawReader(io.RawIOBase):
@@ -118,6 +179,9 @@ class _RawReader(io.RawIOBase):
         if whence not in origins or origins[whence] + offset < 0:
             raise OSError(errno.EINVAL, f"cannot seek to offset {offset} with whence {whence}")
         self._position = origins[whence] + offset
+        return self._position
+
+    def tell(self) -> int:
         return self._position
 
     def readall(self) -> bytes:

@@ -1,4 +1,4 @@
-"""Iterators over a change feed."""
+"""Iterators over a change feed. See `_iterators` for how they survive an exception."""
 
 import os
 from collections import deque
@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Generator, Iterator
 from typing import Any, Self
 
 from jesper._event_loop import run_operation
-from jesper._native import ObjectInfo, Session, save_cursor
+from jesper._native import ObjectInfo, Operation, Session, save_cursor
 from jesper._types import FilePath
 
 
@@ -18,48 +18,71 @@ class BaseWatch:
         self._stream = session.watch(prefix, self._cursor_path, from_now)
         self._from_now = from_now
         self._once = once
-        self._changes: deque[ObjectInfo] = deque()
-        self._unsaved_cursor = b""
-        self._is_caught_up = False
+        # Each batch has its remaining changes, the cursor after them, and whether the feed has caught up.
+        self._batches: deque[tuple[list[ObjectInfo], bytes, bool]] = deque()
+        self._saved_cursor = b""
+        self._has_ended = False
 
-    def _add_batch(self, batch: tuple[list[ObjectInfo], bytes, bool] | None) -> None:
-        assert batch is not None, "a feed ends only with an error"
-        self._changes.extend(batch[0])
-        _, self._unsaved_cursor, self._is_caught_up = batch
+    def _plan_start(self) -> "Iterator[Operation[Any]]":
+        """Yields the operations that fix the start of a watch with `from_now`, and save it."""
+        if self._from_now:
+            while not (self._batches and self._batches[-1][2]):
+                yield self._stream.read_batch(self._batches)
+            changes, cursor, _ = self._batches[0]
+            if not changes:
+                yield from self._plan_save(cursor)
+
+    def _plan_advance(self) -> "Iterator[Operation[Any]]":
+        """Yields the operations that read a batch, or that complete a first batch without remaining changes."""
+        if not self._batches:
+            yield self._stream.read_batch(self._batches)
+        elif not (batch := self._batches[0])[0]:
+            _, cursor, is_caught_up = batch
+            yield from self._plan_save(cursor)
+            if self._once and is_caught_up:
+                self._has_ended = True
+            # Another thread or task can have removed the batch during the save.
+            elif self._batches and self._batches[0] is batch:
+                del self._batches[0]
+
+    def _plan_save(self, cursor: bytes) -> "Iterator[Operation[None]]":
+        if self._cursor_path and cursor != self._saved_cursor:
+            yield save_cursor(self._cursor_path, cursor)
+            self._saved_cursor = cursor
 
 
 class Watch(BaseWatch, Iterator[ObjectInfo]):
     def __next__(self) -> ObjectInfo:
-        while not self._changes:
-            if self._cursor_path and self._unsaved_cursor:
-                save_cursor(self._cursor_path, self._unsaved_cursor).wait()
-                self._unsaved_cursor = b""
-            if self._once and self._is_caught_up:
+        while not (self._batches and (changes := self._batches[0][0])):
+            if self._has_ended:
                 raise StopIteration
-            self._add_batch(self._stream.read_batch().wait())
-        return self._changes.popleft()
+            for operation in self._plan_advance():
+                operation.wait()
+        change = changes[0]
+        del changes[0]
+        return change
 
     def _wait_until_started(self) -> Self:
-        while self._from_now and not self._is_caught_up:
-            self._add_batch(self._stream.read_batch().wait())
+        for operation in self._plan_start():
+            operation.wait()
         return self
 
 
 class AsyncWatch(BaseWatch, AsyncIterator[ObjectInfo]):
     async def __anext__(self) -> ObjectInfo:
-        while not self._changes:
-            if self._cursor_path and self._unsaved_cursor:
-                await run_operation(save_cursor(self._cursor_path, self._unsaved_cursor))
-                self._unsaved_cursor = b""
-            if self._once and self._is_caught_up:
+        while not (self._batches and (changes := self._batches[0][0])):
+            if self._has_ended:
                 raise StopAsyncIteration
-            self._add_batch(await run_operation(self._stream.read_batch()))
-        return self._changes.popleft()
+            for operation in self._plan_advance():
+                await run_operation(operation)
+        change = changes[0]
+        del changes[0]
+        return change
 
     def __await__(self) -> Generator[Any, None, Self]:
         return self._wait_until_started().__await__()
 
     async def _wait_until_started(self) -> Self:
-        while self._from_now and not self._is_caught_up:
-            self._add_batch(await run_operation(self._stream.read_batch()))
+        for operation in self._plan_start():
+            await run_operation(operation)
         return self

@@ -91,10 +91,10 @@ impl FromPyObject<'_, '_> for Value {
             Ok(bytes) => bytes.to_owned(),
             Err(_) => {
                 let view = PyMemoryView::from(&object)?;
-                if view.getattr(intern!(object.py(), "format"))?.eq("O")? {
-                    return Err(PyTypeError::new_err(
-                        "value is an array of object pointers; serialize it first",
-                    ));
+                if contains_pointers(
+                    view.getattr(intern!(object.py(), "format"))?.cast::<PyString>()?.to_str()?,
+                ) {
+                    return Err(PyTypeError::new_err("value contains object pointers; serialize it first"));
                 }
                 view.call_method0(intern!(object.py(), "tobytes"))?.cast_into()?
             }
@@ -125,6 +125,15 @@ impl PutArguments {
         let metadata = Metadata { user: metadata.unwrap_or_default(), ..Metadata::default() };
         Ok(PutOptions { condition, metadata, ..PutOptions::default() })
     }
+}
+
+/// Returns whether a buffer `format` (PEP 3118, with the string pointers of ctypes) has a pointer at any depth.
+fn contains_pointers(format: &str) -> bool {
+    // Colons enclose field names, and `Z` before a floating-point type means a complex number.
+    format.split(':').step_by(2).any(|types| {
+        types.contains(['O', 'P', 'X', 'z', '&'])
+            || types.split('Z').skip(1).any(|suffix| !suffix.starts_with(['e', 'f', 'd', 'g']))
+    })
 }
 
 pub fn extract_argument<'py, T: FromPyObjectOwned<'py>>(

@@ -131,13 +131,19 @@ impl CompletionQueue {
         _ = (&completions.reader).read(&mut [0; 64]);
         let results = std::mem::take(&mut *lock_mutex(&completions.results));
         // The awaiting coroutine converts the result, so that a cancelled one consumes nothing from a stream.
-        for (future, result) in results {
+        let resolve_future = |future: Py<PyAny>, result| {
             if !future.call_method0(py, intern!(py, "done"))?.is_truthy(py)? {
                 let completion = Completion(ProcessLocal::new(Mutex::new(Some(result))));
                 future.call_method1(py, intern!(py, "set_result"), (completion,))?;
             }
+            Ok(())
+        };
+        // An exception from a signal handler must not leave the remaining futures pending.
+        let mut outcome = Ok(());
+        for (future, result) in results {
+            outcome = outcome.and(resolve_future(future, result));
         }
-        Ok(())
+        outcome
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::StreamExt;
 use pyo3::prelude::*;
+use pyo3::{IntoPyObjectExt, intern};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -11,7 +12,7 @@ use crate::error::{Failure, Result};
 use crate::operation::{IntoOutput, Operation, Output};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
 
-/// A task reads one batch ahead. A cancelled read loses no batch, and every read after an error repeats that
+/// A task reads one batch ahead. A cancelled or interrupted read loses no batch, and every read after an error repeats that
 /// error, so a stream never appears complete when it is not.
 #[pyclass(frozen, module = "jesper._native")]
 pub struct Stream(ProcessLocal<Arc<StreamState>>);
@@ -52,8 +53,10 @@ impl Stream {
 
 #[pymethods]
 impl Stream {
-    /// The result is `None` at the end.
-    fn read_batch(&self) -> Result<Operation> {
+    /// Appends the next batch to the deque `items`. The result is `False` at the end.
+    ///
+    /// A returned batch would be lost if a signal handler raised before the caller stored it.
+    fn read_batch(&self, items: Py<PyAny>) -> Result<Operation> {
         let state = self.0.get()?.clone();
         Ok(Operation::from_output(async move {
             let mut receiver = state.receiver.lock().await;
@@ -62,21 +65,22 @@ impl Stream {
                 *lock_mutex(&state.next_event) = event;
             }
             drop(receiver);
-            Ok(Box::new(move |py: Python| state.take_batch(py)) as Output)
+            Ok(Box::new(move |py: Python| state.move_batch(items.bind(py))?.into_py_any(py)) as Output)
         }))
     }
 }
 
 impl StreamState {
-    fn take_batch(&self, py: Python) -> PyResult<Py<PyAny>> {
+    fn move_batch(&self, items: &Bound<PyAny>) -> PyResult<bool> {
         let batch = match &mut *lock_mutex(&self.next_event) {
-            Some(Event::End) => return Ok(py.None()),
+            Some(Event::End) => return Ok(false),
             Some(Event::Error(failure)) => Err(failure.clone()),
             event => match event.take() {
                 Some(Event::Batch(batch)) => Ok(batch),
                 _ => Err(Failure::from_invalid_argument("another thread or task is reading this iterator")),
             },
         };
-        batch?(py)
+        items.call_method1(intern!(items.py(), "extend"), (batch?(items.py())?,))?;
+        Ok(true)
     }
 }

@@ -15,14 +15,16 @@ use crate::error::{Failure, Result};
 use crate::operation::Operation;
 use crate::results::ObjectInfo;
 
+/// The changes, the cursor after them, and whether the feed has caught up.
+type FeedBatch = (Vec<ObjectInfo>, Vec<u8>, bool);
+
 impl Connection {
-    /// Each batch has its changes, the cursor after them, and whether the feed has caught up.
     pub async fn watch_prefix(
         self: Arc<Self>,
         prefix: Address,
         cursor_path: Option<PathBuf>,
         from_now: bool,
-    ) -> Result<impl Stream<Item = Result<(Vec<ObjectInfo>, Vec<u8>, bool)>>> {
+    ) -> Result<impl Stream<Item = Result<[FeedBatch; 1]>>> {
         let start = match cursor_path.as_deref().map(load_cursor).transpose()?.flatten() {
             Some(cursor) => WatchStart::Cursor(cursor),
             None if from_now => WatchStart::Now,
@@ -33,11 +35,11 @@ impl Connection {
         Ok(batches.err_into().and_then(move |batch| {
             let connection = self.clone();
             async move {
-                Ok((
+                Ok([(
                     connection.describe_versions(batch.changes).await,
                     batch.cursor.to_bytes(),
                     batch.is_caught_up,
-                ))
+                )])
             }
         }))
     }

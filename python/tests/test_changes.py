@@ -35,6 +35,20 @@ def test_from_now_reports_exactly_the_later_writes(client, root):
     assert next(changes).key == "later"
 
 
+def test_from_now_saves_its_start_and_no_unreceived_change(client, root, tmp_path):
+    async def start_async_watch(**options):
+        await jesper.AsyncClient(timeout=60).watch(root, **options)
+
+    options = {"cursor": tmp_path / "cursor", "from_now": True}
+    async_options = {**options, "cursor": tmp_path / "async-cursor"}
+    for key in ["a", "b"]:
+        client.watch(root, **options)
+        asyncio.run(start_async_watch(**async_options))
+        client.put(f"{root}/{key}", b"")
+    for arguments in [options, async_options]:
+        assert [info.key for info in client.watch(root, once=True, **arguments)] == ["a", "b"]
+
+
 def test_an_asyncio_watch_survives_a_timeout(root):
     async def watch_changes():
         client = jesper.AsyncClient(timeout=60)

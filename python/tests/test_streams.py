@@ -1,9 +1,12 @@
 """Byte ranges, streams and local files."""
 
+import ctypes
 import gc
 import io
 import random
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy
 import pytest
 
 import jesper
@@ -73,3 +76,20 @@ def test_files_round_trip(client, root, large_value, tmp_path):
         with pytest.raises(FileNotFoundError, match="absent/file") as raised:
             call(f"{root}/a", tmp_path / "absent/file")
         assert not isinstance(raised.value, jesper.NotFoundError)
+
+
+def test_threads_share_a_writer(client, root):
+    rows = [b"%04d" % index * 2500 + b"\n" for index in range(2000)]
+    with client.open_writer(f"{root}/a") as writer, ThreadPoolExecutor(4) as executor:
+        list(executor.map(writer.write, rows))
+    assert sorted(client.get(f"{root}/a").value.splitlines(keepends=True)) == rows
+
+
+def test_a_value_with_pointers_is_refused(client, root):
+    dtypes = [[("a", "i8"), ("b", "O")], [("a", [("b", "O", (2,))])]]
+    pointers = [ctypes.py_object("a"), ctypes.c_char_p(b"a"), ctypes.c_wchar_p("a"), ctypes.pointer(ctypes.c_int())]
+    for value in [*(numpy.zeros(2, dtype) for dtype in dtypes), *pointers]:
+        with pytest.raises(TypeError, match="serialize it first"):
+            client.put(f"{root}/a", value)
+    records = numpy.ones(2, [("O", "c16"), ("Size", "S8"), ("PZ", "U2")])
+    assert client.put(f"{root}/a", records).size == records.nbytes
