@@ -42,6 +42,10 @@ class Export:
     """Objects that the export replaces with a proof that the owner removed them."""
     encrypted_count: int
     """Private objects that the export holds without their keys."""
+    follows_possible_loss: bool = False
+    """A shard's state follows a possible loss, so it can differ from an earlier proof or snapshot."""
+    has_two_shard_states: bool = False
+    """The namespaces that sort before `_` and those after it are from two states of one shard."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +58,8 @@ class Proof:
     """All live objects of a range in key order, or one key's versions from the requested one to the latest."""
     _start: bytes = field(repr=False)
     _end: bytes | None = field(repr=False)
+    follows_possible_loss: bool = False
+    """The state follows a possible loss, so its versions can differ from those in an earlier proof."""
 
     def covers(self, address: str) -> bool:
         """Returns whether the proof decides `address`. A covered address that `objects` lacks had no value."""

@@ -62,7 +62,13 @@ pub fn describe_export(
     summary: ExportSummary,
     membership: &Membership,
 ) -> impl IntoOutput + use<> {
-    Dataclass("Export", (describe_snapshot(info, membership), summary.purged_count, summary.encrypted_count))
+    let ExportSummary { purged_count, encrypted_count, follows_possible_loss, has_two_shard_states, .. } =
+        summary;
+    let snapshot = describe_snapshot(info, membership);
+    Dataclass(
+        "Export",
+        (snapshot, purged_count, encrypted_count, follows_possible_loss, has_two_shard_states),
+    )
 }
 
 /// Reads only the first bytes of any other file, however large it is.
@@ -81,13 +87,16 @@ fn verify_claim(
     value: Option<Value>,
 ) -> Result<impl IntoOutput + use<>> {
     let verifier = ProofVerifier::for_file(membership, &file)?;
+    let follows_possible_loss = verifier.follows_possible_loss(&file.claim)?;
     let mut latest = None;
     // `records` starts with the version that the proof was requested for.
     let (kind, owner, range, records) = match file.claim {
         ProofClaim::Record(proof) => {
             let page = verifier.verify_record(*proof)?.into_inner();
-            let (owner, min_version) = (page.owner(), page.min_version.unwrap_or(0));
             latest = page.get_latest().map(|record| record.header.clone());
+            // Nobody signs `min_version`, so it must not remove the latest version.
+            let min_version = page.min_version.min(latest.as_ref().map(|header| header.version)).unwrap_or(0);
+            let owner = page.owner();
             let is_history = page.min_version.is_some();
             let mut records = page.records;
             records.retain(|Record { header, .. }| {
@@ -131,7 +140,7 @@ fn verify_claim(
         ObjectInfo::new(Arc::new(origin), info).with_purged(is_purged)
     }));
 
-    Ok(Dataclass("Proof", (kind, owner_name, infos, range.start, range.end)))
+    Ok(Dataclass("Proof", (kind, owner_name, infos, range.start, range.end, follows_possible_loss)))
 }
 
 fn check_value(record: Option<&Record>, value: &[u8]) -> Result<()> {

@@ -3,8 +3,11 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use rustix::fs::FileType;
 use serde::Serialize;
 
 use crate::context::Context;
@@ -20,6 +23,15 @@ impl Context {
         if self.json { print_json(value) } else { print_line(text) }
     }
 
+    /// As [`Self::print_result`], after writing the file at `path`. If that is stdout, the result goes to stderr.
+    pub fn print_file_result(&self, path: &Path, value: &impl Serialize, text: impl Display) -> Result<()> {
+        if !is_stdout_pipe(path) {
+            return self.print_result(value, text);
+        }
+        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        Ok(writeln!(io::stderr(), "{line}")?)
+    }
+
     /// Prints one JSON object per item with `--json`, and an aligned table otherwise.
     pub fn print_list<T: Serialize, const N: usize>(
         &self,
@@ -32,6 +44,22 @@ impl Context {
         }
         print_table(header, items.iter().map(format_row))
     }
+}
+
+/// Returns a parser for the path of a file that a command writes in addition to its result on stdout.
+pub fn create_secondary_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        if is_stdout_pipe(&path) { Err("the command prints its result to this pipe") } else { Ok(path) }
+    })
+}
+
+/// A regular file is replaced by a rename, so only a pipe would receive both the file and the result.
+fn is_stdout_pipe(path: &Path) -> bool {
+    let (Ok(file), Ok(stdout)) = (rustix::fs::stat(path), rustix::fs::fstat(io::stdout())) else {
+        return false;
+    };
+    (file.st_dev, file.st_ino) == (stdout.st_dev, stdout.st_ino)
+        && FileType::from_raw_mode(file.st_mode) == FileType::Fifo
 }
 
 pub fn print_line(text: impl Display) -> Result<()> {

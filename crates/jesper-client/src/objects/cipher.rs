@@ -53,7 +53,7 @@ impl RecordCipher {
     }
 
     pub(crate) fn get_plaintext_size(&self, message_size: u64) -> Option<u64> {
-        message_size.checked_sub(if self.record_key.is_some() { ENCRYPTION_OVERHEAD as u64 } else { 0 })
+        compute_plaintext_size(message_size, self.record_key.is_some())
     }
 
     /// Returns a public commitment to the key. AES-GCM alone lets an owner craft one ciphertext that
@@ -66,6 +66,10 @@ impl RecordCipher {
         let key = UnboundKey::new(&AES_256_GCM, self.record_key.as_ref()?.as_bytes());
         Some(LessSafeKey::new(key.expect("a data key has the AES-256 key length")))
     }
+}
+
+pub(crate) fn compute_plaintext_size(message_size: u64, is_private: bool) -> Option<u64> {
+    message_size.checked_sub(if is_private { ENCRYPTION_OVERHEAD as u64 } else { 0 })
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_types::{DataKey, ENVELOPE_TAG, Hash, Key, LabId, RecordHeader, Salt, decode, encode};
 
-use super::cipher::{Purpose, RecordCipher};
+use super::cipher::{Purpose, RecordCipher, compute_plaintext_size};
 use super::error::{ObjectError, ObjectResult};
 use super::manifest::UploadId;
 
@@ -29,7 +29,7 @@ pub struct Metadata {
 pub struct ObjectInfo {
     pub owner: LabId,
     pub header: RecordHeader,
-    /// The length of the plaintext value.
+    /// The length of the plaintext value. For a chunked one it is the owner's declaration, which reads check.
     pub size: u64,
     /// Empty if the object is private and the client lacks its key.
     pub metadata: Metadata,
@@ -39,7 +39,7 @@ pub struct ObjectInfo {
     pub(crate) cipher: Option<RecordCipher>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Envelope {
     pub(crate) size: u64,
     pub(crate) upload_id: Option<UploadId>,
@@ -104,6 +104,11 @@ impl ObjectInfo {
         plaintext.ok_or_else(|| self.create_malformed_error("its bytes do not decrypt to the declared size"))
     }
 
+    /// Returns whether a stored value or chunk of `stored_size` bytes has a plaintext of `size` bytes.
+    pub(crate) fn matches_stored_size(&self, size: u64, stored_size: u64) -> bool {
+        compute_plaintext_size(stored_size, self.is_private()) == Some(size)
+    }
+
     pub(crate) fn create_malformed_error(&self, reason: &'static str) -> ObjectError {
         ObjectError::Malformed { key: self.key().clone(), reason }
     }
@@ -129,12 +134,13 @@ impl Envelope {
     /// Reads the envelope of `header`. A record without one is a shared inline value without metadata.
     pub(crate) fn from_header(header: &RecordHeader) -> Self {
         let envelope = header.metadata.strip_prefix(&ENVELOPE_TAG).and_then(|bytes| decode(bytes).ok());
-        envelope.unwrap_or(Self {
-            size: header.value_size.into(),
-            upload_id: None,
-            encryption: None,
-            metadata: Bytes::new(),
-        })
+        let mut envelope: Self = envelope.unwrap_or_default();
+        // Replicas check `value_size`, but not the size that the owner declares.
+        if envelope.upload_id.is_none() {
+            envelope.size =
+                compute_plaintext_size(header.value_size.into(), envelope.encryption.is_some()).unwrap_or(0);
+        }
+        envelope
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

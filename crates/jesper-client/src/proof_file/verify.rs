@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Directory, Evidence, KeyRange, Membership, Query, Shard, ShardId, Succession, Verifier, VerifyError,
+    Directory, Evidence, Key, KeyRange, Membership, PossibleLoss, Query, Shard, ShardId, Succession,
+    Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
 };
 
-use super::{PageProof, ProofFile, RangeProof, ReceiptProof};
+use super::{PageProof, ProofClaim, ProofFile, RangeProof, ReceiptProof};
 use crate::{ProvedPage, SaveProof, SavedWrite, Verified, Violation, records::page::Layout};
 
 /// Verifies exported proofs against a pool's membership. Threads can share it.
@@ -52,9 +53,44 @@ impl ProofVerifier {
 
     /// Verifies one page. The caller checks that its `owner()`, `query` and `covered` are the expected ones.
     pub fn verify_page(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
+        self.verify_page_with_losses(page).map(|(page, _)| Verified::new(page))
+    }
+
+    /// Returns whether a state in `claim` follows a possible loss. Its versions and commit numbers may then repeat
+    /// those of lost writes, so it can differ from an earlier proof.
+    pub fn follows_possible_loss(&self, claim: &ProofClaim) -> Result<bool, Violation> {
+        let lineages = match claim {
+            ProofClaim::Record(page) => vec![(&page.lineage, page.shard)],
+            ProofClaim::Range(proof) => proof.pages.iter().map(|page| (&page.lineage, page.shard)).collect(),
+            ProofClaim::StorageReceipt(proof) => {
+                vec![(&proof.lineage, proof.saved.certificate.certified.head.shard)]
+            }
+            ProofClaim::Evidence(_) | ProofClaim::Extension { .. } => Vec::new(),
+        };
+        for (lineage, shard) in lineages {
+            if lineage.iter().any(|succession| succession.is_forced())
+                && !self.verify_lineage(lineage, shard)?.1.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// As [`Self::verify_page`], with the possible losses that precede the page's head.
+    pub(crate) fn verify_page_with_losses(
+        &self,
+        page: PageProof,
+    ) -> Result<(ProvedPage, Vec<PossibleLoss>), Violation> {
         let PageProof { lineage, shard, head, query, proof, mut records, excess_records, min_version } = page;
-        let shard = self.verify_lineage(&lineage, shard)?;
+        let (shard, losses) = self.verify_lineage(&lineage, shard)?;
         shard.verify_head(&head, &self.membership, &self.verifier)?;
+        // Witnesses sign no tree root, so the owner can select any for such a base.
+        if head.head.shard != shard.id && !shard.creation.as_deref().is_some_and(has_replica_receipt) {
+            return Err(
+                VerifyError::InvalidSeal("no replica has receipted the state at this forced seal").into()
+            );
+        }
         let layout = match min_version {
             Some(_) if !excess_records.is_empty() => return Err(Violation::BrokenHistory),
             Some(min_version) => Layout::Chain { start: None, min_version },
@@ -66,17 +102,16 @@ impl ProofVerifier {
         if record_count < page.records.len() {
             page.truncate_at(record_count);
         }
-        if page.get_next_link().is_some() {
-            Err(Violation::IncompleteHistory)
-        } else {
-            Ok(Verified::new(page))
-        }
+        if page.get_next_link().is_some() { Err(Violation::IncompleteHistory) } else { Ok((page, losses)) }
     }
 
     /// Verifies a page that decides the state of one key, `query.range.start`.
     pub fn verify_record(&self, page: PageProof) -> Result<Verified<ProvedPage>, Violation> {
         if page.query != Query::point(&page.query.range.start) || !page.excess_records.is_empty() {
             return Err(Violation::Malformed("a record proof needs a complete point query".into()));
+        }
+        if Key::from_bytes(page.query.range.start.clone()).is_err() {
+            return Err(Violation::Malformed("the query of a record proof is not a valid key".into()));
         }
         self.verify_page(page)
     }
@@ -91,6 +126,7 @@ impl ProofVerifier {
                 return Err(VerifyError::WrongShard.into());
             }
             if page.query.changed_since.is_some()
+                || page.min_version.is_some()
                 || page.covered.is_empty()
                 || covered.end.as_ref() != Some(&page.covered.start)
             {
@@ -109,7 +145,7 @@ impl ProofVerifier {
 
     pub fn verify_receipt(&self, proof: ReceiptProof) -> Result<Verified<SavedWrite>, Violation> {
         let ReceiptProof { lineage, saved } = proof;
-        let shard = self.verify_lineage(&lineage, saved.certificate.certified.head.shard)?;
+        let (shard, _) = self.verify_lineage(&lineage, saved.certificate.certified.head.shard)?;
         shard.verify_saved(&saved, &self.membership, &self.verifier)?;
         Ok(Verified::new(SavedWrite {
             header: saved.record.header.clone(),
@@ -123,11 +159,21 @@ impl ProofVerifier {
         Ok(Verified::new(evidence))
     }
 
-    fn verify_lineage(&self, lineage: &[Arc<Succession>], shard: ShardId) -> Result<Arc<Shard>, VerifyError> {
+    /// Returns the shard with the possible losses of its ancestors. `lineage` can also hold other successions.
+    fn verify_lineage(
+        &self,
+        lineage: &[Arc<Succession>],
+        id: ShardId,
+    ) -> Result<(Arc<Shard>, Vec<PossibleLoss>), VerifyError> {
         let mut directory = Directory::new(&self.membership);
         for succession in lineage {
             directory.add_succession(succession, &self.membership, &self.verifier)?;
         }
-        directory.get_shard(&shard).ok_or(VerifyError::UnknownShard(shard))
+        let shard = directory.get_shard(&id).ok_or(VerifyError::UnknownShard(id))?;
+        Ok((shard, list_possible_losses(&directory.get_lineage(&id))))
     }
+}
+
+fn has_replica_receipt(succession: &Succession) -> bool {
+    succession.certificate.certified.receipts.iter().any(|receipt| receipt.member_index != WRITER_INDEX)
 }

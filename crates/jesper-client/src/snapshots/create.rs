@@ -4,29 +4,28 @@ use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_types::{
-    Key, KeyRange, RecordHeader, SNAPSHOTS_NAMESPACE, compute_snapshot_part_id, encode, hash_value,
+    Counter, Key, KeyRange, RecordHeader, SNAPSHOTS_NAMESPACE, compute_snapshot_part_id, encode, hash_value,
+    list_possible_losses,
 };
 use tokio::io::{AsyncWriteExt, DuplexStream};
 
 use super::SnapshotInfo;
 use super::format::{
-    Block, BlockReference, Index, MAX_FRAME_BYTES, compute_root, find_header_at, list_scope_ranges, require,
+    Block, BlockReference, Index, MAX_FRAME_BYTES, MAX_SNAPSHOT_NAME_BYTES, compute_root, find_header_at,
+    is_valid_name, list_scope_ranges, require,
 };
 use crate::{
     CHUNK_BYTES, Client, Consistency, Error, Metadata, ObjectError, ObjectResult, PageProof, PutOptions,
-    ReadOptions, Visibility,
+    Visibility,
 };
 
-const MAX_SNAPSHOT_NAME_BYTES: usize = 255;
 const MAX_READS_IN_FLIGHT: usize = 256;
-const CUT_OPTIONS: ReadOptions =
-    ReadOptions { consistency: Consistency::Fresh, headers_only: true, include_deleted: true };
 
 impl Client {
     /// Saves a snapshot of `namespace`, or of all of this lab's namespaces. It holds every write that was
     /// saved before this call, and exactly one certified state of each shard.
     pub async fn create_snapshot(&self, name: &str, namespace: Option<&str>) -> ObjectResult<SnapshotInfo> {
-        if !(1..=MAX_SNAPSHOT_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
+        if !is_valid_name(name) {
             return Err(ObjectError::InvalidArgument(format!(
                 "snapshot name {name:?} must have 1 to {MAX_SNAPSHOT_NAME_BYTES} bytes and no control character"
             )));
@@ -66,9 +65,15 @@ impl Client {
         let (records, owner) = (self.records(), self.lab());
         let cuts = self.read_cuts(namespace).await?;
         let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
-        for (cut_index, cut) in cuts.iter().enumerate() {
+        let mut parts = Vec::new();
+        for scope in list_scope_ranges(namespace) {
+            let overlapping = cuts.iter().enumerate().filter(|(_, cut)| cut.query.range.overlaps(&scope));
+            parts.extend(overlapping.map(|(cut_index, cut)| (cut_index, cut.query.range.intersect(&scope))));
+        }
+        for (cut_index, range) in parts {
+            let cut = &cuts[cut_index];
             let sequence = cut.head.head.counter.sequence;
-            let mut pages = self.scan_headers(owner, cut.query.range.clone(), u64::MAX, true);
+            let mut pages = self.scan_headers(owner, range, u64::MAX, true);
             while let Some(page) = pages.try_next().await? {
                 let (proof, keys) = (records.export_page(&page), page.covered.clone());
                 let headers = page.into_inner().records.into_iter().map(|record| record.header);
@@ -83,6 +88,11 @@ impl Client {
                     byte_count =
                         byte_count.saturating_add(crate::objects::Envelope::from_header(header).size);
                 }
+                let count_losses = |page: &PageProof| list_possible_losses(&page.lineage).len();
+                require(
+                    histories.iter().chain([&proof]).all(|page| count_losses(page) == count_losses(cut)),
+                    "a possible loss occurred during its creation",
+                )?;
                 let encoded = encode(&Block { page: proof, histories });
                 require(
                     encoded.len() as u64 <= MAX_FRAME_BYTES,
@@ -113,11 +123,12 @@ impl Client {
 
     /// Reads the current head of every shard concurrently, so that the cuts are close in time.
     async fn read_cuts(&self, namespace: Option<&str>) -> Result<Vec<PageProof>, Error> {
-        let mut ranges = Vec::new();
-        for scope in list_scope_ranges(namespace) {
-            let shards = self.records().list_shards(self.lab(), &scope).await?;
-            ranges.extend(shards.iter().map(|shard| shard.descriptor.range.intersect(&scope)));
-        }
+        // One read spans the reserved namespaces, so that a shard with keys on both sides of them has one cut.
+        let scopes = list_scope_ranges(namespace);
+        let span = KeyRange { start: scopes[0].start.clone(), end: scopes[scopes.len() - 1].end.clone() };
+        let shards = self.records().list_shards(self.lab(), &span).await?;
+        let mut ranges = Vec::from_iter(shards.iter().map(|shard| shard.descriptor.range.intersect(&span)));
+        ranges.retain(|range| scopes.iter().any(|scope| scope.overlaps(range)));
         stream::iter(ranges)
             .map(|range| self.read_range_cuts(range))
             .buffered(MAX_READS_IN_FLIGHT)
@@ -129,7 +140,11 @@ impl Client {
     async fn read_range_cuts(&self, mut range: KeyRange) -> Result<Vec<PageProof>, Error> {
         let mut cuts = Vec::new();
         loop {
-            let page = self.records().read_range(self.lab(), &range, 1, CUT_OPTIONS).await?;
+            // No record matches, so an export discloses no header of a reserved namespace.
+            let page = self
+                .records()
+                .read_changed_headers(self.lab(), range.clone(), Some(u64::MAX), Counter::default())
+                .await?;
             cuts.push(self.records().export_page(&page));
             match &page.query.range.end {
                 Some(end) if range.contains(end) => range.start.clone_from(end),

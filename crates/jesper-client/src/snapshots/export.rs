@@ -27,6 +27,11 @@ pub struct ExportSummary {
     pub purged_count: u64,
     /// Private objects that the export holds without their keys.
     pub encrypted_count: u64,
+    /// A shard's state follows a possible loss, so it can differ from an earlier proof or snapshot.
+    pub follows_possible_loss: bool,
+    /// The namespaces that sort before `_` and those after it are from two states of one shard. Releases up to 0.2.0
+    /// created such snapshots.
+    pub has_two_shard_states: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,7 +60,7 @@ impl Snapshot {
         let mut summary = ExportSummary {
             record_count: info.record_count,
             byte_count: info.byte_count,
-            ..Default::default()
+            ..index.summarize_cuts()?
         };
         for block_index in 0..index.block_count() {
             let block = object.read_range(index.get_block_bytes(block_index)).await?;

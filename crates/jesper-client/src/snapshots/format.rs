@@ -8,14 +8,16 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{
-    Hash, Key, KeyRange, LabId, Membership, RecordHeader, decode, encode, hash_object, hash_value,
+    Hash, Key, KeyRange, LabId, Membership, PossibleLoss, RecordHeader, decode, encode, hash_object,
+    hash_value,
 };
 
-use super::SnapshotInfo;
+use super::{ExportSummary, SnapshotInfo};
 use crate::{Error, PageProof, ProofClaim, ProofFile, ProofVerifier, ProvedPage, RecordClient, Violation};
 
 /// The most bytes in an index, a block or a frame of an export.
 pub(super) const MAX_FRAME_BYTES: u64 = 256 << 20;
+pub(super) const MAX_SNAPSHOT_NAME_BYTES: usize = 255;
 const INDEX_KIND: &str = "snapshot-index";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,6 +73,10 @@ impl SnapshotIndex {
             (index.owner, &index.namespace) == (info.owner, &info.namespace),
             "the index has another owner or namespace",
         )?;
+        require(
+            index.namespace.as_deref().is_none_or(|namespace| Key::new(namespace, "").is_ok()),
+            "its namespace is invalid",
+        )?;
         let mut merged: Vec<KeyRange> = Vec::new();
         for block in &index.blocks {
             require(
@@ -117,20 +123,25 @@ impl SnapshotIndex {
         let reference = &self.index.blocks[block_index];
         require(hash_value(encoded) == reference.hash, "a block does not match the index")?;
         let Block { page, histories } = decode_frame(encoded)?;
-        let cut = self
-            .index
-            .cuts
-            .get(reference.cut_index as usize)
-            .ok_or_else(|| create_violation("a block has no cut"))?;
-        let (cut, page) = (self.verify_page(cut.clone())?, self.verify_page(page)?);
+        let (cut, cut_losses) = self.verify_cut(reference)?;
         let sequence = cut.head.head.counter.sequence;
+        let verify_later_page = |page| {
+            let (page, losses) = self.verify_page(page)?;
+            // Sequences order two heads only if no possible loss lies between them.
+            let get_seal_hash = |loss: &PossibleLoss| loss.succession.certificate.head().batch_root;
+            let follows_cut = page.head.head.counter.sequence >= sequence
+                && losses.iter().map(get_seal_hash).eq(cut_losses.iter().map(get_seal_hash));
+            require(follows_cut, "the head of a page or history does not follow the cut").map(|()| page)
+        };
+        let page = verify_later_page(page)?;
         let is_complete = page.covered == reference.keys
             && page.query.include_deleted
             && page.query.changed_since.is_none()
             && page.min_version.is_none();
-        let follows_cut =
-            cut.query.range.covers(&page.covered) && page.head.head.counter.sequence >= sequence;
-        require(is_complete && follows_cut, "a block does not prove its key range at the cut")?;
+        require(
+            is_complete && cut.query.range.covers(&page.covered),
+            "a block does not prove its key range at the cut",
+        )?;
 
         let mut histories = histories.into_iter();
         let mut headers = Vec::with_capacity(page.records.len());
@@ -140,7 +151,7 @@ impl SnapshotIndex {
                 continue;
             }
             let history =
-                self.verify_page(histories.next().ok_or_else(|| create_violation("a history is missing"))?)?;
+                verify_later_page(histories.next().ok_or_else(|| create_violation("a history is missing"))?)?;
             let is_same_key =
                 history.min_version.is_some() && history.query.range.start == record.header.key.as_bytes();
             let header = find_header_at(&history, sequence).filter(|_| is_same_key);
@@ -152,10 +163,51 @@ impl SnapshotIndex {
         Ok(headers)
     }
 
-    fn verify_page(&self, page: PageProof) -> Result<ProvedPage, Error> {
-        let page = self.verifier.verify_page(page)?.into_inner();
-        require(page.owner() == self.index.owner, "a proof is for another owner").map(|()| page)
+    /// Returns the cuts that the blocks use, in key order, each with the possible losses before it.
+    pub fn verify_cuts(&self) -> Result<Vec<(ProvedPage, Vec<PossibleLoss>)>, Error> {
+        let runs = self.index.blocks.chunk_by(|first, second| first.cut_index == second.cut_index);
+        runs.map(|blocks| self.verify_cut(&blocks[0])).collect()
     }
+
+    /// Returns a summary with the properties of the cuts, and no object counted.
+    pub fn summarize_cuts(&self) -> Result<ExportSummary, Error> {
+        let cuts = self.verify_cuts()?;
+        let are_two_states = |first: &ProvedPage, second: &ProvedPage| {
+            first.shard.descriptor.range.overlaps(&second.shard.descriptor.range)
+                && first.head.head.payload != second.head.head.payload
+        };
+        Ok(ExportSummary {
+            follows_possible_loss: cuts.iter().any(|(_, losses)| !losses.is_empty()),
+            has_two_shard_states: cuts.windows(2).any(|pair| are_two_states(&pair[0].0, &pair[1].0)),
+            ..Default::default()
+        })
+    }
+
+    /// Verifies the cut of `block`, and that all blocks of its shard in the same scope range use it.
+    fn verify_cut(&self, block: &BlockReference) -> Result<(ProvedPage, Vec<PossibleLoss>), Error> {
+        let Index { cuts, blocks, namespace, .. } = &self.index;
+        let cut = cuts.get(block.cut_index as usize).ok_or_else(|| create_violation("a block has no cut"))?;
+        let (cut, losses) = self.verify_page(cut.clone())?;
+        // Releases up to 0.2.0 read one cut per shard and scope range, which `summarize_cuts` reports.
+        for scope in list_scope_ranges(namespace.as_deref()).iter().filter(|scope| scope.covers(&block.keys))
+        {
+            let shard_blocks = &blocks[self.find_blocks(&cut.shard.descriptor.range.intersect(scope))];
+            require(
+                shard_blocks.iter().all(|other| other.cut_index == block.cut_index),
+                "one shard has several cuts",
+            )?;
+        }
+        Ok((cut, losses))
+    }
+
+    fn verify_page(&self, page: PageProof) -> Result<(ProvedPage, Vec<PossibleLoss>), Error> {
+        let (page, losses) = self.verifier.verify_page_with_losses(page)?;
+        require(page.owner() == self.index.owner, "a proof is for another owner").map(|()| (page, losses))
+    }
+}
+
+pub(super) fn is_valid_name(name: &str) -> bool {
+    (1..=MAX_SNAPSHOT_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control)
 }
 
 pub(super) fn compute_root(encoded_index: &[u8]) -> Hash {

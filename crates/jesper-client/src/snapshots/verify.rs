@@ -6,10 +6,10 @@ use bytes::Bytes;
 use jesper_types::{Membership, RecordHeader, hash_value};
 
 use super::export::Entry;
-use super::format::{MAX_FRAME_BYTES, SnapshotIndex, create_violation, decode_frame, require};
+use super::format::{MAX_FRAME_BYTES, SnapshotIndex, create_violation, decode_frame, is_valid_name, require};
 use super::{EXPORT_FORMAT, ExportSummary, SnapshotInfo};
 use crate::objects::{ManifestCursor, ManifestStep, Purpose};
-use crate::{Error, ObjectInfo, ObjectResult, ProofClaim, ProofFile, ProofVerifier};
+use crate::{Error, ObjectInfo, ObjectResult, ProofClaim, ProofFile, ProofVerifier, ProvedPage};
 
 /// Reads an export. Its contents are complete only if [`Self::read_object`] returns `None`.
 pub struct ExportReader<R> {
@@ -41,8 +41,12 @@ impl<R: Read> ExportReader<R> {
         require(body.is_some(), "the file is not a snapshot export")?;
         let record = verify_latest(&read_frame(&mut input)?, &membership)?;
         let info = SnapshotInfo::from_object(&record)?;
+        require(
+            info.name.as_bytes() == record.key().name() && is_valid_name(&info.name),
+            "its name is invalid",
+        )?;
         let index = SnapshotIndex::verify(&read_frame(&mut input)?, &info, membership.clone())?;
-        let (headers, summary) = Default::default();
+        let (headers, summary) = (Default::default(), index.summarize_cuts()?);
         Ok(Self { input, membership, info, index, next_block_index: 0, headers, unread: None, summary })
     }
 
@@ -53,6 +57,11 @@ impl<R: Read> ExportReader<R> {
     /// Returns the membership with the updates that the snapshot carries.
     pub fn membership(&self) -> &Membership {
         self.index.membership()
+    }
+
+    /// Returns the certified head of each shard's state in the snapshot, with the keys to which it applies.
+    pub fn list_cuts(&self) -> ObjectResult<Vec<ProvedPage>> {
+        Ok(self.index.verify_cuts()?.into_iter().map(|(cut, _)| cut).collect())
     }
 
     /// Returns the next object, after verifying the rest of the previous one.
@@ -95,7 +104,11 @@ impl<R: Read> ExportReader<R> {
     /// Verifies the value of the last object and, if it is readable, writes it to `output`.
     pub fn copy_value(&mut self, output: &mut impl Write) -> ObjectResult<()> {
         let Some((info, value)) = self.unread.take() else { return Ok(()) };
-        let mut write_plaintext = |purpose, stored, size| -> ObjectResult<()> {
+        let mut write_plaintext = |purpose, stored: Bytes, size| -> ObjectResult<()> {
+            require(
+                info.matches_stored_size(size, stored.len() as u64),
+                "a value does not have its declared size",
+            )?;
             if info.cipher.is_some() {
                 output.write_all(&info.decrypt(purpose, stored, size)?)?;
             }

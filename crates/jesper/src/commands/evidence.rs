@@ -73,7 +73,8 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let evidence = find_evidence(&list, &id)?;
                 let (id, path) = (hex::encode(evidence.compute_id()), output.display().to_string());
                 write_proof_file(&output, &client, ProofClaim::Evidence(evidence.clone()))?;
-                context.print_result(
+                context.print_file_result(
+                    &output,
                     &json!({ "id": id, "file": path }),
                     format!("Wrote evidence {id} to {path}"),
                 )
@@ -107,7 +108,9 @@ impl EvidenceSummary {
                 let branch = &fork.branches[0];
                 let subject = match &fork.conflict {
                     Conflict::Records(records) => {
-                        format!("values of {}", format_tree_key(records[0].header.key.as_bytes()))
+                        let [first, second] = records.each_ref().map(|record| &record.header);
+                        let parts = if first.value_hash == second.value_hash { "headers" } else { "values" };
+                        format!("{parts} of {}", format_tree_key(first.key.as_bytes()))
                     }
                     _ => format!("heads of {}", format_key_range(&branch.descriptor.range)),
                 };

@@ -17,7 +17,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 1)]
     from_version: u64,
     /// Write the proof of the history to FILE, for `jesper verify`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::output::create_secondary_path_parser())]
     proof: Option<PathBuf>,
 }
 

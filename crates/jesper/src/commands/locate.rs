@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use jesper_client::Address;
-use jesper_types::KeyRange;
+use jesper_types::{Key, KeyRange};
 
 use crate::context::{Context, block_on};
-use crate::output::escape_control_characters;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,9 +34,24 @@ pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
     })
 }
 
-/// Formats a tree key or range bound as `NAMESPACE/KEY`.
+/// Formats a tree key or range bound for a JSON string. Only a valid UTF-8 key becomes `NAMESPACE/KEY`. Other bytes
+/// are escaped and have no slash, so no two inputs have the same result.
+pub fn format_exact_tree_key(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if Key::from_bytes(bytes.to_vec()).is_ok() => text.replacen('\0', "/", 1),
+        _ => escape_tree_key(bytes),
+    }
+}
+
+/// As [`format_exact_tree_key`], for text: it also escapes a key with an invisible character or a double quote.
 pub fn format_tree_key(bytes: &[u8]) -> String {
-    escape_control_characters(&String::from_utf8_lossy(bytes).replacen('\0', "/", 1)).into_owned()
+    let text = format_exact_tree_key(bytes);
+    let visible = text.replace(['\\', '\''], "");
+    if visible.escape_debug().eq(visible.chars()) { text } else { escape_tree_key(bytes) }
+}
+
+fn escape_tree_key(bytes: &[u8]) -> String {
+    bytes.escape_ascii().to_string().replace('/', r"\x2f")
 }
 
 pub fn format_key_range(range: &KeyRange) -> String {
@@ -46,4 +60,33 @@ pub fn format_key_range(range: &KeyRange) -> String {
     }
     let end = range.end.as_ref().map_or("end".into(), |end| format!("\"{}\"", format_tree_key(end)));
     format!("[\"{}\", {end})", format_tree_key(&range.start))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn different_bytes_never_have_the_same_text() {
+        let pieces: [&[u8]; 11] =
+            [b"", b"a", b"\0", b"/", b"\\", b"n", b"\n", b"x2f", b"\"", b"\xff", "\u{fffd}".as_bytes()];
+        let mut inputs = HashSet::from([Vec::new()]);
+        for _ in 0..4 {
+            inputs = inputs.iter().flat_map(|input| pieces.map(|piece| [input, piece].concat())).collect();
+        }
+        for format_bytes in [format_exact_tree_key, format_tree_key] {
+            let texts = HashSet::<_>::from_iter(inputs.iter().map(|input| format_bytes(input)));
+            assert_eq!(texts.len(), inputs.len());
+        }
+    }
+
+    #[test]
+    fn text_shows_only_visible_keys_unescaped() {
+        assert_eq!(format_tree_key("raw\0it's a\\b/ü".as_bytes()), "raw/it's a\\b/ü");
+        assert_eq!(format_tree_key("raw\0a\u{200b}".as_bytes()), r"raw\x00a\xe2\x80\x8b");
+        assert_eq!(format_tree_key(b"raw/a"), r"raw\x2fa");
+        assert_eq!(format_exact_tree_key(b"raw\0a\n"), "raw/a\n");
+    }
 }

@@ -30,7 +30,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME", conflicts_with = "proof")]
     snapshot: Option<String>,
     /// Write the completeness proof to FILE, for `jesper verify`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::output::create_secondary_path_parser())]
     proof: Option<PathBuf>,
 }
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
     /// Write the certificate with its storage receipts to FILE, for `jesper verify`
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = crate::output::create_secondary_path_parser())]
     receipt: Option<PathBuf>,
 }
 

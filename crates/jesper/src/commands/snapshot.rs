@@ -3,7 +3,7 @@
 mod extraction;
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -12,6 +12,8 @@ use jesper_types::{Hash, Membership};
 use serde::Serialize;
 
 use self::extraction::extract_objects;
+use super::locate::format_key_range;
+use super::verify::{POSSIBLE_LOSS_TEXT, Statement, describe_head};
 use crate::connection::resolve_owner;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
@@ -104,29 +106,27 @@ pub fn run(Arguments { command }: Arguments, context: &Context) -> Result<()> {
                 .export(crate::progress::create_byte_progress(None).wrap_async_write(writer), include_keys)
                 .await?;
             destination.commit()?;
-            print_export(
-                context,
-                "exported",
-                SnapshotRow::new(snapshot.info(), &client.records().get_membership()),
-                summary,
-            )
+            let row = SnapshotRow::new(snapshot.info(), &client.records().get_membership());
+            let (value, text) = describe_export("exported", row, summary);
+            context.print_file_result(&output, &value, text)
         }),
         Command::Verify { file, pool, root, extract } => {
-            verify_export(context, &file, Membership::load(&pool)?, root, extract.as_deref())
+            let membership = Membership::load(&pool)?;
+            let input = File::open(&file).with_context(|| format!("cannot open {}", file.display()))?;
+            verify_export(context, input, membership, root, extract.as_deref())
         }
     }
 }
 
-/// Verifies the export at `path`, and extracts its values below `output_directory` if that is given.
+/// Verifies the export in `input`, and extracts its values below `output_directory` if that is given.
 pub fn verify_export(
     context: &Context,
-    path: &Path,
+    input: impl Read,
     membership: Membership,
     expected_root: Option<Hash>,
     output_directory: Option<&Path>,
 ) -> Result<()> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let mut reader = ExportReader::open(BufReader::with_capacity(1 << 16, file), membership)?;
+    let mut reader = ExportReader::open(BufReader::with_capacity(1 << 16, input), membership)?;
     let row = SnapshotRow::new(reader.info(), reader.membership());
     if let Some(expected) = expected_root.filter(|expected| *expected != reader.info().root) {
         let message = format!(
@@ -138,8 +138,15 @@ pub fn verify_export(
     }
     let missing_count =
         output_directory.map_or(Ok(0), |directory| extract_objects(&mut reader, directory))?;
+    let cuts = reader.list_cuts()?;
     let summary = reader.finish()?;
-    let printed = print_export(context, "verified", row, summary);
+    let (mut value, mut text) = describe_export("verified", row, summary);
+    let (heads, head_texts): (Vec<_>, Vec<_>) = cuts.iter().map(describe_head).unzip();
+    value["heads"] = heads.into();
+    for (cut, head_text) in cuts.iter().zip(head_texts) {
+        text += &format!("\n  {} {head_text}", format_key_range(&cut.query.range));
+    }
+    let printed = context.print_result(&value, text);
     let exit_code = match missing_count {
         0 => return printed,
         _ if summary.encrypted_count > 0 => ExitCode::Denied,
@@ -169,11 +176,13 @@ async fn list_snapshots(context: &Context, owner: Option<&str>) -> Result<()> {
     })
 }
 
-fn print_export(context: &Context, action: &str, row: SnapshotRow, summary: ExportSummary) -> Result<()> {
-    let mut text = format!("{action} {}", row.format_text());
+fn describe_export(action: &str, row: SnapshotRow, summary: ExportSummary) -> Statement {
+    let scope =
+        row.namespace.as_ref().map_or("all unreserved namespaces".into(), |name| format!("namespace {name}"));
+    let mut text = format!("{action} {}\nIt covers {scope}", row.format_text());
     if summary.purged_count > 0 {
         text += &format!(
-            "\n{} values are omitted, each with a proof that the owner purged it",
+            "\n{} values are omitted, each with a proof that the owner purged it; the size includes their declared sizes",
             summary.purged_count
         );
     }
@@ -183,10 +192,18 @@ fn print_export(context: &Context, action: &str, row: SnapshotRow, summary: Expo
             summary.encrypted_count
         );
     }
-    let mut result = serde_json::to_value(&row)?;
+    if summary.follows_possible_loss {
+        text += &format!("\n{POSSIBLE_LOSS_TEXT}");
+    }
+    if summary.has_two_shard_states {
+        text += "\nThe namespaces that sort before `_` and those after it are from two states of one shard";
+    }
+    let mut result = serde_json::json!(row);
     result["purged_count"] = summary.purged_count.into();
     result["encrypted_count"] = summary.encrypted_count.into();
-    context.print_result(&result, text)
+    result["follows_possible_loss"] = summary.follows_possible_loss.into();
+    result["has_two_shard_states"] = summary.has_two_shard_states.into();
+    (result, text)
 }
 
 impl SnapshotRow {

@@ -28,7 +28,7 @@ pub struct Arguments {
     #[arg(long)]
     recount: bool,
     /// Write a tier claim for `jesper verify`, by default for this client's lab
-    #[arg(long, value_name = "FILE", visible_alias = "proof")]
+    #[arg(long, value_name = "FILE", visible_alias = "proof", value_parser = crate::output::create_secondary_path_parser())]
     export: Option<PathBuf>,
 }
 
@@ -68,13 +68,34 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     })
 }
 
-pub fn describe_claim(claim: &VerifiedTierClaim, membership: &Membership) -> super::verify::Statement {
+/// Returns whether `lab` has a fork penalty, or `None` if the client's lab cannot be asked.
+pub fn fetch_fork_penalty(context: &Context, lab: LabId) -> Option<bool> {
+    let labs = block_on(async { Ok(fetch_penalized_labs(context.connect()?.records()).await?) });
+    labs.inspect_err(|error| eprintln!("warning: cannot read the fork penalties: {error}"))
+        .ok()
+        .map(|labs| labs.contains(&lab))
+}
+
+/// No file can prove that no evidence exists, so only `has_fork_penalty` shows whether the tier applies.
+pub fn describe_claim(
+    claim: &VerifiedTierClaim,
+    has_fork_penalty: Option<bool>,
+    membership: &Membership,
+) -> super::verify::Statement {
     let (lab, tier, accepted_count) = (membership.get_lab_name(&claim.lab), claim.tier, claim.accepted_count);
-    let value = serde_json::json!({ "kind": "tier_claim", "lab": lab, "tier": tier, "accepted_count": accepted_count });
+    let value = serde_json::json!({
+        "kind": "tier_claim", "lab": lab, "tier": tier, "accepted_count": accepted_count,
+        "has_fork_penalty": has_fork_penalty,
+    });
+    let penalty_text = match has_fork_penalty {
+        Some(true) => "It has a fork penalty, so its current tier is 0",
+        Some(false) => "It has no fork penalty now",
+        None => "A fork penalty would put it in tier 0. The file cannot exclude one; `jesper tier` shows it",
+    };
     (
         value,
         format!(
-            "{lab} has earned at least tier {tier}, with {accepted_count} saved work receipts in this claim"
+            "{lab} has earned at least tier {tier}, with {accepted_count} saved work receipts in this claim\n{penalty_text}"
         ),
     )
 }

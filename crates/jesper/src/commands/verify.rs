@@ -1,7 +1,7 @@
 //! `jesper verify`: checks a proof, receipt or evidence file against the pool config, without a network.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -13,7 +13,7 @@ use jesper_types::{ClientConfig, LabId, Membership, RecordHeader, wire::Record};
 use serde_json::{Value, json};
 
 use super::evidence::EvidenceSummary;
-use super::locate::{format_key_range, format_tree_key};
+use super::locate::{format_exact_tree_key, format_key_range, format_tree_key};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
 
@@ -33,6 +33,8 @@ pub struct Arguments {
 /// What a file proves, as a JSON object and as text.
 pub type Statement = (Value, String);
 
+pub const POSSIBLE_LOSS_TEXT: &str = "This state follows a possible loss of saved writes, so it can differ from an earlier proof of the same versions";
+
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let membership = match &arguments.pool {
         Some(path) => Membership::load(path)?,
@@ -42,20 +44,20 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     };
     let path = arguments.file.display();
     let describe_read_error = || format!("cannot read {path}");
-    let mut file = BufReader::new(File::open(&arguments.file).with_context(describe_read_error)?);
-    let mut bytes = file.fill_buf().with_context(describe_read_error)?.to_vec();
+    let (mut file, mut bytes) = (File::open(&arguments.file).with_context(describe_read_error)?, Vec::new());
+    let magic_length = EXPORT_FORMAT.magic.len().max(PROOF_FILE_FORMAT.magic.len());
+    (&file).take(magic_length as u64).read_to_end(&mut bytes).with_context(describe_read_error)?;
     if bytes.starts_with(EXPORT_FORMAT.magic) {
         if arguments.value.is_some() {
             return Err(create_claim_kind_error());
         }
-        return super::snapshot::verify_export(context, &arguments.file, membership, None, None);
+        return super::snapshot::verify_export(context, bytes.chain(file), membership, None, None);
     }
     // Any other file is rejected from its first bytes, however large it is.
     if bytes.starts_with(PROOF_FILE_FORMAT.magic) {
-        bytes.clear();
         file.read_to_end(&mut bytes).with_context(describe_read_error)?;
     }
-    let (mut value, mut text) = verify_file(&bytes, membership, arguments.value.as_deref(), context)
+    let (mut value, mut text) = verify_file(&bytes, membership, &arguments, context)
         .with_context(|| format!("verification of {path} failed"))?;
     if let Some(value_path) = &arguments.value {
         value["value_matches"] = true.into();
@@ -68,13 +70,14 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
 fn verify_file(
     bytes: &[u8],
     membership: Membership,
-    value_path: Option<&Path>,
+    arguments: &Arguments,
     context: &Context,
 ) -> Result<Statement> {
     let file = ProofFile::from_bytes(bytes)?;
     let verifier = ProofVerifier::for_file(membership, &file)?;
-    let membership = verifier.membership();
-    Ok(match file.claim {
+    let (membership, value_path) = (verifier.membership(), arguments.value.as_deref());
+    let follows_possible_loss = verifier.follows_possible_loss(&file.claim)?;
+    let (mut value, mut text) = match file.claim {
         ProofClaim::Record(proof) => {
             let page = verifier.verify_record(*proof)?;
             if let Some(path) = value_path {
@@ -94,18 +97,28 @@ fn verify_file(
         ProofClaim::Range(proof) => describe_range(&*verifier.verify_range(proof)?, membership),
         ProofClaim::Evidence(evidence) => {
             let summary = EvidenceSummary::new(&verifier.verify_evidence(evidence)?, membership);
-            (
-                json!(summary),
-                format!("{} {}\nEvidence id: {}", summary.offender, summary.description, summary.id),
-            )
+            let text = format!("{} {}\nEvidence id: {}", summary.offender, summary.description, summary.id);
+            return Ok((json!(summary), text));
         }
         ProofClaim::Extension { kind, payload } if kind == jesper_jobs::TIER_CLAIM_KIND => {
-            super::tier::describe_claim(&jesper_jobs::verify_tier_claim(&verifier, &payload)?, membership)
+            let claim = jesper_jobs::verify_tier_claim(&verifier, &payload)?;
+            // With --pool the command stays offline.
+            let has_fork_penalty = arguments
+                .pool
+                .is_none()
+                .then(|| super::tier::fetch_fork_penalty(context, claim.lab))
+                .flatten();
+            return Ok(super::tier::describe_claim(&claim, has_fork_penalty, membership));
         }
         ProofClaim::Extension { kind, .. } => {
             return Err(Violation::Malformed(format!("unknown claim kind {kind:?}")).into());
         }
-    })
+    };
+    value["follows_possible_loss"] = follows_possible_loss.into();
+    if follows_possible_loss {
+        text += &format!("\n{POSSIBLE_LOSS_TEXT}");
+    }
+    Ok((value, text))
 }
 
 fn create_claim_kind_error() -> anyhow::Error {
@@ -147,16 +160,15 @@ fn select_record(page: &ProvedPage) -> Option<&Record> {
 }
 
 fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
-    let address =
-        format!("{}:{}", membership.get_lab_name(&page.owner()), format_tree_key(&page.query.range.start));
+    let address = describe_address(&page.owner(), &page.query.range.start, membership);
     let (head, head_text) = describe_head(page);
     let Some((latest, Record { header, .. })) = page.get_latest().zip(select_record(page)) else {
         return (
-            json!({ "kind": "absence", "address": address, "head": head }),
-            format!("{address} was absent {head_text}"),
+            json!({ "kind": "absence", "address": address.0, "head": head }),
+            format!("{} was absent {head_text}", address.1),
         );
     };
-    let (mut value, text) = describe_header("record", page.owner(), &address, header);
+    let (mut value, text) = describe_header("record", page.owner(), address, header);
     value["head"] = head;
     value["latest_version"] = latest.header.version.into();
     value["is_removed"] = latest.header.is_removed(header.version).into();
@@ -167,15 +179,17 @@ fn describe_record(page: &ProvedPage, membership: &Membership) -> Statement {
 fn describe_range(range: &ProvedRange, membership: &Membership) -> Statement {
     let owner = membership.get_lab_name(&range.pages[0].owner());
     let records = range.pages.iter().flat_map(|page| &page.records).filter(|record| record.header.is_live);
-    let keys: Vec<_> = records.map(|record| format_tree_key(record.header.key.as_bytes())).collect();
+    let keys: Vec<_> = records.map(|record| format_exact_tree_key(record.header.key.as_bytes())).collect();
     let (heads, head_texts): (Vec<_>, Vec<_>) = range.pages.iter().map(|page| describe_head(page)).unzip();
     let mut text =
         format!("{owner} had exactly {} live record(s) in {}", keys.len(), format_key_range(&range.covered));
     for (page, head_text) in range.pages.iter().zip(head_texts) {
         text += &format!("\n  {} {head_text}", format_key_range(&page.covered));
     }
-    let (start, end) =
-        (format_tree_key(&range.covered.start), range.covered.end.as_deref().map(format_tree_key));
+    let (start, end) = (
+        format_exact_tree_key(&range.covered.start),
+        range.covered.end.as_deref().map(format_exact_tree_key),
+    );
     let value = json!({
         "kind": "range", "owner": owner, "start": start, "end": end,
         "record_count": keys.len(), "keys": keys, "heads": heads,
@@ -184,27 +198,40 @@ fn describe_range(range: &ProvedRange, membership: &Membership) -> Statement {
 }
 
 fn describe_receipt(write: &SavedWrite, membership: &Membership) -> Statement {
-    let owner = membership.get_lab_name(&write.shard.descriptor.owner);
-    let address = format!("{owner}:{}", format_tree_key(write.header.key.as_bytes()));
-    let (mut value, text) =
-        describe_header("storage_receipt", write.shard.descriptor.owner, &address, &write.header);
+    let owner = write.shard.descriptor.owner;
+    let address = describe_address(&owner, write.header.key.as_bytes(), membership);
+    let (mut value, text) = describe_header("storage_receipt", owner, address, &write.header);
     let replicas = write.list_receipt_replicas();
     let names: Vec<_> = replicas.iter().map(|replica| membership.get_node_name(&replica.node)).collect();
     value["replicas"] = json!(names);
     (value, format!("{text}\nStorage receipts: {}", names.join(", ")))
 }
 
-fn describe_header(kind: &str, owner: LabId, address: &str, header: &RecordHeader) -> Statement {
+/// The text is quoted if it has a space, so that a key cannot imitate the rest of a statement.
+fn describe_address(owner: &LabId, key: &[u8], membership: &Membership) -> Statement {
+    let owner = membership.get_lab_name(owner);
+    let text = format!("{owner}:{}", format_tree_key(key));
+    let text = if text.contains(' ') { format!("\"{text}\"") } else { text };
+    (format!("{owner}:{}", format_exact_tree_key(key)).into(), text)
+}
+
+fn describe_header(
+    kind: &str,
+    owner: LabId,
+    (address, address_text): Statement,
+    header: &RecordHeader,
+) -> Statement {
     let RecordHeader { version, counter, value_size, is_live, .. } = header;
     let value_hash = hex::encode(header.value_hash);
     let state = if *is_live {
         let info = ObjectInfo::from_header(owner, header.clone(), |_, _| None);
         let contents = match (info.is_chunked(), info.is_private()) {
-            (true, _) => format!("{} bytes in chunks, under a manifest", info.size),
-            (false, true) => format!("{} bytes as a ciphertext", info.size),
-            (false, false) => format!("{value_size} bytes"),
+            // The file holds no chunk, so it cannot prove their size.
+            (true, _) => format!("declares that it stores {} bytes in chunks, under a manifest", info.size),
+            (false, true) => format!("stores {} bytes as a ciphertext", info.size),
+            (false, false) => format!("stores {value_size} bytes"),
         };
-        format!("stores {contents} with BLAKE3 {value_hash}")
+        format!("{contents} with BLAKE3 {value_hash}")
     } else {
         "is a deletion".into()
     };
@@ -212,10 +239,10 @@ fn describe_header(kind: &str, owner: LabId, address: &str, header: &RecordHeade
         "kind": kind, "address": address, "version": version, "counter": [counter.commit.term.number, counter.commit.sequence, counter.index],
         "is_live": is_live, "stored_size": value_size, "stored_blake3": value_hash,
     });
-    (value, format!("{address} version {version} (counter {counter}) {state}"))
+    (value, format!("{address_text} version {version} (counter {counter}) {state}"))
 }
 
-fn describe_head(page: &ProvedPage) -> Statement {
+pub fn describe_head(page: &ProvedPage) -> Statement {
     let head = &page.head.head;
     let signed_at = super::evidence::format_timestamp(head.timestamp);
     let text = format!("at certified commit {}, which the owner dated {signed_at}", head.counter.sequence);

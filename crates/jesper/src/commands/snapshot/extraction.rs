@@ -1,8 +1,8 @@
 //! `snapshot verify --extract`: writes the verified values of an export to files.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::BufReader;
+use std::fs;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -25,7 +25,7 @@ struct Extraction {
 }
 
 /// Returns the number of objects that are not extracted: they are purged or encrypted, or have no usable path.
-pub fn extract_objects(reader: &mut ExportReader<BufReader<File>>, directory: &Path) -> Result<u64> {
+pub fn extract_objects(reader: &mut ExportReader<impl Read>, directory: &Path) -> Result<u64> {
     create_directory(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let mut extraction = Extraction::default();
     while let Some(object) = reader.read_object()? {
