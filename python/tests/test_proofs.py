@@ -43,6 +43,19 @@ def test_proof_files_verify_here_and_on_the_command_line(pool, client, root, tmp
         verify_file()
 
 
+def test_a_raised_min_version_does_not_hide_a_live_key(pool, client, root, tmp_path):
+    path = tmp_path / "proof"
+    client.put(f"{root}/a", b"value")
+    client.get(f"{root}/a", proof=path)
+    # The last field of the file is the optional `min_version`.
+    contents = path.read_bytes()
+    assert contents.endswith(b"\0")
+    path.write_bytes(contents[:-1] + b"\1" + (99).to_bytes(8, "little"))
+    proof = jesper.verify_proof(path, pool.pool_config)
+    assert [(info.key, info.version) for info in proof.objects] == [("a", 1)]
+    assert not proof.follows_possible_loss
+
+
 def test_a_snapshot_keeps_its_state(client, other_client, namespace, root):
     client.put_many((f"{root}/{key}", b"old") for key in ["a", "d/b"])
     snapshot = client.create_snapshot(namespace, namespace=namespace)

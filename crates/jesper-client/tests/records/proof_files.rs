@@ -1,5 +1,7 @@
 //! Offline verification of exported proofs.
 
+mod mutations;
+
 use futures::TryStreamExt;
 use jesper_client::*;
 use jesper_types::*;

@@ -64,6 +64,38 @@ fn proofs_verify_with_the_pool_stopped_and_fail_when_altered() {
 }
 
 #[test]
+fn files_written_to_a_pipe_verify_from_a_pipe() {
+    let pool = start_pool_with_records();
+    pool.run_line(0, "snapshot create paper").assert_success();
+    let verify_piped = |command: &str| {
+        let file = pool.run_line(0, &format!("{command} -o /dev/stdout")).assert_success().stdout;
+        pool.run_with_stdin(1, &["verify", "/dev/stdin"], &file).assert_success();
+    };
+    verify_piped("snapshot export paper");
+    for command in [
+        "put - lab-00:raw/c --receipt",
+        "ls lab-00:raw/ --proof",
+        "history lab-00:raw/a --proof",
+        "tier --export",
+    ] {
+        pool.run_line(0, &format!("{command} /dev/stdout"))
+            .assert_failure(2, "prints its result to this pipe");
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(report_fork(&pool));
+    let list_evidence = || pool.run_line(0, "evidence list --json").parse_json_lines();
+    wait_until("the evidence is listed", || !list_evidence().is_empty());
+    verify_piped(&format!("evidence export {}", list_evidence()[0]["id"].as_str().unwrap()));
+}
+
+#[test]
+fn snapshot_of_all_namespaces_has_one_cut_per_shard() {
+    let pool = start_pool_with_records();
+    pool.run_line(0, "snapshot create paper").assert_success();
+    pool.run_line(0, "snapshot export paper -o export").assert_success();
+    assert_eq!(verify_offline(&pool, "export").parse_json()["heads"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn value_option_accepts_only_the_proved_bytes() {
     let pool = start_pool_with_records();
     pool.run(0, &["namespace", "create", "private"]).assert_success();
