@@ -1,0 +1,11 @@
+# Reused witnesses forged a history
+
+- **Found by:** a model acting as tester.
+- **Symptom:** After one `repair --force`, the owner alone made proofs of values that were never saved.
+- **Cause:** A witness names only the sealed shard. A page at the successor's base was checked against a tree root that only the owner had signed.
+- **Fix:** A proof at the base of a seal without a replica's receipt is rejected. Later heads are safe from invented records, because replicas
+  accept no state transfer from the owner. Every statement after a possible loss says so, because versions repeat there.
+- **Cost:** the proof of a stale read at such a base does not verify. No format changes.
+- **Rejected:** witnesses that sign the seal. They hold no copy, so they would sign a first seal with an invented tree too, and the
+  witnesses of stored seals must stay valid.
+- **Tests:** `tests/regressions/leads/test_reused_witnesses_forge_history.py` and `base_of_a_forced_seal_needs_a_replica_and_reports_the_loss`.
