@@ -225,6 +225,16 @@ impl RecordHeader {
         self.removed.iter().any(|range| (range.first..=range.last).contains(&version))
     }
 
+    /// Returns whether the key is live or retains the bytes of an old version.
+    pub fn has_values(&self) -> bool {
+        self.is_live || self.retained_bytes > 0
+    }
+
+    /// Returns whether this is the tombstone of a purge, which alone removes its predecessor.
+    pub fn is_purge(&self) -> bool {
+        !self.is_live && !self.is_amendment && self.is_removed(self.version.saturating_sub(1))
+    }
+
     pub fn matches_value(&self, value: &[u8]) -> bool {
         value.len() == self.value_size as usize && hash_value(value) == self.value_hash
     }

@@ -60,6 +60,8 @@ struct Chain {
     last_link: Option<LinkSummary>,
     /// The total size of the values received.
     value_bytes: u64,
+    /// A received link is a purge, which also erases the values that expired before this transfer.
+    has_purge: bool,
     /// The links that are not stored yet, with their values' locations.
     links: Vec<(RecordHeader, Option<u64>)>,
     referrer: Referrer,
@@ -123,10 +125,8 @@ impl Ledger {
         }
         (import.is_suspended, import.chain, import.proved_entries) = (true, None, VecDeque::new());
         if let Some((_, Leaf { location, .. })) = import.unfinished_leaf.take() {
-            // The next transfer stores these values again, and a purge would not find this copy.
-            let values =
-                ReleaseWork::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true };
-            import.imported.releases.extend([values, ReleaseWork::Chains(vec![location])]);
+            // The next transfer stores these values again.
+            import.imported.releases.extend(ReleaseWork::discard_chain(location));
         }
     }
 
@@ -246,6 +246,7 @@ impl Ledger {
                     next_digest: Some(entry.digest),
                     last_link: None,
                     value_bytes: 0,
+                    has_purge: false,
                     links: Vec::with_capacity(1),
                     referrer: Referrer::Leaf(entry),
                 }
@@ -266,6 +267,7 @@ impl Ledger {
         let is_connected = header.previous == chain.base_leaf.map(|leaf| leaf.digest);
         let is_complete = is_connected || import.scope.omits_predecessors(&header);
         chain.next_digest = header.previous;
+        chain.has_purge |= header.is_purge();
         chain.links.push((header, value.and_then(|value| append_value(&mut self.log, &value))));
         if !is_complete {
             import.chain = Some(Chain { last_link: Some(summary), ..chain });
@@ -275,13 +277,16 @@ impl Ledger {
         let base_location = chain.base_leaf.map(|leaf| leaf.location);
         match base_location {
             Some(location) if !is_connected => {
-                import.imported.releases.push(ReleaseWork::Chains(vec![location]))
+                import.imported.releases.extend(ReleaseWork::discard_chain(location))
             }
             Some(next) => {
                 let base = self.read_record(next)?.header;
                 validate_predecessor(&summary, &base)?;
                 if !chain.latest.removed.is_empty() {
-                    let versions = RemovedVersions::from_difference(&base, &chain.latest);
+                    let versions = match chain.has_purge {
+                        true => RemovedVersions::from_header(&chain.latest),
+                        false => RemovedVersions::from_difference(&base, &chain.latest),
+                    };
                     import.imported.releases.push(ReleaseWork::Values { next, versions, is_purge: true });
                 }
             }

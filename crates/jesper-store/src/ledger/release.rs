@@ -46,7 +46,7 @@ impl RemovedVersions {
         Self(subtract_extents(&Self::from_header(later).0, &Self::from_header(earlier).0))
     }
 
-    pub fn new_full() -> Self {
+    fn new_full() -> Self {
         Self(std::iter::once(1..u64::MAX).collect())
     }
 
@@ -62,6 +62,16 @@ impl RemovedVersions {
     /// Returns whether no link older than `link` has one of the versions.
     pub fn is_last_link(&self, link: &RecordHeader) -> bool {
         self.0.first().is_none_or(|oldest| !link.is_amendment && link.version <= oldest.start)
+    }
+}
+
+impl ReleaseWork {
+    /// Returns the work that frees the chain from `location`. It erases the values, which no purge would find later.
+    pub fn discard_chain(location: RecordLocation) -> [Self; 2] {
+        [
+            Self::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true },
+            Self::Chains(vec![location]),
+        ]
     }
 }
 
@@ -114,9 +124,15 @@ impl Ledger {
             ReleaseWork::Removal(location) => {
                 let removal = self.load_record(*location)?;
                 let Some(next) = removal.previous else { return Ok(true) };
-                let versions =
-                    RemovedVersions::from_difference(&self.load_record(next)?.header, &removal.header);
-                *work = ReleaseWork::Values { next, versions, is_purge: !removal.header.is_amendment };
+                let is_purge = !removal.header.is_amendment;
+                // An expiry only frees a value, so a purge must erase the expired values too.
+                let versions = match is_purge {
+                    true => RemovedVersions::from_header(&removal.header),
+                    false => {
+                        RemovedVersions::from_difference(&self.load_record(next)?.header, &removal.header)
+                    }
+                };
+                *work = ReleaseWork::Values { next, versions, is_purge };
                 Ok(false)
             }
             ReleaseWork::Values { next, versions, is_purge } => {
@@ -127,7 +143,8 @@ impl Ledger {
                     None => {}
                 }
                 *next = link.previous.unwrap_or(*next);
-                Ok(link.previous.is_none() || versions.is_last_link(&link.header))
+                // The release of an earlier purge erases all values before it.
+                Ok(link.previous.is_none() || link.header.is_purge() || versions.is_last_link(&link.header))
             }
             ReleaseWork::Chains(locations) => {
                 let Some(&location) = locations.last() else { return Ok(true) };

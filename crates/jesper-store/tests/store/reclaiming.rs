@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use jesper_store::{FileDisk, Ledger, StoreConfig};
-use jesper_types::Operation;
+use jesper_types::{Operation, REQUEST_ID_RETENTION_US, ShardId};
 
 use crate::commits::create_expiry;
 use crate::harness::*;
@@ -144,4 +144,62 @@ fn a_costly_compaction_waits_until_space_is_short() {
         assert_eq!(written.entries, node.ledger.durable_position());
         assert_eq!(written.compaction > 40 * 7000, is_space_short);
     }
+}
+
+/// Returns a node on which version 1 of "secret" is too small a part of its segment for a compaction.
+fn create_node_with_secret(keeps_values: bool) -> (TestNode, ShardId, Vec<u8>) {
+    let (mut node, shard_id) = TestNode::with_shard(keeps_values);
+    let secret = generate_value(1, 16).to_vec();
+    let commit = node.append(&shard_id, vec![create_put("secret", secret.clone())]).unwrap();
+    node.flush();
+    node.ledger.settle(&shard_id, certify_head(&commit.head));
+    node.commit(&shard_id, (0..40).map(|index| create_put(&format!("kept-{index}"), "")).collect());
+    (node, shard_id, secret)
+}
+
+fn transfer_state(source: &mut TestNode, receiver: &mut TestNode, shard_id: &ShardId) {
+    let (target, pages) = source.export_to(receiver, shard_id);
+    assert!(receiver.import(shard_id, &target, &pages).unwrap());
+}
+
+#[test]
+fn a_purge_erases_expired_values_also_through_a_transfer() {
+    let (mut source, shard_id, secret) = create_node_with_secret(true);
+    let (mut learner, _, _) = create_node_with_secret(true);
+    for node in [&mut source, &mut learner] {
+        for index in 0..30 {
+            node.commit(
+                &shard_id,
+                vec![create_put(&format!("large-{index}"), generate_value(50 + index, 6000))],
+            );
+            node.flush();
+        }
+        node.commit(&shard_id, vec![create_put("secret", "second")]);
+        node.commit(&shard_id, vec![create_expiry("secret", 1, 1, 16)]);
+        node.run_for_seconds(5);
+        assert!(node.disk.contains_bytes(&secret));
+    }
+    source.commit(&shard_id, vec![create_mutation("secret", Operation::Purge)]);
+    transfer_state(&mut source, &mut learner, &shard_id);
+    let holds_secret = [&mut source, &mut learner].map(|node| {
+        node.run_for_seconds(5);
+        node.disk.contains_bytes(&secret)
+    });
+    assert_eq!(holds_secret, [false, false]);
+    assert_eq!(learner.verify_contents(), source.verify_contents());
+}
+
+#[test]
+fn an_index_transfer_erases_the_values_of_a_replaced_chain() {
+    let (mut source, shard_id, secret) = create_node_with_secret(true);
+    let (mut writer, _, _) = create_node_with_secret(false);
+    writer.run_for_seconds(5);
+    assert!(writer.disk.contains_bytes(&secret));
+    source.commit(&shard_id, vec![create_put("secret", "second")]);
+    source.commit(&shard_id, vec![create_mutation("secret", Operation::Purge)]);
+    source.now += 2 * REQUEST_ID_RETENTION_US;
+    source.commit(&shard_id, vec![create_put("later", "")]);
+    transfer_state(&mut source, &mut writer, &shard_id);
+    writer.run_for_seconds(5);
+    assert!(!writer.disk.contains_bytes(&secret));
 }
