@@ -21,10 +21,13 @@ impl JobClient {
         }
         let client = self.client();
         for range in list_result_ranges(id) {
-            let headers = client.list_headers(client.lab(), range, u64::MAX, false);
+            let headers = client.list_headers(client.lab(), range, u64::MAX, true);
             headers
                 .try_for_each_concurrent(MAX_CONCURRENT_PURGES, |header| async move {
-                    client.purge(&header.key).await.map(drop)
+                    match header.has_values() {
+                        true => client.purge(&header.key).await.map(drop),
+                        false => client.finish_purge(&header.key).await.map(drop),
+                    }
                 })
                 .await?;
         }

@@ -19,6 +19,8 @@ pub struct RetentionReport {
     pub version_count: u64,
     /// Stored bytes, including chunks.
     pub byte_count: u64,
+    /// Expired values that stay, because the header of their key cannot list another removed range.
+    pub deferred_count: u64,
     /// The pass stopped early because a snapshot is being created.
     pub is_suspended: bool,
 }

@@ -2,35 +2,69 @@
 //!
 //! Each batch reads its candidates first and the snapshots afterwards. A snapshot that starts later cannot
 //! list a version that was already replaced, and one that started earlier is visible as a marker or record.
+//!
+//! Chunks are removed before the expiry of their version, because no later pass visits an expired version.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, HashSet, btree_map};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
-use jesper_types::{Key, KeyRange, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, VersionRange};
+use jesper_types::{
+    Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, VersionRange,
+};
+use tokio::sync::Semaphore;
 
 use super::RetentionReport;
-use crate::{AgeVerifier, Client, Consistency, Error, Namespace, ObjectResult, Snapshot};
+use crate::objects::Envelope;
+use crate::{AgeVerifier, Client, Consistency, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
+/// These two bound what a pass can still remove once its period is extended.
+const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
+const MAX_UPLOADS_IN_FLIGHT: usize = 32;
+
+/// The retained values of one key that a pass is going to remove.
+struct Candidates {
+    latest: RecordHeader,
+    /// Oldest first.
+    versions: Vec<RecordHeader>,
+}
+
+/// The removals of one pass. Each reads the period again, because the owner can extend it at any time.
+struct Remover<'a> {
+    client: &'a Client,
+    namespace: &'a str,
+    retention: Duration,
+    is_extended: AtomicBool,
+    upload_permits: Semaphore,
+}
 
 impl Client {
-    /// Removes the versions in one of this lab's namespaces that are past its retention period.
+    /// Removes the versions in one of this lab's namespaces that are past its retention period. If a snapshot has
+    /// lost data, it spares the keys that the lost part can list, and fails after removing the other versions.
     pub async fn apply_retention(&self, namespace: &Namespace) -> ObjectResult<RetentionReport> {
         let mut report = RetentionReport::default();
         let Some(retention) = namespace.retention else { return Ok(report) };
         let ages = AgeVerifier::new(self.records(), retention);
+        let remover = Remover {
+            client: self,
+            namespace: &namespace.name,
+            retention,
+            is_extended: AtomicBool::new(false),
+            upload_permits: Semaphore::new(MAX_UPLOADS_IN_FLIGHT),
+        };
         let mut batches = self
             .list_headers(self.lab(), Key::get_namespace_range(&namespace.name), u64::MAX, true)
             .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
             .try_chunks(BATCH_KEY_COUNT);
-        let mut snapshots = BTreeMap::new();
+        let (mut snapshots, mut snapshot_error) = (BTreeMap::new(), None);
         while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
             let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
-            let mut candidates: Vec<Vec<RecordHeader>> =
-                reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
-            candidates.retain(|versions| !versions.is_empty());
+            let mut candidates: Vec<Candidates> = reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
+            candidates.retain(|key| !key.versions.is_empty());
             if candidates.is_empty() {
                 continue;
             }
@@ -38,22 +72,24 @@ impl Client {
                 return Ok(RetentionReport { is_suspended: true, ..report });
             }
             for snapshot in snapshots.values() {
-                remove_pinned_versions(snapshot, &mut candidates).await?;
+                snapshot_error = remove_pinned_versions(snapshot, &mut candidates).await?.or(snapshot_error);
             }
-            // A pass can take hours, and the owner can extend the period meanwhile.
-            let current = self.get_namespace(self.lab(), &namespace.name).await?;
-            if current.retention.is_none_or(|period| period > retention) {
-                break;
+            for key in &mut candidates {
+                report.deferred_count += key.limit_range_count();
             }
+            candidates.retain(|key| !key.versions.is_empty());
             let mut writes = stream::iter(candidates)
-                .map(|versions| self.expire_versions(versions))
-                .buffer_unordered(BATCH_KEY_COUNT);
+                .map(|key| remover.expire_versions(key))
+                .buffer_unordered(MAX_EXPIRIES_IN_FLIGHT);
             while let Some((version_count, byte_count)) = writes.try_next().await? {
                 report.version_count += version_count;
                 report.byte_count += byte_count;
             }
+            if remover.is_extended.load(Ordering::Relaxed) {
+                break;
+            }
         }
-        Ok(report)
+        snapshot_error.map_or(Ok(report), Err)
     }
 
     /// Returns the retained values of the key of `latest` whose successors have the minimum age, oldest first.
@@ -61,12 +97,14 @@ impl Client {
         &self,
         latest: RecordHeader,
         ages: &AgeVerifier<'_>,
-    ) -> ObjectResult<Vec<RecordHeader>> {
+    ) -> ObjectResult<Candidates> {
         let min_version =
             latest.removed.first().filter(|range| range.first <= 1).map_or(1, |range| range.last + 1);
         let history =
             self.records().get_history(self.lab(), &latest.key, min_version, Consistency::Fresh).await?;
-        let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else { return Ok(Vec::new()) };
+        let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else {
+            return Ok(Candidates { latest, versions: Vec::new() });
+        };
         let versions: Vec<_> = history
             .records
             .iter()
@@ -81,7 +119,7 @@ impl Client {
                 expired.push(pair[0].clone());
             }
         }
-        Ok(expired)
+        Ok(Candidates { latest: latest.header.clone(), versions: expired })
     }
 
     /// Adds every snapshot that covers `namespace`. Returns false if a snapshot is being created.
@@ -97,22 +135,45 @@ impl Client {
             if info.namespace.as_deref().is_none_or(|name| name == namespace)
                 && let btree_map::Entry::Vacant(entry) = snapshots.entry(info.name.clone())
             {
-                entry.insert(self.open_snapshot(self.lab(), &info.name).await?);
+                let result = self.open_snapshot(self.lab(), &info.name).await;
+                entry.insert(result.map_err(|error| convert_snapshot_error(error, &info.name))?);
             }
         }
         Ok(true)
     }
+}
 
-    /// Removes `headers`, the versions of one key. Returns the numbers of values and bytes removed.
-    async fn expire_versions(&self, headers: Vec<RecordHeader>) -> ObjectResult<(u64, u64)> {
-        let chunk_bytes = self.purge_chunks_of(headers.iter()).await?;
-        let runs = headers.chunk_by(|older, newer| older.version + 1 == newer.version);
-        let versions = runs
-            .map(|run| VersionRange { first: run[0].version, last: run[run.len() - 1].version })
-            .collect();
+impl Remover<'_> {
+    /// Returns the numbers of values and bytes removed.
+    async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(u64, u64)> {
+        let (key, mut headers) = (&candidates.latest.key, candidates.versions);
+        let purge_upload = |id| async move {
+            let _permit = self.upload_permits.acquire().await.expect("the semaphore is never closed");
+            if self.is_period_extended().await? {
+                return Ok(None);
+            }
+            ObjectResult::Ok(Some((id, self.client.purge_upload(key, id).await?)))
+        };
+        let ids = self.client.list_exclusive_uploads(&headers).await?;
+        let purged: Vec<_> =
+            stream::iter(ids).map(purge_upload).buffer_unordered(MAX_UPLOADS_IN_FLIGHT).try_collect().await?;
+        let (purged_ids, byte_counts): (HashSet<_>, Vec<u64>) = purged.into_iter().flatten().unzip();
+        let chunk_bytes = byte_counts.into_iter().sum();
+        let lacks_chunks = |header: &RecordHeader| {
+            Envelope::from_header(header).upload_id.is_some_and(|id| purged_ids.contains(&id))
+        };
+        // A version whose chunks are gone must not stay listed as retained.
+        if !headers.iter().all(lacks_chunks) && self.is_period_extended().await? {
+            headers.retain(lacks_chunks);
+        }
+        if headers.is_empty() {
+            return Ok((0, 0));
+        }
+        let versions = split_into_runs(&headers).map(get_version_range).collect();
         let byte_count = headers.iter().map(|header| u64::from(header.value_size)).sum();
         match self
-            .write_record(&headers[0].key, Operation::Expire { versions, byte_count }, Condition::Always)
+            .client
+            .write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
             .await
         {
             Ok(_) => {
@@ -123,18 +184,113 @@ impl Client {
             Err(error) => Err(error.into()),
         }
     }
+
+    async fn is_period_extended(&self) -> ObjectResult<bool> {
+        if !self.is_extended.load(Ordering::Relaxed) {
+            let current = self.client.get_namespace(self.client.lab(), self.namespace).await?;
+            let is_extended = current.retention.is_none_or(|period| period > self.retention);
+            self.is_extended.fetch_or(is_extended, Ordering::Relaxed);
+        }
+        Ok(self.is_extended.load(Ordering::Relaxed))
+    }
+}
+
+impl Candidates {
+    /// Drops the versions that would take the key's header past [`MAX_REMOVED_RANGES`], for which the writer
+    /// refuses the whole expiry. Returns the number of values dropped.
+    fn limit_range_count(&mut self) -> u64 {
+        let removed = &self.latest.removed;
+        let count_adjacent_ranges = |run: &[RecordHeader]| {
+            let VersionRange { first, last } = get_version_range(run);
+            removed.iter().filter(|range| range.last + 1 == first || range.first == last + 1).count()
+        };
+        let mut runs =
+            Vec::from_iter(split_into_runs(&self.versions).map(|run| (count_adjacent_ranges(run), run)));
+        // A run next to a removed range takes no further range, and one between two of them frees one.
+        runs.sort_by_key(|&(adjacent_count, run)| std::cmp::Reverse((adjacent_count, run.len())));
+        let (mut range_count, mut dropped_count, mut selected) = (removed.len(), 0, Vec::new());
+        for (adjacent_count, run) in runs {
+            if range_count + 1 - adjacent_count <= MAX_REMOVED_RANGES {
+                range_count = range_count + 1 - adjacent_count;
+                selected.extend_from_slice(run);
+            } else {
+                dropped_count += run.iter().filter(|header| header.is_live).count() as u64;
+            }
+        }
+        selected.sort_by_key(|header| header.version);
+        self.versions = selected;
+        dropped_count
+    }
+}
+
+fn split_into_runs(headers: &[RecordHeader]) -> impl Iterator<Item = &[RecordHeader]> {
+    headers.chunk_by(|older, newer| older.version + 1 == newer.version)
+}
+
+fn get_version_range(run: &[RecordHeader]) -> VersionRange {
+    VersionRange { first: run[0].version, last: run[run.len() - 1].version }
 }
 
 /// Removes from each key's `candidates` the version that `snapshot` lists, and then the keys without any.
+/// A key whose part of `snapshot` is lost loses all its candidates, and the error of that part is returned.
 async fn remove_pinned_versions(
     snapshot: &Snapshot,
-    candidates: &mut Vec<Vec<RecordHeader>>,
-) -> ObjectResult<()> {
-    for versions in candidates.iter_mut() {
-        if let Some(pinned) = snapshot.list(KeyRange::point(versions[0].key.as_bytes())).try_next().await? {
-            versions.retain(|header| header.version != pinned.header.version);
+    candidates: &mut Vec<Candidates>,
+) -> ObjectResult<Option<ObjectError>> {
+    let mut loss = None;
+    for Candidates { latest, versions } in candidates.iter_mut() {
+        match snapshot.list(KeyRange::point(latest.key.as_bytes())).try_next().await {
+            Ok(Some(pinned)) => versions.retain(|header| header.version != pinned.header.version),
+            Ok(None) => {}
+            Err(error) if is_data_lost(&error) => {
+                versions.clear();
+                loss = Some(convert_snapshot_error(error, &snapshot.info().name));
+            }
+            Err(error) => return Err(error),
         }
     }
-    candidates.retain(|versions| !versions.is_empty());
-    Ok(())
+    candidates.retain(|key| !key.versions.is_empty());
+    Ok(loss)
+}
+
+fn is_data_lost(error: &ObjectError) -> bool {
+    matches!(error, ObjectError::Malformed { .. } | ObjectError::Missing { .. })
+}
+
+fn convert_snapshot_error(error: ObjectError, name: &str) -> ObjectError {
+    if is_data_lost(&error) { ObjectError::DamagedSnapshot(name.into()) } else { error }
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::Mutation;
+
+    use super::*;
+
+    #[test]
+    fn an_expiry_is_limited_to_the_ranges_that_its_header_can_hold() {
+        let create_mutation = |operation| Mutation {
+            key: Key::new("raw", "a").unwrap(),
+            operation,
+            author: jesper_types::SecretKey::generate().public_key(),
+            request_id: Default::default(),
+        };
+        let put = create_mutation(Operation::Put { value: "v".into(), metadata: Vec::new() });
+        let first = put.derive_header(None, Default::default(), 0).unwrap();
+        let create_header = |version| RecordHeader { version, ..first.clone() };
+        let odd_versions = (0..MAX_REMOVED_RANGES as u64).map(|index| 2 * index + 1);
+        let removed = odd_versions.map(|version| VersionRange { first: version, last: version }).collect();
+        let latest = RecordHeader { removed, retained_bytes: 5000, ..create_header(6000) };
+        // Version 2 joins two ranges, which makes room for the longer of the two separate runs.
+        let mut candidates =
+            Candidates { latest, versions: [2, 2048, 3000, 4000, 4001].map(create_header).into() };
+        assert_eq!(candidates.limit_range_count(), 1);
+        let Candidates { latest, versions } = candidates;
+        assert_eq!(Vec::from_iter(versions.iter().map(|header| header.version)), [2, 2048, 4000, 4001]);
+        let versions = split_into_runs(&versions).map(get_version_range).collect();
+        let expiry = create_mutation(Operation::Expire { versions, byte_count: 4 });
+        let amended =
+            expiry.derive_header(Some((&latest, Default::default())), Default::default(), 0).unwrap();
+        assert_eq!(amended.removed.len(), MAX_REMOVED_RANGES);
+    }
 }

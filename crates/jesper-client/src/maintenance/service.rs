@@ -6,7 +6,7 @@ use std::time::Duration;
 use jesper_types::NodeId;
 use tokio::time::Instant;
 
-use super::DEFAULT_UPLOAD_IDLE_TIMEOUT;
+use super::{DEFAULT_UPLOAD_IDLE_TIMEOUT, RetentionReport};
 use crate::{Client, ObjectResult};
 
 /// How often the service reads the namespace settings.
@@ -62,7 +62,18 @@ impl Schedule {
 async fn run_due_passes(client: &Client, schedule: &mut Schedule) -> ObjectResult<()> {
     for namespace in client.list_namespaces(client.lab()).await? {
         let Some(retention) = namespace.retention else { continue };
-        let pass = async { Ok(client.apply_retention(&namespace).await?.byte_count) };
+        let pass = async {
+            let RetentionReport { byte_count, deferred_count, .. } =
+                client.apply_retention(&namespace).await?;
+            if deferred_count > 0 {
+                tracing::warn!(
+                    namespace = namespace.name,
+                    deferred_count,
+                    "expired versions stay until snapshots are deleted"
+                );
+            }
+            Ok(byte_count)
+        };
         schedule
             .run_if_due(
                 format!("retention of {}", namespace.name),

@@ -33,10 +33,24 @@ pub enum ObjectError {
     SnapshotNotFound(String),
     #[error("the snapshot name {0:?} is already used, and a name is never reused")]
     SnapshotExists(String),
+    #[error(
+        "snapshot {0:?} has lost data, so retention keeps every version that the lost part can list; `jesper snapshot delete` releases them"
+    )]
+    DamagedSnapshot(String),
     #[error("upload {0} is not open: it is unknown, completed, aborted or expired; start a new upload")]
     UploadNotOpen(UploadId),
     #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace", format_key(.0))]
     NoDataKey(Key),
+    /// The purge has taken effect. [`super::Client::finish_purge`] or another purge removes the remaining chunks.
+    #[error(
+        "{} is purged, but some of its chunks are still stored; repeat the command to remove them",
+        format_key(key)
+    )]
+    IncompletePurge {
+        key: Key,
+        #[source]
+        cause: Box<ObjectError>,
+    },
     /// The owner signed the record, but it is not a valid object.
     #[error("{} is not a valid object: {reason}", format_key(key))]
     Malformed { key: Key, reason: &'static str },
@@ -65,6 +79,7 @@ impl ObjectError {
     pub fn get_exit_code(&self) -> u8 {
         match self {
             Self::Record(error) => error.get_exit_code(),
+            Self::IncompletePurge { cause, .. } => cause.get_exit_code(),
             Self::Config(_) | Self::Io(_) | Self::NamespaceNotEmpty(_) => 1,
             Self::InvalidArgument(_) => 2,
             Self::Missing { .. }
@@ -73,7 +88,7 @@ impl ObjectError {
             | Self::SnapshotNotFound(_) => 3,
             Self::UploadNotOpen(_) => 4,
             Self::VisibilityConflict { .. } | Self::RetentionConflict(_) | Self::SnapshotExists(_) => 5,
-            Self::Malformed { .. } => 6,
+            Self::Malformed { .. } | Self::DamagedSnapshot(_) => 6,
             Self::NoDataKey(_) => 8,
         }
     }

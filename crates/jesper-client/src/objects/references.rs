@@ -31,8 +31,18 @@ impl Client {
         id: UploadId,
         history: &ProvedPage,
     ) -> ObjectResult<u64> {
+        self.purge_chunks_except(key, id, &list_retained_uploads(history)).await
+    }
+
+    /// As [`Self::purge_unreferenced_chunks`], with the result of [`list_retained_uploads`].
+    pub(super) async fn purge_chunks_except(
+        &self,
+        key: &Key,
+        id: UploadId,
+        retained: &[(&RecordHeader, UploadId)],
+    ) -> ObjectResult<u64> {
         let mut part_ids = HashSet::new();
-        for (header, upload_id) in list_retained_uploads(history) {
+        for &(header, upload_id) in retained {
             if upload_id == id
                 && let Some(manifest) = self.records.get_value_of(self.lab(), header).await?
             {
@@ -63,10 +73,18 @@ impl Object {
 
 /// Returns each chunked version in `history` whose value is not removed, with its upload.
 pub(super) fn list_retained_uploads(history: &ProvedPage) -> Vec<(&RecordHeader, UploadId)> {
+    list_uploads_by_removal(history, false)
+}
+
+/// Returns each chunked version in `history` whose removal state is `is_removed`, with its upload.
+pub(super) fn list_uploads_by_removal(
+    history: &ProvedPage,
+    is_removed: bool,
+) -> Vec<(&RecordHeader, UploadId)> {
     let Some(latest) = history.get_latest() else { return Vec::new() };
     let headers = history.records.iter().map(|link| &link.header);
     headers
-        .filter(|header| !header.is_amendment && !latest.header.is_removed(header.version))
+        .filter(|header| !header.is_amendment && latest.header.is_removed(header.version) == is_removed)
         .filter_map(|header| Some((header, Envelope::from_header(header).upload_id?)))
         .collect()
 }

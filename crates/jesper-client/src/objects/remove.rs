@@ -1,21 +1,20 @@
 //! Deletes and purges.
 //!
-//! Chunks are always removed before the header that declares their version removed. An interrupted removal
-//! therefore leaves the version retained, and repeating it finds every remaining chunk.
+//! A purge takes effect in one write, and only then removes the chunks. Headers keep their upload ids, so the
+//! key's history leads to every chunk that an interrupted purge has left.
 
 use std::collections::HashSet;
 
-use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, RecordHeader};
 
 use super::manifest::{ChunkKeys, STRIPE_COUNT};
-use super::references::list_retained_uploads;
-use super::write::{MAX_CONFLICT_ATTEMPTS, require_writable};
-use super::{Client, Envelope, ObjectError, ObjectResult, Saved};
-use crate::{Consistency, Error};
+use super::references::{list_retained_uploads, list_uploads_by_removal};
+use super::write::require_writable;
+use super::{Client, Envelope, ObjectError, ObjectResult, Saved, UploadId};
+use crate::ProvedPage;
 
 pub(super) const MAX_UPLOAD_PURGES_IN_FLIGHT: usize = 32;
 /// The limit for each upload.
@@ -37,77 +36,75 @@ impl Client {
         self.purge_if(key, Condition::Always).await
     }
 
+    /// After a conflict, every version that was readable still is.
     pub async fn purge_if(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
         require_writable(key)?;
-        let mut attempt_count = 1;
-        loop {
-            match self.try_purge(key, condition).await {
-                Err(ObjectError::Record(Error::Conflict { .. }))
-                    if condition == Condition::Always && attempt_count < MAX_CONFLICT_ATTEMPTS =>
-                {
-                    attempt_count += 1
-                }
-                result => return result,
-            }
-        }
+        self.purge_versions(key, condition).await
     }
 
-    /// Fails with a conflict if `key` is written concurrently, because that version can have chunks too.
-    pub(crate) async fn try_purge(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
-        let history = self.records.get_history(self.lab(), key, 1, Consistency::Fresh).await?;
-        let latest = history.get_latest().map(|latest| &latest.header);
-        let mut version = latest.map_or(0, |latest| latest.version);
-        if !condition.is_met(latest) {
-            return Err(Error::Conflict { version }.into());
-        }
-        if let Some(latest) = latest {
-            if let Some(upload_id) = Envelope::from_header(latest).upload_id {
-                // The writer checks permissions first, so this fails for a caller who may delete but not purge.
-                let probe_key = ChunkKeys::new(key, upload_id).build_key(0, "");
-                match self.write_record(&probe_key, Operation::Purge, Condition::NEVER).await {
-                    Ok(_) | Err(Error::Conflict { .. }) => {}
-                    Err(error) => return Err(error.into()),
-                }
-                // A current value must never lack chunks.
-                version = self
-                    .write_record(key, Operation::Delete, Condition::Version(version))
-                    .await?
-                    .header
-                    .version;
-            }
-            let headers = history.records.iter().map(|link| &link.header);
-            let purge = self.purge_chunks_of(
-                headers.filter(|header| !header.is_amendment && !latest.is_removed(header.version)),
-            );
-            purge.await?;
-        }
-        Ok(self.write_record(key, Operation::Purge, Condition::Version(version)).await?)
+    /// Removes the chunks that an interrupted purge of `key` has left, and no version. Returns the bytes removed.
+    pub async fn finish_purge(&self, key: &Key) -> ObjectResult<u64> {
+        self.purge_removed_uploads(key, &self.read_saved_history(key).await?, 1).await
     }
 
-    /// Purges the chunks of `headers`, which are versions of one key, except those of an upload that another
-    /// retained version refers to. Returns the bytes removed.
-    pub(crate) fn purge_chunks_of<'a>(
-        &self,
-        headers: impl Iterator<Item = &'a RecordHeader>,
-    ) -> BoxFuture<'_, ObjectResult<u64>> {
-        let mut chunked =
-            headers.filter(|header| Envelope::from_header(header).upload_id.is_some()).peekable();
-        let Some(key) = chunked.peek().map(|header| header.key.clone()) else { return future::ok(0).boxed() };
-        let versions: HashSet<_> = chunked.map(|header| header.version).collect();
-        let purge_uploads = async move {
-            let history = self.read_saved_history(&key).await?;
-            let (mut uploads, retained): (Vec<_>, Vec<_>) = list_retained_uploads(&history)
-                .into_iter()
-                .partition(|(header, _)| versions.contains(&header.version));
-            let mut skipped_ids: HashSet<_> = retained.into_iter().map(|(_, id)| id).collect();
-            uploads.retain(|(_, id)| skipped_ids.insert(*id));
-            stream::iter(Vec::from_iter(uploads.into_iter().map(|(_, id)| ChunkKeys::new(&key, id))))
-                .map(move |chunk_keys| async move { self.purge_chunks(&chunk_keys, &HashSet::new()).await })
-                .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
-                .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+    /// As [`Self::purge_if`], but also in a reserved namespace.
+    pub(crate) async fn purge_versions(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
+        let history = self.read_saved_history(key).await?;
+        // This comes first, because the condition or the quota can refuse the write of a repeated purge.
+        self.purge_removed_uploads(key, &history, 1).await?;
+        let saved = self.write_record(key, Operation::Purge, condition).await?;
+        let next_version = history.get_latest().map_or(1, |latest| latest.header.version + 1);
+        let retained_versions = list_retained_uploads(&history).into_iter().map(|(header, _)| header.version);
+        let min_version = retained_versions.min().unwrap_or(next_version);
+        if min_version < saved.header.version {
+            let purge_uploads = async {
+                self.purge_removed_uploads(key, &self.read_saved_history(key).await?, min_version).await
+            };
+            Box::pin(purge_uploads)
                 .await
-        };
-        purge_uploads.boxed()
+                .map_err(|error| ObjectError::IncompletePurge { key: key.clone(), cause: Box::new(error) })?;
+        }
+        Ok(saved)
+    }
+
+    /// Purges the chunks of the versions from `min_version` on that `history` lists as removed.
+    async fn purge_removed_uploads(
+        &self,
+        key: &Key,
+        history: &ProvedPage,
+        min_version: u64,
+    ) -> ObjectResult<u64> {
+        let uploads = list_uploads_by_removal(history, true).into_iter();
+        let ids =
+            Vec::from_iter(uploads.filter(|(header, _)| header.version >= min_version).map(|(_, id)| id));
+        let retained = &list_retained_uploads(history);
+        stream::iter(ids)
+            .map(|id| Box::pin(self.purge_chunks_except(key, id, retained)))
+            .buffer_unordered(MAX_UPLOAD_PURGES_IN_FLIGHT)
+            .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+            .await
+    }
+
+    /// Returns the uploads of `headers`, which are versions of one key, that no other retained version refers to.
+    pub(crate) async fn list_exclusive_uploads(
+        &self,
+        headers: &[RecordHeader],
+    ) -> ObjectResult<Vec<UploadId>> {
+        if headers.iter().all(|header| Envelope::from_header(header).upload_id.is_none()) {
+            return Ok(Vec::new());
+        }
+        let versions: HashSet<_> = headers.iter().map(|header| header.version).collect();
+        let history = self.read_saved_history(&headers[0].key).await?;
+        let (selected, others): (Vec<_>, Vec<_>) = list_retained_uploads(&history)
+            .into_iter()
+            .partition(|(header, _)| versions.contains(&header.version));
+        let mut skipped_ids: HashSet<_> = others.into_iter().map(|(_, id)| id).collect();
+        Ok(selected.into_iter().rev().map(|(_, id)| id).filter(|id| skipped_ids.insert(*id)).collect())
+    }
+
+    /// Purges all records of upload `id` of `key`. Returns the bytes removed.
+    pub(crate) async fn purge_upload(&self, key: &Key, id: UploadId) -> ObjectResult<u64> {
+        self.purge_chunks(&ChunkKeys::new(key, id), &HashSet::new()).await
     }
 
     /// Purges one upload's records, except the chunks of `kept_part_ids`. Returns the bytes removed.

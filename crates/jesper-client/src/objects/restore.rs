@@ -124,7 +124,17 @@ impl Client {
                 if !is_dry_run {
                     let _permits =
                         buffer_permits.acquire_many(info.size.min(MAX_COPY_BYTES as u64) as u32).await;
-                    saved = Some(Box::pin(self.copy_version(info, condition)).await?);
+                    saved = match Box::pin(self.copy_version(info, condition)).await {
+                        // Retention or a purge has removed the value since the history was read.
+                        Err(ObjectError::Missing { .. }) => {
+                            return Ok(Restoration {
+                                key,
+                                outcome: RestoreOutcome::Purged { version },
+                                saved,
+                            });
+                        }
+                        result => Some(result?),
+                    };
                 }
                 RestoreOutcome::Restored { version }
             }

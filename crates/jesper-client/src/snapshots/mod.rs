@@ -89,10 +89,12 @@ impl Client {
     /// Deletes one of this lab's snapshots, which releases its versions to retention. The name stays used.
     pub async fn delete_snapshot(&self, name: &str) -> ObjectResult<()> {
         let key = Key::new(SNAPSHOTS_NAMESPACE, name)?;
-        if self.get_header(self.lab(), &key).await?.is_none_or(|header| header.retained_bytes == 0) {
+        if self.get_header(self.lab(), &key).await?.is_some_and(|header| header.retained_bytes > 0) {
+            self.purge_versions(&key, Condition::Always).await?;
+        } else if self.finish_purge(&key).await? == 0 {
             return Err(ObjectError::SnapshotNotFound(name.into()));
         }
-        self.try_purge(&key, Condition::Always).await.map(drop)
+        Ok(())
     }
 }
 

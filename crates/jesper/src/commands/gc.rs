@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use jesper_client::DEFAULT_UPLOAD_IDLE_TIMEOUT;
+use anyhow::{Result, anyhow};
+use jesper_client::{DEFAULT_UPLOAD_IDLE_TIMEOUT, ObjectError};
+use jesper_types::MAX_REMOVED_RANGES;
 use serde_json::json;
 
 use crate::context::{Context, block_on_io};
@@ -21,9 +22,23 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
         let client = context.connect()?;
         let upload_bytes =
             client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
-        let (mut expired_count, mut expired_bytes) = (0, 0);
+        let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
         for namespace in client.list_namespaces(client.lab()).await? {
-            let report = client.apply_retention(&namespace).await?;
+            let report = match client.apply_retention(&namespace).await {
+                Err(error @ ObjectError::DamagedSnapshot(_)) => {
+                    last_error = Some(error.into());
+                    continue;
+                }
+                result => result?,
+            };
+            if report.deferred_count > 0 {
+                last_error = Some(anyhow!(
+                    "{} expired versions in {} stay, because snapshots separate the old versions of their key into over \
+                     {MAX_REMOVED_RANGES} ranges; delete some of those snapshots",
+                    report.deferred_count,
+                    namespace.name
+                ));
+            }
             expired_count += report.version_count;
             expired_bytes += report.byte_count;
             if report.is_suspended {
@@ -38,6 +53,7 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
             format_bytes(expired_bytes),
             format_bytes(upload_bytes)
         );
-        context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes }), text)
+        context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes }), text)?;
+        last_error.map_or(Ok(()), Err)
     })
 }

@@ -35,6 +35,16 @@ pub struct Arguments {
     if_version: Option<u64>,
 }
 
+/// The result for one key of a recursive removal.
+enum Removal {
+    Planned,
+    Saved(Box<Saved>),
+    /// The key was already purged, and had `byte_count` bytes of chunks left.
+    Finished {
+        byte_count: u64,
+    },
+}
+
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on_io(async {
         let client = context.connect_as_owner(&arguments.address).await?;
@@ -81,39 +91,46 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
         if arguments.recursive { list_recursive_ranges(key)? } else { vec![KeyRange::point(key.as_bytes())] };
     let headers = futures::stream::iter(ranges)
         .flat_map(|range| client.list_headers(client.lab(), range, u64::MAX, arguments.purge))
-        .try_filter(|header| future::ready(header.is_live || header.retained_bytes > 0))
+        .try_filter(|header| {
+            future::ready(header.has_values() || (!arguments.dry_run && !header.removed.is_empty()))
+        })
         .map_err(anyhow::Error::from);
     let Arguments { dry_run, purge, .. } = *arguments;
     // Each removal is a task, because listing and printing already occupy this thread.
     let removals = headers.map_ok(|header| async move {
         if dry_run {
-            return Ok((header.key, None));
+            return Ok((header.key, Removal::Planned));
         }
-        let (client, key) = (client.clone(), header.key);
+        let (client, has_values, key) = (client.clone(), header.has_values(), header.key);
         let task = tokio::spawn(async move {
-            let saved = match purge {
-                true => Box::pin(client.purge(&key)).await?,
-                false => Box::pin(client.delete(&key)).await?,
+            let removal = match (purge, has_values) {
+                (true, true) => Removal::Saved(Box::new(Box::pin(client.purge(&key)).await?)),
+                (true, false) => Removal::Finished { byte_count: Box::pin(client.finish_purge(&key)).await? },
+                (false, _) => Removal::Saved(Box::new(Box::pin(client.delete(&key)).await?)),
             };
-            anyhow::Ok((key, Some(saved)))
+            anyhow::Ok((key, removal))
         });
         task.await?
     });
     let concurrency = if arguments.purge { MAX_PURGES_IN_FLIGHT } else { MAX_DELETES_IN_FLIGHT };
     let mut removals = std::pin::pin!(removals.try_buffered(concurrency));
     let mut key_count = 0u64;
-    while let Some((key, saved)) = removals.try_next().await? {
-        key_count += 1;
-        match saved {
+    while let Some((key, removal)) = removals.try_next().await? {
+        match removal {
+            Removal::Finished { byte_count: 0 } => continue,
+            Removal::Finished { .. } => {
+                eprintln!("finished the purge of {}", escape_control_characters(&format_key(&key)))
+            }
             // A closed stdout must not end the removal early with exit code 0.
-            Some(saved) => {
+            Removal::Saved(saved) => {
                 print_saved(context, client, action, &saved).or_else(crate::rows::ignore_closed_stdout)?
             }
-            None => context.print_result(
+            Removal::Planned => context.print_result(
                 &json!({ "key": String::from_utf8_lossy(key.name()), "dry_run": true }),
                 format!("would be {action}: {}", escape_control_characters(&format_key(&key))),
             )?,
         }
+        key_count += 1;
     }
     if key_count == 0 {
         return Err(ExitCode::Absent.with_message(format!("no key matches {}", arguments.address)));

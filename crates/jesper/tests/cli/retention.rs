@@ -1,5 +1,7 @@
 //! Retention and upload collection on nodes and clients whose wall clocks libfaketime shifts.
 
+mod purge;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
