@@ -143,3 +143,23 @@ fn cancelled_job_frees_its_slots_for_a_queued_one() {
     pool.run_line("job status short --wait").assert_success();
     assert_eq!(pool.run_line("job results short").into_text(), "done\n");
 }
+
+#[test]
+fn a_repeated_job_deletion_removes_the_chunks_of_a_purged_output() {
+    use jesper_types::{Key, Operation};
+
+    let pool = JobPool::start(|_| {});
+    pool.write_file("large.sh", "head -c 2000000 /dev/zero");
+    pool.run_line("job submit large.sh --name large --wait").assert_success();
+    let output = pool.run_line("ls lab-00:_jobs/output/ --json").parse_json();
+    let key = Key::new("_jobs", output["key"].as_str().unwrap()).unwrap();
+    // This is the state of a deletion that is interrupted after the purge of the output's record.
+    pool.runtime.block_on(async {
+        let client = jesper_client::Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        client.records().write(key, Operation::Purge, Default::default()).await.unwrap();
+    });
+    let count_chunks = || pool.run_line("ls lab-00:_chunks --json").parse_json_lines().len();
+    assert!(count_chunks() >= 2);
+    pool.run_line("job delete large").assert_success();
+    assert_eq!(count_chunks(), 0);
+}
