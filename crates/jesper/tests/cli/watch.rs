@@ -8,7 +8,6 @@ use futures::{StreamExt, TryStreamExt};
 use jesper_client::{ChangeBatch, Client, ObjectResult, WatchStart, WriteOptions};
 use jesper_types::{Key, KeyRange, Operation, VersionRange};
 
-use crate::diagnosis::read_metric;
 use crate::harness::{Output, TestPool};
 
 const WATCH_ONCE: [&str; 6] = ["watch", "lab-00:raw/run/", "--cursor", "cursor", "--once", "--json"];
@@ -141,17 +140,23 @@ async fn an_idle_feed_reads_nothing_and_wakes_with_a_replica_paused() {
     let [watched, other] = ["run/a", "other"].map(|name| Key::new("raw", name).unwrap());
     client.put(&other, "value").await.unwrap();
     let replicas = pool.locate_replicas("lab-00:raw/run/a");
-    let count_reads =
-        || replicas.iter().map(|node| read_metric(node, "jesper_served_reads_total")).sum::<f64>();
-    let mut feed = client.watch(client.lab(), KeyRange::prefix("raw\0run/"), WatchStart::Beginning);
+    // The replicas' read counters would include the nodes' own background reads.
+    let watcher = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let count_sent_bytes = || watcher.records().environment().endpoint().read_statistics().sent_bytes;
+    let mut feed = watcher.watch(client.lab(), KeyRange::prefix("raw\0run/"), WatchStart::Beginning);
     feed.try_next().await.unwrap();
     let mut wait_for_batch =
         async |seconds| tokio::time::timeout(Duration::from_secs(seconds), feed.try_next()).await;
-    assert!(wait_for_batch(1).await.is_err());
-    let read_count = count_reads();
+    // The watcher may still be connecting to some replicas.
+    let (mut byte_count, mut attempt_count) = (0, 0);
+    while std::mem::replace(&mut byte_count, count_sent_bytes()) != byte_count {
+        attempt_count += 1;
+        assert!(attempt_count <= 10, "the idle feed keeps sending requests");
+        assert!(wait_for_batch(1).await.is_err());
+    }
     client.put(&other, "value").await.unwrap();
     assert!(wait_for_batch(2).await.is_err());
-    assert_eq!(count_reads(), read_count);
+    assert_eq!(count_sent_bytes(), byte_count);
 
     replicas[0].pause().unwrap();
     client.put(&watched, "value").await.unwrap();
