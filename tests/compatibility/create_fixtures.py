@@ -1,6 +1,6 @@
 """Creates a release's fixtures: archives of stopped pools, each with a manifest of its expected contents.
 
-Usage: faketime --exclude-monotonic -f -3y python3 create_fixtures.py BINARY_DIRECTORY OUTPUT_DIRECTORY
+Usage: faketime --exclude-monotonic -f -3y python3 create_fixtures.py BINARY_DIRECTORY format-VERSION
 
 BINARY_DIRECTORY holds the release's `jesper` and `jesper-bench`. It needs boto3 and bubblewrap. With the clock
 offset, every retention period and fork penalty has already elapsed, so no test result changes with the date.
@@ -82,6 +82,8 @@ def write_records(fixture: Fixture) -> None:
         fixture.put_value(f"lab-00:{namespace}/purged", is_retained=False)
     for index in range(60):
         fixture.put_value(f"lab-00:raw/samples/{index:02}")
+    fixture.run_command("watch lab-00:raw/samples/ --once --cursor files/cursor")
+    fixture.put_value("lab-00:raw/samples/after-cursor")
     chunked = fixture.put_value("lab-00:raw/chunked", 2 * MIB + 17, "--receipt files/put.receipt")
     fixture.expect_value(chunked, "get lab-00:raw/chunked", "lab-03")
     private = fixture.put_value("lab-00:private/chunked", MIB + 17)
@@ -257,6 +259,7 @@ def populate_forced_seal_pool(fixture: Fixture, _host: str) -> None:
     wait_until("a seal is forced", lambda: "possible_loss" in fixture.workspace.list_problem_kinds())
     fixture.wait_for_repair("possible_loss")
     fixture.expect_value(fixture.put_value("lab-00:raw/after"), "get lab-00:raw/after", "lab-01")
+    fixture.run_command("accept-loss")
     fixture.record_rows("ls lab-00:raw/")
 
 
@@ -265,12 +268,15 @@ def filter_archive_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return None if is_process_file else entry.replace(uid=0, gid=0, uname="", gname="", deep=False)
 
 
-def create_fixture(binary: Path, output_path: Path, host: str, populate: Callable[[Fixture, str], None]) -> None:
+def create_fixture(
+    binary: Path, output_path: Path, host: str, populate: Callable[[Fixture, str], None], options: str = ""
+) -> None:
     with tempfile.TemporaryDirectory() as directory:
         fixture = Fixture(Workspace(binary, Path(directory)))
         fixture.run_command(
             f"dev up --dir pool --detach --hosts {host} --labs 6 --nodes-per-lab 1 --first-lab-nodes 2 --allow-native"
             " --limit split_record_count=40 --sponsor-count 2 --min-requesters 1 --tier 0,1GB,100 --tier 2,2GB,200"
+            f" {options}"
         )
         try:
             populate(fixture, host)
@@ -294,9 +300,11 @@ def main() -> None:
     arguments = parser.parse_args()
     binary = arguments.binary_directory.resolve() / "jesper"
     arguments.output_directory.mkdir()
-    # Other development pools never select an address in 127.0.0.0/16.
-    create_fixture(binary, arguments.output_directory / "main", "127.0.1.11", populate_main_pool)
-    create_fixture(binary, arguments.output_directory / "forced-seal", "127.0.1.12", populate_forced_seal_pool)
+    # Other development pools never select an address in 127.0.0.0/16. Each format has its own addresses in it.
+    subnet = f"127.0.{int(arguments.output_directory.name.removeprefix('format-'))}"
+    create_fixture(binary, arguments.output_directory / "main", f"{subnet}.11", populate_main_pool)
+    output_path = arguments.output_directory / "forced-seal"
+    create_fixture(binary, output_path, f"{subnet}.12", populate_forced_seal_pool, "--lab-sites 0,2,4")
 
 
 if __name__ == "__main__":

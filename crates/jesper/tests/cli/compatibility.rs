@@ -91,9 +91,10 @@ impl FixturePool {
         }
     }
 
-    /// Asserts the manifest before and after a restart, which opens the disks as this release has left them.
+    /// Asserts the manifest before and after a collection and a restart, which opens what this release has stored.
     fn assert_manifest_across_restart(&self) {
         self.assert_manifest();
+        self.run_as("lab-00", "gc").assert_success();
         self.pool.kill_all().unwrap();
         self.pool.start_all().unwrap();
         self.assert_manifest();
@@ -109,17 +110,39 @@ impl FixturePool {
 
 #[test]
 fn fixtures_are_unchanged() {
-    let mut hasher = blake3::Hasher::new();
-    for name in ["main.tar.xz", "main.json", "forced-seal.tar.xz", "forced-seal.json"] {
-        hasher.update(&std::fs::read(format!("{FIXTURE_DIRECTORY}/format-1/{name}")).unwrap());
+    for (format, expected) in [
+        ("format-1", "fd502bc2d27bd6b12d0047e2302ac25cd8bbe086c8a4a2d3066683a4c67332e8"),
+        ("format-2", "2768a262b1fd2fbe089a526d5b255e8e4019ae7a1b37da94a8faf87603e22e01"),
+    ] {
+        let mut hasher = blake3::Hasher::new();
+        for name in ["main.tar.xz", "main.json", "forced-seal.tar.xz", "forced-seal.json"] {
+            hasher.update(&std::fs::read(format!("{FIXTURE_DIRECTORY}/{format}/{name}")).unwrap());
+        }
+        assert_eq!(hasher.finalize().to_hex().as_str(), expected, "a released fixture must never change");
     }
-    let expected = "fd502bc2d27bd6b12d0047e2302ac25cd8bbe086c8a4a2d3066683a4c67332e8";
-    assert_eq!(hasher.finalize().to_hex().as_str(), expected, "a released fixture must never change");
 }
 
 #[test]
 fn format_1_pool_serves_all_of_its_contents_and_accepts_changes() {
-    let fixture = FixturePool::start("format-1/main");
+    check_main_pool(&FixturePool::start("format-1/main"));
+}
+
+#[test]
+fn format_2_pool_serves_all_of_its_contents_and_accepts_changes() {
+    let fixture = FixturePool::start("format-2/main");
+    check_main_pool(&fixture);
+    let change = fixture.run_as("lab-00", "--json watch lab-00:raw/samples/ --once --cursor files/cursor");
+    assert_eq!(change.parse_json()["key"], "samples/after-cursor");
+}
+
+#[test]
+fn format_2_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
+    let fixture = FixturePool::start("format-2/forced-seal");
+    fixture.assert_manifest_across_restart();
+    fixture.run_as("lab-00", "get lab-01:raw/key").assert_failure(4, "accept-loss");
+}
+
+fn check_main_pool(fixture: &FixturePool) {
     fixture.assert_manifest_across_restart();
     assert_eq!(fixture.run_as("lab-03", "--json history lab-00:raw/counter").parse_json_lines().len(), 600);
 
