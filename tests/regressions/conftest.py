@@ -1,0 +1,77 @@
+"""Runs each test in new network, mount and process namespaces, so its ports, faults and processes are private."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+TIMEOUT_SECONDS = 900
+UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+# The shell is process 1, which reaps orphans and ignores signals without a handler.
+INIT_COMMAND = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "init"]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--control", action="store_true", help="leave each test's trigger out; every test must then pass")
+    parser.addoption("--repeat", type=int, default=1, help="how often each test runs")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "requires_device(path): the test is skipped without this device")
+    config.option.runxfail |= config.getoption("--control")
+
+
+def pytest_generate_tests(metafunc):
+    if (repeat_count := metafunc.config.getoption("--repeat")) > 1:
+        metafunc.parametrize("is_control", [metafunc.config.getoption("--control")] * repeat_count)
+
+
+def pytest_runtest_setup(item):
+    if os.geteuid() != 0:
+        pytest.skip("creating namespaces and injecting faults needs root")
+    for marker in item.iter_markers("requires_device"):
+        if not os.path.exists(marker.args[0]):
+            pytest.skip(f"{marker.args[0]} does not exist")
+
+
+@pytest.fixture
+def is_control(request):
+    return request.config.getoption("--control")
+
+
+def build_environment(temporary_directory):
+    """Returns an environment without the user's credentials, proxies and client config."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith(("AWS_", "RCLONE_", "JESPER_CONFIG")) and not name.lower().endswith("_proxy")
+    }
+    return environment | {
+        "TMPDIR": temporary_directory,
+        "PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[1]), *sys.path]),
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONUNBUFFERED": "1",
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    }
+
+
+def pytest_pyfunc_call(pyfuncitem):
+    arguments = [pyfuncitem.module.__name__, pyfuncitem.originalname, str(pyfuncitem.funcargs["is_control"])]
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o1777)  # Some tests run nodes as an unprivileged user.
+        result = subprocess.run(
+            [*UNSHARE_COMMAND, *INIT_COMMAND, sys.executable, "-m", "regressions.harness.run_test", *arguments],
+            env=build_environment(directory),
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            timeout=TIMEOUT_SECONDS,
+        )
+    if result.returncode != 0:
+        pytest.fail(result.stdout.decode(errors="replace")[-6000:], pytrace=False)
+    return True

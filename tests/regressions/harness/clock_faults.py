@@ -1,0 +1,14 @@
+"""Wrong wall clocks of nodes."""
+
+from pathlib import Path
+
+
+def shift_clock(pool, node, offset_seconds):
+    """Shifts the wall clock of `node` from its next start on."""
+    (library, *_) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    pool.environments[node] = {
+        "LD_PRELOAD": str(library),
+        "FAKETIME": f"{offset_seconds:+}",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_DISABLE_SHM": "1",
+    }

@@ -1,0 +1,16 @@
+"""Calls one test function inside its namespaces. Usage: python -m regressions.harness.run_test MODULE FUNCTION IS_CONTROL"""
+
+import importlib
+import os
+import sys
+import traceback
+
+if __name__ == "__main__":
+    module_name, function_name, is_control = sys.argv[1:]
+    # `os._exit` does not wait for threads that a failed test has left blocked.
+    try:
+        getattr(importlib.import_module(module_name), function_name)(is_control == "True")
+    except BaseException:  # noqa: BLE001
+        traceback.print_exc()
+        os._exit(1)
+    os._exit(0)

@@ -1,0 +1,49 @@
+"""`lab rotate-key` is paused before it publishes, while another copy of the lab directory revokes a user.
+
+With --control the rotation starts after the revocation.
+"""
+
+import signal
+import subprocess
+import time
+
+import pytest
+
+from regressions.harness.membership import add_users, check_value_and_revocation, copy_lab_directory
+from regressions.harness.pool import Pool
+from regressions.harness.support import HarnessError
+
+
+def start_paused_rotation(pool, directory):
+    root_path = directory / "root.toml"
+    inode = root_path.stat().st_ino
+    process = subprocess.Popen(pool.build_command("--timeout", "30s", "lab", "rotate-key", "--lab-dir", directory))
+    pool.clients.append(process)
+    deadline = time.monotonic() + 30
+    while root_path.stat().st_ino == inode:
+        if time.monotonic() > deadline:
+            raise HarnessError("lab rotate-key did not replace root.toml within 30 s")
+    process.send_signal(signal.SIGSTOP)
+    return process
+
+
+def check_concurrent_rotation(is_control):
+    with Pool("--labs", "6", "--nodes-per-lab", "1", lab=None, is_json=False) as pool:
+        pool.start_all()
+        add_users(pool)
+        first_copy, second_copy = copy_lab_directory(pool, "first-copy"), copy_lab_directory(pool, "second-copy")
+        rotation = None if is_control else start_paused_rotation(pool, first_copy)
+        pool.run_checked("user", "revoke", "alice", "--lab-dir", second_copy)
+        pool.run_checked("put", "-", "lab-00:raw/a", config=pool.root / "bob" / "client.toml", input_text="saved value")
+        if rotation:
+            rotation.send_signal(signal.SIGCONT)
+            print(f"lab rotate-key: exit code {rotation.wait(60)}")
+        else:
+            pool.run_checked("lab", "rotate-key", "--lab-dir", first_copy)
+        return check_value_and_revocation(pool, [first_copy, second_copy])
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_concurrent_root_rotation_drops_generation(is_control):
+    violation = check_concurrent_rotation(is_control)
+    assert not violation, violation

@@ -1,0 +1,77 @@
+"""Destroys one replica group, accepts the loss, uploads the source again with `sync`, and reads every file back."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from regressions.harness.pool import Pool
+from regressions.harness.support import MIB, HarnessError, describe_result, require_within
+
+
+def check_upload_after_loss(is_control):
+    with Pool("--labs=14", "--nodes-per-lab=1", "--limit=split_record_count=16", is_json=False) as pool:
+        pool.start_all()
+        pool.run_checked("namespace", "create", "raw")
+        source = pool.root / "source"
+        source.mkdir()
+        for index in range(130):
+            # In the control, no value has chunks.
+            (source / f"{index:03}").write_bytes(os.urandom(2 * MIB if index % 4 == 0 and not is_control else 100))
+        pool.run_checked("sync", source, "lab-00:raw/data")
+
+        def find_replicas(key):
+            return frozenset(pool.query_checked("locate", f"lab-00:{key}")[0]["replicas"])
+
+        def select_destroyed_nodes():
+            """Returns the replicas of a group that shares at most two nodes with that of the namespace's record."""
+            keys = (
+                [f"raw/data/{index:03}" for index in range(0, 130, 8)]
+                if is_control
+                else [f"_chunks/{digit:x}" for digit in range(1, 16)]
+            )
+            kept = find_replicas("_namespaces/raw")
+            return next((replicas for replicas in map(find_replicas, keys) if len(replicas & kept) <= 2), None)
+
+        time.sleep(25)
+        if not (destroyed := select_destroyed_nodes()):
+            return "retry"
+        for node in destroyed:
+            pool.stop_node(node)
+        for node in destroyed:
+            shutil.rmtree(pool.node_directories[node] / "data")
+            pool.start_node(node)
+
+        def accept_losses():
+            pool.run_command("--timeout=2s", "repair", "--force")
+            pool.run_command("--timeout=2s", "accept-loss")
+            kinds = {problem["kind"] for problem in pool.get_status("lab-00").get("problems", [])}
+            shutil.rmtree(pool.directory / "lab-00/state", ignore_errors=True)
+            return kinds == {"possible_loss"} and pool.run_command("--timeout=2s", "ls", "lab-00:raw/").returncode == 0
+
+        time.sleep(10)
+        require_within(accept_losses, 70, "the acceptance of all losses", 2)
+        for _ in range(2):
+            upload = pool.run_command("sync", source, "lab-00:raw/data")
+            print(f"upload: {describe_result(upload)}")
+        download = pool.run_command("sync", "lab-00:raw/data", pool.root / "copy")
+        if upload.returncode == 0 and download.returncode != 0:
+            return (
+                f"expected readable values after an upload that reports {upload.stdout.strip()!r}; "
+                f"got exit code {download.returncode} and {download.stdout.strip()!r}: {download.stderr.splitlines()[-1]}"
+            )
+    return None
+
+
+def check_suitable_pool(is_control):
+    for _ in range(4):
+        if (result := check_upload_after_loss(is_control)) != "retry":
+            return result
+    raise HarnessError("no pool had a suitable placement")
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_sync_skips_values_with_lost_chunks(is_control):
+    violation = check_suitable_pool(is_control)
+    assert not violation, violation

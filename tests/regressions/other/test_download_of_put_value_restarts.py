@@ -1,0 +1,71 @@
+"""Kills a `sync` download past the middle of one file, reruns it, and counts the bytes that the rerun transfers."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from regressions.harness.pool import Pool
+from regressions.harness.support import MIB, HarnessError, require_within
+
+VALUE_BYTES = 128 * MIB
+
+
+def count_loopback_bytes():
+    return next(int(line.split()[1]) for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
+
+
+def check_resumption(is_control):
+    with Pool(is_json=False) as pool:
+        pool.start_all()
+        pool.run_checked("namespace", "create", "raw")
+        source = pool.root / "source" / "scan"
+        source.parent.mkdir()
+        source.write_bytes(os.urandom(VALUE_BYTES))
+        pool.run_checked(
+            *(["sync", source.parent, "lab-00:raw/scans"] if is_control else ["put", source, "lab-00:raw/scans/"])
+        )
+
+        for attempt in range(10):
+            output_directory = pool.root / f"copy-{attempt}"
+
+            def get_partial_size():
+                try:
+                    return sum(path.stat().st_size for path in output_directory.glob(".*") if path.is_file())
+                except FileNotFoundError:
+                    return 0
+
+            download = pool.start_command(
+                "sync", "lab-00:raw/scans", output_directory, stdout=subprocess.DEVNULL, stderr=None
+            )
+            require_within(
+                lambda: download.poll() is not None or get_partial_size() > VALUE_BYTES * 0.7, 60, "the download", 0.001
+            )
+            download.send_signal(signal.SIGKILL)
+            download.wait()
+            if (partial_size := get_partial_size()) > VALUE_BYTES * 0.7:
+                break
+        else:
+            raise HarnessError("no download was interrupted")
+
+        start_count = count_loopback_bytes()
+        pool.run_checked("sync", "lab-00:raw/scans", output_directory)
+        transferred = count_loopback_bytes() - start_count
+        if (output_directory / "scan").read_bytes() != source.read_bytes():
+            return "expected the source's bytes; got others"
+        print(
+            f"{partial_size // MIB} of {VALUE_BYTES // MIB} MiB were on disk, and the rerun transferred {transferred // MIB} MiB"
+        )
+        if transferred >= VALUE_BYTES:
+            return (
+                f"expected a transfer of about {(VALUE_BYTES - partial_size) // MIB} MiB; got {transferred // MIB} MiB"
+            )
+    return None
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_download_of_put_value_restarts(is_control):
+    violation = check_resumption(is_control)
+    assert not violation, violation
