@@ -85,32 +85,48 @@ impl<E: Environment> RecordClient<E> {
     /// Returns shards of `owner` that tile `range`, in key order. One may have split since; reads of
     /// its range then follow the split.
     pub async fn list_shards(&self, owner: LabId, range: &KeyRange) -> Result<Vec<Arc<Shard>>> {
-        let first_route = self.find_route(owner, &range.start).await?;
-        let root = first_route.lineage_ids[first_route.lineage_ids.len() - 1];
         let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 2);
         let nodes = [owner_nodes, self.select_pool_nodes(QUORUM_SIZE)].concat();
         let mut remainder = range.clone();
-        loop {
-            let request = Request::Routes { shard: root, range: remainder.clone() };
-            let start = remainder.start.clone();
-            for response in self.call_nodes(nodes.clone(), request).await? {
-                let Response::Routes(successions) = response else { continue };
-                if self.view().add_successions(&successions).is_err() {
-                    self.refresh_membership().await?;
-                }
-                // Successions arrive in key order, so a full response continues at its last shard.
-                if self.view().add_successions(&successions).is_ok()
-                    && let Some(last) = successions
-                        .get(MAX_ROUTE_SUCCESSIONS - 1)
-                        .and_then(|last| last.seal.successors.first())
-                {
-                    remainder.start = remainder.start.max(last.range.start.clone());
-                }
-            }
-            if remainder.start == start {
-                return Ok(self.view().read_directory(|directory| directory.list_shards(&owner, range)));
+        while let Some(start) = self.fetch_route_page(&nodes, owner, &remainder).await? {
+            remainder.start = start;
+            if remainder.is_empty() {
+                break;
             }
         }
+        Ok(self.view().read_directory(|directory| directory.list_shards(&owner, range)))
+    }
+
+    /// Adds one page of the successions that overlap `range`. Returns the key at which the next page starts.
+    async fn fetch_route_page(
+        &self,
+        nodes: &[NodeId],
+        owner: LabId,
+        range: &KeyRange,
+    ) -> Result<Option<Vec<u8>>> {
+        let route = self.find_route(owner, &range.start).await?;
+        // A page repeats the known successions from this ancestor to `range.start`, and needs room for new ones.
+        let ancestor_id = route.lineage_ids[(route.lineage_ids.len() - 1).min(MAX_ROUTE_SUCCESSIONS / 2)];
+        let request = Request::Routes { shard: ancestor_id, range: range.clone() };
+        let mut next_starts = Vec::new();
+        for response in self.call_nodes(nodes.to_vec(), request).await? {
+            let Response::Routes(successions) = response else { continue };
+            if self.view().add_successions(&successions).is_err() {
+                self.refresh_membership().await?;
+            }
+            // Successions arrive in key order, so a full response continues at its last shard.
+            if self.view().add_successions(&successions).is_ok()
+                && let Some(last) =
+                    successions.get(MAX_ROUTE_SUCCESSIONS - 1).and_then(|last| last.seal.successors.first())
+            {
+                next_starts.push(last.range.start.clone().max(range.start.clone()));
+            }
+        }
+        // Only a response that makes progress counts, so a lying node can neither stall the listing nor skip a part.
+        next_starts.retain(|start| *start > range.start || self.view().is_sealed(&route.shard.id));
+        let ancestor = self.view().read_directory(|directory| directory.get_shard(&ancestor_id));
+        next_starts.extend(ancestor.and_then(|ancestor| ancestor.descriptor.range.end.clone()));
+        Ok(next_starts.into_iter().min())
     }
 
     /// Returns the shard that holds the tree key `key`, confirmed by a quorum unless it is forked or may have lost writes.

@@ -9,5 +9,6 @@ mod prefetch;
 mod proof_files;
 mod reads;
 mod root_keys;
+mod routes;
 mod watermarks;
 mod writes;

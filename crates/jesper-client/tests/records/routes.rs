@@ -1,0 +1,58 @@
+//! Listing the shards of an owner whose successions need several pages.
+
+use jesper_types::{wire::*, *};
+
+use crate::{driver::*, fake_pool::FakePool};
+
+const SPLIT_COUNT: usize = MAX_ROUTE_SUCCESSIONS + 100;
+
+/// Splits before each of `indexes`, and returns the directory of a node that knows all splits.
+fn split_shards(pool: &mut FakePool, indexes: impl Iterator<Item = usize>) -> Directory {
+    indexes.for_each(|index| pool.split(&format!("k{index:05}")));
+    let mut directory = Directory::new(&pool.keys.membership);
+    let successions = pool.shards.iter().filter_map(|shard| shard.succession.as_ref());
+    successions.for_each(|succession| directory.add_trusted_succession(succession));
+    directory
+}
+
+fn answer_routes(directory: &Directory, request: &Request) -> Vec<std::sync::Arc<Succession>> {
+    let Request::Routes { shard, range } = request else { panic!("unexpected request {request:?}") };
+    directory.list_descendants(shard, range, MAX_ROUTE_SUCCESSIONS)
+}
+
+fn count_listed_shards(pool: &FakePool, react: impl FnMut(NodeId, &Request) -> Response) -> usize {
+    let client = create_client(pool);
+    run_operation(&client, client.list_shards(pool.owner(), &KeyRange::full()), react).unwrap().len()
+}
+
+#[test]
+fn a_listing_is_complete_if_a_lineage_is_longer_than_a_page() {
+    let ascending = Vec::from_iter(0..SPLIT_COUNT);
+    // The last split is in the rightmost shard, which a descending lineage's first page does not reach.
+    let descending = Vec::from_iter((0..SPLIT_COUNT - 1).rev().chain([SPLIT_COUNT]));
+    for indexes in [ascending, descending] {
+        let mut pool = FakePool::new();
+        let directory = split_shards(&mut pool, indexes.into_iter());
+        let shard_count =
+            count_listed_shards(&pool, |_, request| Response::Routes(answer_routes(&directory, request)));
+        assert_eq!(shard_count, SPLIT_COUNT + 1);
+    }
+}
+
+#[test]
+fn a_node_that_repeats_one_succession_does_not_end_a_listing() {
+    let mut pool = FakePool::new();
+    let directory = split_shards(&mut pool, (0..SPLIT_COUNT - 2).rev().chain([SPLIT_COUNT, SPLIT_COUNT + 1]));
+    let last_shard = directory.list_shards(&pool.owner(), &KeyRange::full()).pop().unwrap().id;
+    let lineage = directory.get_lineage(&last_shard);
+    let mut liar = None;
+    let shard_count = count_listed_shards(&pool, |node, request| {
+        // The page's last succession claims that all earlier keys are complete.
+        let padded = lineage.iter().chain(std::iter::repeat(&lineage[lineage.len() - 1]));
+        Response::Routes(match *liar.get_or_insert(node) == node {
+            true => padded.take(MAX_ROUTE_SUCCESSIONS).cloned().collect(),
+            false => answer_routes(&directory, request),
+        })
+    });
+    assert_eq!(shard_count, SPLIT_COUNT + 1);
+}
