@@ -18,7 +18,7 @@ use jesper_types::{
 };
 
 use super::{
-    TallyReport,
+    TallyReport, is_counted_requester,
     scan::{Expectation, read_receipt_page},
     verify_receipt_records,
 };
@@ -116,8 +116,10 @@ pub fn verify_tier_claim(verifier: &ProofVerifier, payload: &[u8]) -> Result<Ver
         }
         *counts.entry(page.owner()).or_default() += 1;
     }
-    let tier = verifier.membership().tier_table().compute_tier(&Vec::from_iter(counts.into_values()));
-    Ok(VerifiedTierClaim { lab, accepted_count: tasks.len() as u64, tier })
+    counts.retain(|requester, _| is_counted_requester(verifier.membership(), requester));
+    let counts = Vec::from_iter(counts.into_values());
+    let tier = verifier.membership().tier_table().compute_tier(&counts);
+    Ok(VerifiedTierClaim { lab, accepted_count: counts.iter().sum(), tier })
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

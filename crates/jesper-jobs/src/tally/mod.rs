@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_client::RecordClient;
-use jesper_types::{LabId, Membership, ShardId, TierTable};
+use jesper_types::{Lab, LabId, Membership, ShardId, TierTable};
 
 pub use claim::{TIER_CLAIM_KIND, VerifiedTierClaim, export_tier_claim, verify_tier_claim};
 pub use scan::{recount_receipts, verify_receipt_records};
@@ -47,7 +47,15 @@ pub struct UnreadShard {
 /// exceeds two thirds of the client's timeout is reported in `unread_shards`.
 pub async fn fetch_tally(client: &RecordClient) -> Result<TallyReport> {
     let timeout_ms = (client.timeout().as_millis() * 2 / 3).try_into().unwrap_or(u32::MAX);
-    call_directory_node(client, ServiceRequest::GetTally { timeout_ms }).await
+    let mut report: TallyReport =
+        call_directory_node(client, ServiceRequest::GetTally { timeout_ms }).await?;
+    // The directory node may not know of a removal yet.
+    let membership = client.get_membership();
+    for counts in report.counts.values_mut() {
+        counts.retain(|requester, _| is_counted_requester(&membership, requester));
+    }
+    report.unread_shards.retain(|unread| is_counted_requester(&membership, &unread.owner));
+    Ok(report)
 }
 
 /// Returns the earned tiers as of the last scan of the client's own lab, without waiting for a scan.
@@ -97,6 +105,12 @@ pub(crate) fn check_job_size(
         "the job has {task_count} tasks, but the job limit of {name} in tier {tier} is {limit} tasks; \
          `jesper tier {name}` shows what the next tier needs"
     )))
+}
+
+/// A removed lab's shards have no writer to replace their replicas. If its receipts counted, a tier would depend on
+/// whether a node had read them before they became unreadable.
+fn is_counted_requester(membership: &Membership, requester: &LabId) -> bool {
+    !membership.get_lab(requester).is_some_and(Lab::is_removed)
 }
 
 async fn call_directory_node<T: BorshDeserialize>(

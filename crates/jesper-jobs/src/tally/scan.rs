@@ -20,7 +20,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    TallyReport, UnreadShard,
+    TallyReport, UnreadShard, is_counted_requester,
     progress::{MAX_CONCURRENT_SHARDS_AFTER_FAILURE, ScanProgress},
 };
 use crate::Result;
@@ -52,7 +52,7 @@ pub async fn recount_receipts(client: &RecordClient) -> Result<TallyReport> {
     let scanner = Scanner { lists_shards: true, ..Scanner::new(client.clone(), TallyState::default()) };
     let scan_owner = |owner| scanner.scan_owner(owner, ScanMode::Requested);
     stream::iter(scanner.list_owners()).for_each_concurrent(MAX_CONCURRENT_OWNERS, scan_owner).await;
-    Ok(scanner.state.into_inner().create_report())
+    Ok(scanner.state.into_inner().create_report(&client.get_membership()))
 }
 
 /// Verifies records of the `_receipts` namespace of `owner`, with one batch for the ends of all signature chains.
@@ -129,9 +129,9 @@ struct RequesterTally {
 }
 
 impl TallyState {
-    pub fn create_report(&self) -> TallyReport {
+    pub fn create_report(&self, membership: &Membership) -> TallyReport {
         let mut report = TallyReport::default();
-        for (&requester, tally) in &self.0 {
+        for (&requester, tally) in self.0.iter().filter(|(lab, _)| is_counted_requester(membership, lab)) {
             for (&worker, &count) in &tally.counts_by_worker {
                 report.counts.entry(worker).or_default().insert(requester, count);
             }
@@ -156,9 +156,9 @@ impl Scanner {
         }
     }
 
-    /// Returns all labs, from the client's own, so that labs whose passes start together read different shards.
+    /// Returns the pool's labs, from the client's own, so that labs whose passes start together read different shards.
     pub fn list_owners(&self) -> Vec<LabId> {
-        let mut owners: Vec<_> = self.client.get_membership().list_all_labs().map(|lab| lab.id).collect();
+        let mut owners: Vec<_> = self.client.get_membership().list_labs().map(|lab| lab.id).collect();
         let own_index = owners.iter().position(|&lab| lab == self.client.lab()).unwrap_or(0);
         owners.rotate_left(own_index);
         owners

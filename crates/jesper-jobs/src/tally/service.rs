@@ -1,8 +1,9 @@
 //! A lab's tally. Every node polls its lab's first reachable directory node for the tiers, and a
 //! directory node scans when it is polled, so normally one node per lab verifies receipts.
-//! Both files are caches: without them the next scan starts from the beginning.
+//! The files are caches: without them the next scan starts from the beginning.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
@@ -12,7 +13,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, StreamExt, stream};
 use jesper_client::{Consistency, RecordClient};
-use jesper_types::{FileMode, Hash, LabId, NodeId, decode, encode, hash_object, write_file};
+use jesper_types::{FileMode, Hash, LabId, Membership, NodeId, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -21,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    TallyReport, Tiers, UnreadShard, check_job_size,
+    TallyReport, Tiers, UnreadShard, check_job_size, fetch_tally,
     scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner, TallyState},
 };
 use crate::{
@@ -42,6 +43,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const PENALTY_CACHE_DURATION: Duration = Duration::from_secs(5);
 const STATE_FILE_NAME: &str = "tally";
 const TIERS_FILE_NAME: &str = "tiers";
+const REMOVAL_COUNT_FILE_NAME: &str = "removal-count";
 const CHECKSUM_DOMAIN: &str = "jesper.tally-cache";
 
 pub(crate) struct TallyService {
@@ -55,10 +57,34 @@ pub(crate) struct TallyService {
     last_pass: Mutex<(Instant, usize)>,
     /// The report of the state in the cache file. It is locked during a save.
     saved_report: tokio::sync::Mutex<TallyReport>,
-    earned_tiers: Mutex<Tiers>,
+    earned_tiers: Mutex<EarnedTiers>,
+    tiers_save_lock: tokio::sync::Mutex<()>,
     /// The penalized labs with the time at which the node reported them.
     penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
     on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+}
+
+#[derive(Clone, PartialEq)]
+struct EarnedTiers {
+    tiers: Tiers,
+    /// The number of removed labs whose receipts `tiers` omits.
+    removal_count: u64,
+}
+
+impl EarnedTiers {
+    /// Only a removal lowers a tier, so a directory node that is still catching up cannot.
+    fn merge_tiers(&self, mut other: Self) -> Self {
+        match other.removal_count.cmp(&self.removal_count) {
+            Ordering::Less => self.clone(),
+            Ordering::Greater => other,
+            Ordering::Equal => {
+                for (&lab, &tier) in &self.tiers {
+                    other.tiers.entry(lab).and_modify(|merged| *merged = tier.max(*merged)).or_insert(tier);
+                }
+                other
+            }
+        }
+    }
 }
 
 /// Serializes the scans of one owner. No scan waits for that of another owner.
@@ -78,12 +104,15 @@ impl TallyService {
         on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
         scan_runtime: Handle,
     ) -> Arc<Self> {
-        let earned_tiers: Tiers = load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default();
-        on_tiers(earned_tiers.clone());
+        let earned_tiers = EarnedTiers {
+            tiers: load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default(),
+            removal_count: load_cache(&state_directory.join(REMOVAL_COUNT_FILE_NAME)).unwrap_or_default(),
+        };
+        on_tiers(earned_tiers.tiers.clone());
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
-            saved_report: state.create_report().into(),
+            saved_report: state.create_report(&client.get_membership()).into(),
             scanner: Scanner::new(client.new_session(), state),
             scan_runtime,
             owner_scans: Mutex::default(),
@@ -92,6 +121,7 @@ impl TallyService {
             state_directory,
             last_pass: Mutex::new((Instant::now(), 0)),
             earned_tiers: Mutex::new(earned_tiers),
+            tiers_save_lock: Default::default(),
             penalties: Mutex::default(),
             on_tiers,
         })
@@ -104,15 +134,25 @@ impl TallyService {
             self.start_pass_if_older(STANDBY_SCAN_INTERVAL);
             self.publish_counts().await;
         }
-        if let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await {
-            self.raise_tiers(tiers).await;
+        let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await else { return };
+        let membership = self.client.get_membership();
+        let polled = EarnedTiers { tiers, removal_count: count_removals(&membership) };
+        if polled.removal_count == 0 {
+            return self.adopt_tiers(polled).await;
+        }
+        // Tiers do not show which removals the directory node knows, so a change needs its counts per requester.
+        let current = self.earned_tiers.lock().clone();
+        if current.merge_tiers(polled) != current
+            && let Ok(report) = fetch_tally(&self.client).await
+        {
+            self.adopt_report(&report, &membership).await;
         }
     }
 
     /// Answers a poll without waiting for the scan that it may start.
     pub fn handle_poll(self: &Arc<Self>) -> Tiers {
         self.start_pass_if_older(self.compute_scan_interval());
-        self.earned_tiers.lock().clone()
+        self.earned_tiers.lock().tiers.clone()
     }
 
     /// Returns the result of scans that started after this call. Concurrent calls share them.
@@ -133,7 +173,7 @@ impl TallyService {
     pub async fn check_job_size(&self, requester: LabId, task_count: u64) -> Result<()> {
         let membership = self.client.get_membership();
         let base_result = check_job_size(&membership, requester, 0, task_count);
-        let tier = self.earned_tiers.lock().get(&requester).copied().unwrap_or(0);
+        let tier = self.earned_tiers.lock().tiers.get(&requester).copied().unwrap_or(0);
         if base_result.is_ok() || tier == 0 || self.is_penalized(requester).await? {
             return base_result;
         }
@@ -156,8 +196,7 @@ impl TallyService {
     }
 
     fn compute_scan_interval(&self) -> Duration {
-        MAX_SCAN_INTERVAL
-            .min(SCAN_INTERVAL_PER_LAB * self.client.get_membership().list_all_labs().count() as u32)
+        MAX_SCAN_INTERVAL.min(SCAN_INTERVAL_PER_LAB * self.client.get_membership().list_labs().count() as u32)
     }
 
     fn get_owner_scans(&self, owner: LabId) -> Arc<OwnerScans> {
@@ -231,27 +270,36 @@ impl TallyService {
         report
     }
 
-    /// Raises the tiers to those of the scanner's current counts, which it returns.
+    /// Adopts the tiers of the scanner's current counts, which it returns.
     async fn publish_counts(&self) -> TallyReport {
-        let report = self.scanner.state.lock().create_report();
-        self.raise_tiers(report.compute_tiers(self.client.get_membership().tier_table())).await;
+        let membership = self.client.get_membership();
+        let report = self.scanner.state.lock().create_report(&membership);
+        self.adopt_report(&report, &membership).await;
         report
     }
 
-    /// Earned tiers never fall, so a directory node that is still catching up cannot lower them.
-    async fn raise_tiers(&self, mut tiers: Tiers) {
-        {
-            let mut earned_tiers = self.earned_tiers.lock();
-            tiers.retain(|lab, tier| Some(&*tier) > earned_tiers.get(lab));
-            if tiers.is_empty() {
-                return;
-            }
-            earned_tiers.append(&mut tiers);
-            tiers.clone_from(&earned_tiers);
-            (self.on_tiers)(tiers.clone());
-        }
-        save_cache(self.state_directory.join(TIERS_FILE_NAME), tiers).await;
+    /// `report` omits the requesters that `membership` has removed.
+    async fn adopt_report(&self, report: &TallyReport, membership: &Membership) {
+        let tiers = report.compute_tiers(membership.tier_table());
+        self.adopt_tiers(EarnedTiers { tiers, removal_count: count_removals(membership) }).await;
     }
+
+    async fn adopt_tiers(&self, other: EarnedTiers) {
+        // An earlier change must not overwrite the files of a later one.
+        let _guard = self.tiers_save_lock.lock().await;
+        let merged = self.earned_tiers.lock().merge_tiers(other);
+        if std::mem::replace(&mut *self.earned_tiers.lock(), merged.clone()) == merged {
+            return;
+        }
+        (self.on_tiers)(merged.tiers.clone());
+        // A crash between the files only repeats the replacement.
+        save_cache(self.state_directory.join(TIERS_FILE_NAME), merged.tiers).await;
+        save_cache(self.state_directory.join(REMOVAL_COUNT_FILE_NAME), merged.removal_count).await;
+    }
+}
+
+fn count_removals(membership: &Membership) -> u64 {
+    membership.list_all_labs().filter(|lab| lab.is_removed()).count() as u64
 }
 
 fn load_cache<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Option<T> {

@@ -1,7 +1,7 @@
 //! Earning a tier, its enforcement, and tier claims.
 
 use jesper_client::{ProofClaim, ProofFile};
-use jesper_jobs::{Attempt, run_attempt};
+use jesper_jobs::{Attempt, fetch_tiers, run_attempt};
 use jesper_types::{
     CertifiedHead, LabId, Proof, ShardId, Succession, Tier, TierTable, decode, encode, wire::Record,
 };
@@ -15,11 +15,18 @@ type ReceiptGroup = (ShardId, CertifiedHead, Vec<(Record, Proof)>);
 
 /// Tier 1 needs 12 results, at most 4 from one requester.
 fn start_pool() -> JobPool {
+    start_pool_with_labs(6)
+}
+
+fn start_pool_with_labs(lab_count: usize) -> JobPool {
     let tiers = vec![
         Tier { threshold: 0, quota_bytes: 200_000, max_job_tasks: 5 },
         Tier { threshold: 12, quota_bytes: 100_000_000, max_job_tasks: 50 },
     ];
-    JobPool::start(|layout| layout.settings.tier_table = TierTable { min_requesters: 3, tiers })
+    JobPool::start(|layout| {
+        layout.node_counts = vec![1; lab_count];
+        layout.settings.tier_table = TierTable { min_requesters: 3, tiers };
+    })
 }
 
 pub fn accept_tasks(pool: &JobPool, requester_index: usize, worker_index: usize, task_count: usize) {
@@ -59,6 +66,32 @@ fn fork_lowers_the_tier_and_keeps_the_saved_receipts() {
     wait_until("the penalty applies", || pool.run_line("tier lab-00 --json").parse_json()["tier"] == 0);
     assert_eq!(pool.get_accepted_counts(), [12, 3, 0, 0, 0, 0]);
     pool.run_line("job submit --wrap true -a 0-19").assert_failure(8, "in tier 0");
+}
+
+#[test]
+fn receipts_of_a_removed_lab_leave_counts_enforced_tiers_and_claims() {
+    let pool = start_pool_with_labs(7);
+    (4..=6).for_each(|requester_index| accept_tasks(&pool, requester_index, 0, 4));
+    pool.run_line("tier --export claim").assert_success();
+    let has_enforced_tier = |lab_index: usize| {
+        let tiers = pool.runtime.block_on(fetch_tiers(&pool.clients[lab_index]));
+        tiers.ok().map(|tiers| tiers.contains_key(&pool.clients[0].lab()))
+    };
+    wait_until("the tier applies", || {
+        has_enforced_tier(0) == Some(true) && has_enforced_tier(1) == Some(true)
+    });
+
+    pool.run_line("pool remove lab-06 -o removal.toml --lab-dir pool/lab-00").assert_success();
+    for sponsor_index in 1..4 {
+        pool.run_line(&format!("pool sign removal.toml --lab-dir pool/lab-0{sponsor_index}"))
+            .assert_success();
+    }
+    wait_until("the tier falls", || {
+        has_enforced_tier(0) == Some(false) && has_enforced_tier(1) == Some(false)
+    });
+    assert_eq!(pool.get_accepted_counts(), [8, 0, 0, 0, 0, 0]);
+    let verified = pool.run_line("verify claim --pool pool/lab-03/pool.toml --json").parse_json();
+    assert_eq!((&verified["tier"], &verified["accepted_count"]), (&0.into(), &8.into()));
 }
 
 #[test]
