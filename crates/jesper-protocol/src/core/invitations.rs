@@ -8,7 +8,7 @@ use jesper_types::{
     *,
 };
 
-use crate::{SECOND, context::Context};
+use crate::{SECOND, context::Context, shard::has_lost_replica_majority};
 
 /// Exceeds the interval at which a replica repeats its invitation.
 const INVITATION_LIFETIME: u64 = 5 * SECOND;
@@ -19,13 +19,27 @@ pub(super) struct Invitations(BTreeMap<ShardId, (LabId, Timestamp)>);
 
 impl Invitations {
     /// Accepts the invitation of the owner, of two replicas, or of one replica if placement selects this node.
+    /// Once fewer than three replicas remain, any other holder's invitation counts as that one replica's.
     pub fn admit_invitation(&mut self, context: &mut Context, from: NodeId, shard: &Shard) -> bool {
         let descriptor = &shard.descriptor;
+        if from.lab == descriptor.owner {
+            return true;
+        }
+        if has_lost_replica_majority(context, descriptor) {
+            // Learners fail too, and placement then skips them.
+            let is_down = |node: &NodeId| context.is_down(node);
+            let placed = list_placed_nodes(context, shard, is_down);
+            placed.iter().for_each(|node| context.probe_node(*node));
+            if placed.contains(&context.me.node) {
+                return true;
+            }
+        }
         if !descriptor.has_replica_node(&from) {
-            return from.lab == descriptor.owner;
+            return false;
         }
         descriptor.replicas.iter().for_each(|replica| context.probe_node(replica.node));
-        is_placed_on_this_node(context, shard)
+        let is_down_replica = |node: &NodeId| descriptor.has_replica_node(node) && context.is_down(node);
+        list_placed_nodes(context, shard, is_down_replica).contains(&context.me.node)
             || self.0.insert(shard.id, (from.lab, context.now)).is_some_and(|(lab, _)| lab != from.lab)
             || !is_enforced(Rule::VerifyInvitation)
     }
@@ -35,11 +49,11 @@ impl Invitations {
     }
 }
 
-/// Returns whether placement selects this node once it skips the replicas that this node cannot reach.
-fn is_placed_on_this_node(context: &Context, shard: &Shard) -> bool {
+/// Returns the nodes that placement selects if it also skips those for which `is_skipped` holds.
+fn list_placed_nodes(context: &Context, shard: &Shard, is_skipped: impl Fn(&NodeId) -> bool) -> Vec<NodeId> {
     let descriptor = &shard.descriptor;
     let is_excluded = |node: &NodeId| {
-        descriptor.has_replica_node(node) && context.is_down(node)
+        is_skipped(node)
             || shard
                 .creation
                 .iter()
@@ -47,7 +61,7 @@ fn is_placed_on_this_node(context: &Context, shard: &Shard) -> bool {
                 .any(|(other, _)| other == node)
     };
     let labs = context.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &is_excluded);
-    labs.into_iter().any(|nodes| {
-        nodes.into_iter().min_by_key(|node| !descriptor.has_replica_node(node)) == Some(context.me.node)
-    })
+    let select_node =
+        |nodes: Vec<NodeId>| nodes.into_iter().min_by_key(|node| !descriptor.has_replica_node(node));
+    labs.into_iter().filter_map(select_node).collect()
 }

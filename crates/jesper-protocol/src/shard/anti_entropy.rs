@@ -8,7 +8,7 @@ use std::{
 
 use jesper_types::*;
 
-use super::{LocalShard, ancestor_state::is_predecessor};
+use super::{LocalShard, ancestor_state::is_predecessor, placement::is_permanently_removed};
 use crate::{
     MILLISECOND, SECOND,
     context::Context,
@@ -88,11 +88,11 @@ impl LocalShard {
     pub fn is_surplus(&self, context: &Context) -> bool {
         !self.is_member_node(&context.me.node)
             && context.has_elapsed(self.anti_entropy.learn_requested_at, LEARNER_LEASE)
-            && self
-                .descriptor()
-                .replicas
-                .iter()
-                .all(|replica| self.has_reported_base(replica) && !context.is_down(&replica.node))
+            && self.descriptor().replicas.iter().all(|replica| {
+                self.has_reported_base(replica)
+                    && !context.is_down(&replica.node)
+                    && !is_permanently_removed(context, replica)
+            })
     }
 
     pub(super) fn send_report(&self, context: &mut Context, to: NodeId) {
@@ -225,6 +225,9 @@ impl LocalShard {
             return;
         }
         self.monitor_replicas(context);
+        if !self.is_owner(context) && self.is_following(context) {
+            self.probe_donors(context);
+        }
         let last_head = self.get_state(context).last_head();
         let agrees = |node: &NodeId| {
             self.anti_entropy.reports.get(node).is_some_and(|(report, _)| {
@@ -329,7 +332,7 @@ impl LocalShard {
 
     pub(super) fn build_report(&self, context: &Context) -> Arc<Report> {
         // Peers stop probing a member that agrees, and old replicas then drop their copies.
-        let is_durable = context.ledger.durable_position() >= self.base_position;
+        let is_durable = self.is_base_durable(context);
         let last_head =
             self.get_state(context).last_head().filter(|_| is_durable && self.has_usable_log(context));
         let last_receipt = self

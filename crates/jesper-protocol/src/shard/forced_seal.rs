@@ -2,8 +2,6 @@
 //! promise and receipt, and the seal adopts the latest state whose values one of them still holds.
 //! If none remains, all nodes of the owner promise instead, and the successor continues from the latest other copy.
 
-use std::collections::BTreeSet;
-
 use jesper_types::{
     fault_injection::{Rule, is_enforced},
     *,
@@ -11,7 +9,7 @@ use jesper_types::{
 
 use super::{
     LocalShard,
-    ancestor_state::find_predecessors,
+    donors::has_lost_replica_majority,
     election::{Election, remove_contested_promises},
     placement::is_permanently_removed,
     validation::REPLICA_MAJORITY,
@@ -29,7 +27,7 @@ impl LocalShard {
 
     /// Returns whether every copy of a saved value may be lost.
     pub(super) fn may_have_lost_values(&self, context: &Context) -> bool {
-        self.list_remaining_replicas(context).count() < REPLICA_MAJORITY || self.may_have_lost_base(context)
+        has_lost_replica_majority(context, self.descriptor()) || self.may_have_lost_base(context)
     }
 
     pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
@@ -45,50 +43,10 @@ impl LocalShard {
         self.list_remaining_replicas(context).map(|member| election.promises().get(&member)).collect()
     }
 
-    /// Returns the other nodes that may hold a copy, if the remaining replicas may have none with the base.
-    pub(super) fn list_donors(&self, context: &Context) -> BTreeSet<NodeId> {
-        let remaining = Vec::from_iter(self.list_remaining_replicas(context).map(|member| member.node));
-        if !remaining.is_empty() && !self.may_have_lost_base(context) {
-            return BTreeSet::new();
-        }
-        let learners = if remaining.is_empty() {
-            self.place_members(context, self.list_exclusions(), &[])
-        } else {
-            Vec::new()
-        };
-        let members =
-            find_predecessors(context, &self.shard).into_iter().flatten().chain(self.descriptor().replicas);
-        let nodes = members.chain(learners).map(|member| member.node);
-        nodes.filter(|node| !context.membership.is_retired(node) && !remaining.contains(node)).collect()
-    }
-
     /// Returns the nodes of the owner if no replica remains. Only their promises then exclude a second seal.
     pub(super) fn list_required_writers(&self, context: &Context) -> Vec<NodeId> {
         let has_replica = self.list_remaining_replicas(context).next().is_some();
         if has_replica { Vec::new() } else { context.membership.list_writers(self.descriptor()) }
-    }
-
-    /// Returns whether a donor or a remaining replica may hold a later state than this candidate would adopt.
-    pub(super) fn awaits_latest_copy(&self, context: &Context, election: &Election) -> bool {
-        let adopted = match self.list_remaining_promises(context, election) {
-            None => return self.may_have_lost_base(context),
-            Some(promises) if promises.is_empty() => self.get_last_counter(context),
-            Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
-        };
-        self.list_donors(context).iter().any(|donor| {
-            self.anti_entropy
-                .reports
-                .get(donor)
-                .is_none_or(|(report, _)| self.find_settled_head(report).map(|head| head.counter) > adopted)
-        })
-    }
-
-    /// Requests the reports that [`Self::awaits_latest_copy`] needs.
-    pub(super) fn probe_donors(&self, context: &mut Context) {
-        for node in self.list_donors(context) {
-            context.probe_node(node);
-            self.send_probe(context, node);
-        }
     }
 
     /// Removes from this candidate's log what no remaining replica can replay. Returns whether there was any.
@@ -205,13 +163,13 @@ impl LocalShard {
     }
 
     /// Returns the certified head of `report`, or the ancestor's head that it holds instead of the base.
-    fn find_settled_head<'a>(&self, report: &'a Report) -> Option<&'a Signed<Head>> {
+    pub(super) fn find_settled_head<'a>(&self, report: &'a Report) -> Option<&'a Signed<Head>> {
         let ancestor = report.last_head.as_ref().filter(|head| head.shard != self.shard.id);
         report.certified.as_ref().map(|certified| &certified.head).or(ancestor)
     }
 
     /// Returns whether the certified copies of the base are lost, and no remaining replica is known to hold it.
-    fn may_have_lost_base(&self, context: &Context) -> bool {
+    pub(super) fn may_have_lost_base(&self, context: &Context) -> bool {
         let holds_base = |member: Member| match self.get_report(&member) {
             Some(report) => report.certified.is_some(),
             None => member == context.me && self.has_base(context),

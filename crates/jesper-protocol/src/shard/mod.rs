@@ -6,6 +6,7 @@ mod ancestor_state;
 mod anti_entropy;
 mod catch_up;
 mod delegation;
+mod donors;
 mod election;
 mod export;
 mod failover;
@@ -54,7 +55,9 @@ use self::{
     promise_state::PromiseState, reads::WaitingReads, replica::Tail, resumption::ResumeRequests, role::Role,
     unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
-pub(crate) use self::{forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS};
+pub(crate) use self::{
+    donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS,
+};
 use crate::{context::Context, gossip::Gossip, message::ShardMessage};
 
 pub(crate) struct LocalShard {
@@ -222,7 +225,8 @@ impl LocalShard {
             range: self.descriptor().range.clone(),
             role,
             last_counter: self.get_last_counter(context),
-            certified_counter: self.get_certified_counter(context),
+            // A drain ends on this report.
+            certified_counter: self.get_certified_counter(context).filter(|_| self.is_base_durable(context)),
             live_count: summary.live_count,
             byte_count: summary.byte_count,
             is_catching_up: role != ShardRole::Standby
@@ -279,6 +283,10 @@ impl LocalShard {
 
     fn has_base(&self, context: &Context) -> bool {
         self.shard.base().is_none_or(|base| self.get_settled_length(context) > base.counter.sequence)
+    }
+
+    fn is_base_durable(&self, context: &Context) -> bool {
+        context.ledger.durable_position() >= self.base_position
     }
 
     /// Returns whether the log has the base, or holds an ancestor's state that may have to replace a lost base.

@@ -3,7 +3,7 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::{LocalShard, validation::REPLICA_MAJORITY};
+use super::{LocalShard, has_lost_replica_majority, validation::REPLICA_MAJORITY};
 use crate::{context::Context, message::ShardMessage};
 
 pub(super) const MAX_EXCLUDED_NODES: usize = 32;
@@ -80,34 +80,54 @@ impl LocalShard {
 
     /// Reports suspected co-replicas to the writer. Without a writer, restores the copy count on learners.
     pub(super) fn monitor_replicas(&mut self, context: &mut Context) {
-        let Some(signer) = self
-            .get_quorum_head(context)
-            .map(|head| head.signer.node)
-            .filter(|_| self.get_replica_index(context).is_some())
-        else {
-            return;
-        };
+        let is_replica = self.get_replica_index(context).is_some();
+        // Once few replicas remain, the other holders must restore the copy count themselves.
+        let is_last_holder = !self.is_owner(context)
+            && self.get_certified(context).is_some()
+            && has_lost_replica_majority(context, self.descriptor());
+        let signer = self.get_quorum_head(context).map(|head| head.signer.node);
+        let Some(signer) = signer.filter(|_| is_replica || is_last_holder) else { return };
+        // A stopped shard cannot seal a move, even if its last writer is up.
+        let is_stopped = self.get_stop_refusal(context).is_some();
         let mut excluded = self.list_exclusions().to_vec();
         let mut is_degraded = false;
         for replica in self.descriptor().replicas {
-            is_degraded |= is_permanently_removed(context, &replica);
+            is_degraded |= is_permanently_removed(context, &replica)
+                || is_stopped && !context.membership.is_active(&replica.node);
             if let Some(reason) = context.get_suspicion(&replica.node) {
                 is_degraded = true;
                 excluded.push((replica.node, reason));
-                self.send_message(
-                    context,
-                    signer,
-                    ShardMessage::SuspicionReport { node: replica.node, reason },
-                );
+                if is_replica {
+                    let report = ShardMessage::SuspicionReport { node: replica.node, reason };
+                    self.send_message(context, signer, report);
+                }
             }
         }
         if is_degraded {
             context.probe_node(signer);
         }
-        if is_degraded && context.is_down(&signer) {
+        if is_degraded && (is_stopped || context.is_down(&signer)) {
+            self.invite_learners(context, excluded);
+        }
+    }
+
+    /// Invites the nodes that placement selects without `excluded` and without the learners that have failed too.
+    fn invite_learners(&self, context: &mut Context, mut excluded: Vec<(NodeId, SuspicionReason)>) {
+        loop {
             let mut learners = self.place_members(context, &excluded, &[]);
             learners.retain(|member| !self.descriptor().replicas.contains(member));
-            learners.iter().for_each(|learner| self.send_message(context, learner.node, ShardMessage::Learn));
+            learners.iter().for_each(|learner| context.probe_node(learner.node));
+            let suspicions = learners
+                .iter()
+                .filter_map(|learner| Some((learner.node, context.get_suspicion(&learner.node)?)));
+            let failed = Vec::from_iter(suspicions.filter(|entry| !excluded.contains(entry)));
+            if failed.is_empty() {
+                learners.retain(|learner| learner.node != context.me.node);
+                return learners
+                    .iter()
+                    .for_each(|learner| self.send_message(context, learner.node, ShardMessage::Learn));
+            }
+            excluded.extend(failed);
         }
     }
 

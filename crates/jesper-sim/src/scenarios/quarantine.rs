@@ -2,7 +2,10 @@
 
 use jesper_protocol::{ShardMessage, message::FetchReply};
 use jesper_store::Disk;
-use jesper_types::{NodeState, Operation};
+use jesper_types::{
+    NodeState, Operation,
+    wire::{Request, ResumePolicy},
+};
 
 use super::Roles;
 use crate::{
@@ -14,11 +17,13 @@ use crate::{
     workload::create_key,
 };
 
-/// The three holders of a saved write take new incarnations with their data intact. The other two never get it.
+/// The three holders of a saved write take new incarnations with their data intact. The other two never get it,
+/// and the operator forces the seal while the holders are cut off.
 pub fn abandon_write_on_intact_disks(
     simulation: &mut Simulation,
-    Roles { replicas, .. }: Roles,
+    Roles { writers, replicas }: Roles,
 ) -> CheckResult {
+    let shard = simulation.list_targets()[0].shard;
     simulation.drop_messages_to(&replicas[3..], carries_commits);
     let (call_count, value) = (simulation.history.len(), vec![0xa7; 100]);
     put_value(simulation, value.clone())?;
@@ -33,10 +38,13 @@ pub fn abandon_write_on_intact_disks(
         simulation.start_node(index)?;
     }
     simulation.network.filter = None;
-    let [holders, others] = [&replicas[..3], &replicas[3..]]
+    let [holders, others] = [&replicas[..3], &[&replicas[3..], &writers].concat()]
         .map(|indexes| Vec::from_iter(indexes.iter().copied().map(crate::network::Endpoint::Node)));
     simulation.block_links(&holders, &others);
-    simulation.run_for(30 * SECOND)?;
+    simulation.run_for(10 * SECOND)?;
+    let policy = ResumePolicy::Forced { saved_head: None };
+    simulation.submit_request(writers[0], Request::Resume { shard, policy });
+    simulation.run_for(20 * SECOND)?;
     simulation.require_forced_seal()?;
     for &index in &replicas[..3] {
         let mut archive = [0; 3072];

@@ -93,6 +93,9 @@ impl<E: Environment> Fetch<'_, E> {
         voter.failure_count += 1;
         voter.failure = Some(answer);
         self.detect_outage();
+        if !self.request.needs_quorum {
+            self.select_learner(voter_index);
+        }
 
         let is_fork = |voter: &&Voter| self.get_active_fork(voter).is_some();
         let is_denial = |voter: &&Voter| voter.failure.as_ref().is_some_and(blames_caller);
@@ -112,6 +115,23 @@ impl<E: Environment> Fetch<'_, E> {
             Err(self.create_error())
         } else {
             Ok(())
+        }
+    }
+
+    /// Directs the next request for a retired replica to a node that placement selects. A shard that cannot seal a
+    /// move keeps its retired replicas, and learners hold its copies.
+    fn select_learner(&mut self, voter_index: usize) {
+        let (membership, descriptor) = (&self.exchange.membership, &self.exchange.route.shard.descriptor);
+        if !descriptor.replicas.get(voter_index).is_some_and(|replica| membership.is_retired(&replica.node)) {
+            return;
+        }
+        let labs = membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &|_| false);
+        let learners =
+            Vec::from_iter(labs.into_iter().flatten().filter(|node| !descriptor.has_replica_node(node)));
+        let voter = &mut self.voters[voter_index];
+        let attempt_index = 2 * voter_index + voter.failure_count as usize;
+        if let Some(index) = attempt_index.checked_rem(learners.len()) {
+            voter.member = membership.get_member(&learners[index]);
         }
     }
 

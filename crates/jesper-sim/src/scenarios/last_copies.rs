@@ -1,0 +1,149 @@
+//! Scenarios in which nodes that join no quorum hold the last copies of a saved write.
+
+use jesper_client::{Consistency, ReadOptions};
+use jesper_protocol::{PeerMessage, ShardMessage};
+use jesper_types::{Membership, NodeState, REPLICA_COUNT};
+
+use super::{Roles, forks::select_target};
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::{Action, Read},
+    faults::Fault,
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+/// Four replicas have new disks with complete copies. The stale fifth needs longer than a campaign to copy from them.
+pub fn return_stale_replica_to_new_disks(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    replace_disks_beside_stale_replica(simulation, replicas)?;
+    start_with_delayed_transfers(simulation, replicas[0])
+}
+
+/// The four nodes with complete copies are down when the stale replica returns.
+pub fn return_stale_replica_during_outage(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    replace_disks_beside_stale_replica(simulation, replicas)?;
+    replicas[1..].iter().for_each(|&index| simulation.crash_node(index, false));
+    start_with_delayed_transfers(simulation, replicas[0])
+}
+
+/// Four replicas are retired in turn, so only learners hold the write that the fifth has missed.
+pub fn return_stale_replica_to_learners(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    save_write_without_replica(simulation, replicas[0])?;
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    replicas[1..].iter().try_for_each(|&index| replace_and_wait(simulation, index, NodeState::Retired))?;
+    writers.into_iter().try_for_each(|index| simulation.start_node(index))?;
+    start_with_delayed_transfers(simulation, replicas[0])
+}
+
+/// The owner stays up and does not resume. Every replica is retired, and then every node that replaced one.
+pub fn retire_all_holders_of_forked_shard(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fork_shard(simulation, roles)?;
+    for _ in 0..2 {
+        for index in list_holders(simulation) {
+            replace_and_wait(simulation, index, NodeState::Retired)?;
+            require_all_copies(simulation)?;
+        }
+    }
+    read_and_resume(simulation)
+}
+
+/// All replicas of a forked shard drain together, and then all nodes that replaced them.
+pub fn drain_all_holders_of_forked_shard(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fork_shard(simulation, roles)?;
+    for _ in 0..2 {
+        let holders = list_holders(simulation);
+        holders.iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Draining))?;
+        publish_and_wait(simulation)?;
+        require_all_copies(simulation)?;
+        simulation.retire_nodes(&holders)?;
+        publish_and_wait(simulation)?;
+    }
+    read_and_resume(simulation)
+}
+
+/// No later step overwrites the key, so the checkers notice its loss.
+fn save_write_without_replica(simulation: &mut Simulation, stale_index: usize) -> CheckResult {
+    simulation.crash_node(stale_index, false);
+    simulation.retry_calls(0, simulation.pool.labs[0].id, &[create_key(1)], Simulation::create_put_action)?;
+    simulation.run_for(3 * SECOND)
+}
+
+fn replace_disks_beside_stale_replica(
+    simulation: &mut Simulation,
+    replicas: [usize; REPLICA_COUNT],
+) -> CheckResult {
+    save_write_without_replica(simulation, replicas[0])?;
+    for pair in replicas[1..].chunks(2) {
+        pair.iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+        publish_and_wait(simulation)?;
+    }
+    Ok(())
+}
+
+fn start_with_delayed_transfers(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.drop_messages_to(&[index], |message| {
+        matches!(message, PeerMessage::Shard(_, ShardMessage::Fetched { .. }))
+    });
+    simulation.start_node(index)?;
+    publish_and_wait(simulation)?;
+    simulation.require_forced_seal()
+}
+
+fn fork_shard(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    for index in replicas {
+        let target = select_target(simulation, index);
+        simulation.fork_next_commit(&target, &[]);
+    }
+    simulation.run_for(10 * SECOND)
+}
+
+/// The founding membership names no running replica, so clients get the current one.
+fn read_and_resume(simulation: &mut Simulation) -> CheckResult {
+    simulation.pool.membership = Membership::clone(&simulation.membership);
+    simulation.reset_client(0);
+    let options = ReadOptions { consistency: Consistency::AllowStale, ..ReadOptions::default() };
+    let action = Action::Read(Read::Get(create_key(0)), options);
+    let error = simulation.run_call(0, simulation.pool.labs[0].id, action)?.get_error();
+    ensure!(error.is_none(), Convergence, "the saved history is not provable: {error:?}");
+    simulation.require_forced_seal()
+}
+
+fn replace_and_wait(simulation: &mut Simulation, index: usize, state: NodeState) -> CheckResult {
+    simulation.replace_node(index, state)?;
+    publish_and_wait(simulation)
+}
+
+fn publish_and_wait(simulation: &mut Simulation) -> CheckResult {
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    simulation.run_for(15 * SECOND)
+}
+
+/// Returns the active nodes that hold the values of lab 0's first shard.
+fn list_holders(simulation: &Simulation) -> Vec<usize> {
+    let shard = simulation.membership.get_lab(&simulation.pool.labs[0].id).expect("lab 0 is a founder");
+    let id = shard.first_descriptor.compute_id();
+    let holders = simulation.list_cores().filter(|(index, core)| {
+        simulation.membership.is_active(&simulation.nodes[*index].id)
+            && core
+                .ledger()
+                .get_shard(&id)
+                .is_some_and(|state| state.keeps_values() && state.settled().is_some())
+    });
+    holders.map(|(index, _)| index).collect()
+}
+
+fn require_all_copies(simulation: &Simulation) -> CheckResult {
+    let copy_count = list_holders(simulation).len();
+    ensure!(copy_count >= REPLICA_COUNT, Durability, "the forked shard has only {copy_count} copies");
+    Ok(())
+}
