@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::{LabArguments, LabSession};
-use super::node_drain::{list_replicated_shards, wait_for_drain};
+use super::node_drain::{list_dependent_shards, wait_for_drain};
 use super::pool_settings::parse_byte_count;
 use crate::context::{Context, block_on};
 
@@ -37,7 +37,7 @@ enum NodeCommand {
     Drain {
         #[command(flatten)]
         node: NodeArguments,
-        /// Return only when the node is a replica of no shard
+        /// Return only when other nodes hold all the node's shards
         #[arg(long, conflicts_with = "offline")]
         wait: bool,
     },
@@ -160,7 +160,9 @@ async fn drain_node(
         return Err(MembershipError::TooFewLabs(other_lab_count))
             .context("no node could take this node's shards; add one first");
     }
-    let text = format!("Node {name} is draining. Keep it running, and retire it when it has no shards.");
+    let text = format!(
+        "Node {name} is draining. Keep it running, and retire it after `jesper node drain {name} --wait`."
+    );
     session.commit_list(json!({ "node": name, "state": NodeState::Draining }), text).await?;
     if !should_wait {
         return Ok(());
@@ -185,10 +187,14 @@ async fn retire_node(
             session.is_online,
             "--offline cannot check that node {name} is drained; check `jesper status`, then add --force"
         );
-        let shard_count = list_replicated_shards(&session.connect(membership).await?, &node).await?.len();
+        let shard_count = list_dependent_shards(&session.connect(membership).await?, &node).await?.len();
         ensure!(
             shard_count == 0,
-            "node {name} is still a replica of {shard_count} shards; run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
+            "node {name} is still a replica of {shard_count} shards, or holds a copy that they need; run `jesper node drain {name} --wait` first, or add --force if it is destroyed"
+        );
+        ensure!(
+            session.lab.list().nodes.iter().any(|entry| !entry.is_retired()),
+            "node {name} is the lab's last node, and only a node of the lab repairs the lab's shards; add one first, or add --force if it is destroyed"
         );
     }
     let text = format!("Node {name} is retired. Stop it and delete its directory.");

@@ -217,7 +217,7 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
                 return Err(MembershipError::TooFewLabs(remaining_count))
                     .context("admit another lab before this removal");
             }
-            Ok(format!("removal of lab {} (id {id})", lab.name))
+            Ok(format!("removal of lab {} (id {id}), after which its jobs count for no lab's tier", lab.name))
         }
     }
 }
@@ -237,6 +237,13 @@ async fn publish_file(path: &Path, context: &Context) -> Result<()> {
             file.lab.name,
             file.lab.version
         );
+    }
+    // Other labs can have left since the sponsors signed a removal.
+    if let [MembershipUpdate::Certificate(certificate)] = updates.as_slice()
+        && let Decision::Remove(id) = &certificate.decision
+        && membership.get_lab(id).is_some_and(|lab| !lab.is_removed())
+    {
+        check_decision(&certificate.decision, &membership)?;
     }
     membership.apply_updates(&updates, client.verifier())?;
     publish_membership(&membership, [client]).await?;

@@ -43,6 +43,7 @@ pub enum ProblemKind {
     NoQuorum,
     UnreachableNode,
     MissingCopies,
+    NoWriter,
     SlowNode,
     DiskFull,
     QuarantinedData,
@@ -130,6 +131,9 @@ impl ProblemKind {
             Self::MissingCopies => {
                 "Start the missing replicas. Otherwise they are replaced after the repair grace period, if another node can take their place."
             }
+            Self::NoWriter => {
+                "The lab adds a node with `jesper node add`, or sponsors remove the lab with `jesper pool remove`."
+            }
             Self::DiskFull => {
                 "The node's lab frees disk space, raises disk_limit_bytes in node.toml, or adds a node with `jesper node add`."
             }
@@ -159,7 +163,7 @@ impl ProblemKind {
                 "Inspect it with `jesper evidence list`. Sponsors can remove the lab with `jesper pool remove`."
             }
             Self::DrainingNode => {
-                "Keep the node running until it has no shards, then run `jesper node retire NAME`."
+                "Keep the node running until `jesper node drain NAME --wait` returns, then run `jesper node retire NAME`."
             }
             Self::CopyInProgress => "Wait. The copy becomes a replica when it is complete.",
         }
@@ -335,6 +339,13 @@ impl ProblemFinder<'_> {
             let description =
                 format!("lab {} has reached its quota of {}", quota.lab, format_bytes(limit_bytes));
             self.add_problem(ProblemKind::OverQuota, Subject::Lab { lab: quota.lab.clone() }, description);
+        }
+        let owners = BTreeSet::from_iter(self.survey.shards.iter().map(|shard| shard.descriptor.owner));
+        for owner in owners.iter().filter(|owner| membership.list_lab_nodes(owner).is_empty()) {
+            let lab = membership.get_lab_name(owner);
+            let description =
+                format!("lab {lab} has no node, so its shards accept no writes and cannot move");
+            self.add_problem(ProblemKind::NoWriter, Subject::Lab { lab }, description);
         }
         let (conflicts, evidence): (Vec<_>, Vec<_>) =
             evidence.iter().partition(|item| matches!(***item, Evidence::RootConflict(_)));

@@ -1,22 +1,24 @@
 //! Waits for the end of a drain.
 
-use std::sync::Arc;
+mod copies;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
 use jesper_client::RecordClient;
-use jesper_types::{KeyRange, NodeId, Shard};
+use jesper_types::{NodeId, Shard};
+
+pub use self::copies::list_dependent_shards;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves a writer time to try the other node of a full learner's lab.
 const MAX_BLOCKED_POLLS: u32 = 15;
 
-/// Returns when `node` is a replica of no shard. Fails if a shard's new replica has no space for it.
+/// Returns when no shard needs `node`. Fails if a shard's new replica has no space for it.
 pub async fn wait_for_drain(client: &RecordClient, node: &NodeId, name: &str) -> Result<()> {
     let (mut reported_count, mut blocked_poll_count) = (None, 0);
     loop {
-        let shards = list_replicated_shards(client, node).await?;
+        let shards = list_dependent_shards(client, node).await?;
         if reported_count.replace(shards.len()) != Some(shards.len()) {
             eprintln!("Shards left on node {name}: {}", shards.len());
             blocked_poll_count = 0;
@@ -32,12 +34,6 @@ pub async fn wait_for_drain(client: &RecordClient, node: &NodeId, name: &str) ->
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-pub async fn list_replicated_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
-    let (membership, range) = (client.get_membership(), KeyRange::full());
-    let shards = try_join_all(membership.list_labs().map(|lab| client.list_shards(lab.id, &range))).await?;
-    Ok(shards.into_iter().flatten().filter(|shard| shard.descriptor.has_replica_node(node)).collect())
 }
 
 /// Asks the writer of `shard`. Returns `None` also if that does not answer.
