@@ -52,10 +52,10 @@ impl<E: Environment> RecordClient<E> {
     /// Fails if a lost write can make `page` a wrong answer to a read of `content`, unless it is labelled stale.
     pub(super) fn check_read_after_loss(&self, page: &ProvedPage, content: Content) -> Result<()> {
         let Some(loss) = page.unaccepted_loss.as_ref().filter(|_| !page.is_stale) else { return Ok(()) };
-        // Even a key whose first version follows the seal may have had versions before it.
-        let is_whole_history =
-            matches!(content, Content::History { min_version: ..=1, with_value: false, .. });
-        let is_exempt = !is_whole_history
+        // Versions after the seal reuse the lost numbers, so only the latest version is independent of the loss.
+        let names_version =
+            matches!(content, Content::History { min_version, .. } if min_version != u64::MAX);
+        let is_exempt = !names_version
             && page.query.range == KeyRange::point(&page.query.range.start)
             && page.records.last().is_some_and(|oldest| loss.precedes_version(&oldest.header))
             && page.get_next_link().is_none();

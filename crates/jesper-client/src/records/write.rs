@@ -102,7 +102,8 @@ impl<E: Environment> RecordClient<E> {
         };
         let mut attempts = Attempts::new(options.is_retry);
         loop {
-            let route = self.find_route(self.lab(), request.key.as_bytes()).await?;
+            let route = self.find_route(self.lab(), request.key.as_bytes()).await;
+            let route = route.map_err(|error| attempts.classify_error(error))?;
             request.shard = route.shard.id;
             if let Some(loss) = &route.unaccepted_loss {
                 let result = Box::pin(self.check_write_after_loss(loss, &request, deadline)).await;

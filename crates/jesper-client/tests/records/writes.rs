@@ -137,6 +137,15 @@ fn refusal_after_a_lost_attempt_has_an_unknown_outcome() {
 }
 
 #[test]
+fn applied_write_that_its_user_may_not_read_has_an_unknown_outcome() {
+    let result = write_with_responses(|_, request| match request {
+        Request::Write(_) => Response::AlreadyApplied { version: 2 },
+        _ => Response::Refused(Refusal::PermissionDenied("the user lacks the read permission".into())),
+    });
+    assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+}
+
+#[test]
 fn certificate_must_have_a_quorum_and_cover_this_write() {
     let write_edited = |value: &str, edit: fn(&mut SavedRecord)| {
         extract_violation(write_with_responses(|pool, request| {

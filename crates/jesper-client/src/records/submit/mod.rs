@@ -348,17 +348,26 @@ impl<'a, E: Environment> Submission<'a, E> {
 }
 
 fn mark_outcome_unknown(error: Error) -> Error {
+    let from_refusal =
+        |refusal| Error::OutcomeUnknown(Answers(vec![("this client".into(), Answer::Refused(refusal))]));
     match error {
         Error::Unavailable(answers) => Error::OutcomeUnknown(answers),
-        Error::PossibleLoss { .. } => {
-            let answer = Answer::Refused(Refusal::Unavailable(error.to_string()));
-            Error::OutcomeUnknown(Answers(vec![("this client".into(), answer)]))
+        // A user without the read permission cannot confirm a write whose reply was lost.
+        Error::PermissionDenied(message) => from_refusal(Refusal::PermissionDenied(message)),
+        Error::QuotaExceeded(message) => from_refusal(Refusal::QuotaExceeded(message)),
+        Error::PossibleLoss { .. } | Error::CursorExpired { .. } | Error::Config(_) | Error::State { .. } => {
+            from_refusal(Refusal::Unavailable(error.to_string()))
         }
         Error::Verification(mut answers) => {
             let refusal = Refusal::OutcomeUnknown("an attempt was sent".into());
             answers.0.push(("this client".into(), Answer::Refused(refusal)));
             Error::Verification(answers)
         }
-        error => error,
+        // The invalid argument is a proved reuse of the request id. The last three leave the outcome open.
+        Error::Conflict { .. }
+        | Error::InvalidArgument(_)
+        | Error::OutcomeUnknown(_)
+        | Error::InvalidProof(_)
+        | Error::Forked(_) => error,
     }
 }
