@@ -1,10 +1,25 @@
 //! Derives a lab's revoked keys and its next key ring from a change to its node list.
 
-use jesper_types::{KeyRing, NodeList, NodeState, PublicKey};
+use jesper_types::{Generation, KeyRing, NodeList, NodeState, PublicKey};
 
 use crate::{AdminError, LabDirectory};
 
 impl LabDirectory {
+    /// Adds `generations`, which saved values can use, to the next key ring.
+    pub fn recover_generations(&mut self, generations: Vec<Generation>) {
+        self.recovered_generations.extend(generations);
+    }
+
+    /// Returns whether the key ring in `lab.toml` lacks a generation from [`Self::recover_generations`].
+    pub fn lacks_recovered_generation(&self) -> bool {
+        let ring = self.file.as_ref().and_then(|file| file.key_ring.as_ref());
+        let generations = ring.map_or(&[][..], |ring| ring.generations());
+        !self
+            .recovered_generations
+            .iter()
+            .all(|recovered| generations.iter().any(|known| known.id == recovered.id))
+    }
+
     /// Applies every known revocation to the node list, and returns the key ring for that list.
     pub(crate) fn build_key_ring(&mut self) -> Result<Option<KeyRing>, AdminError> {
         let root_keys = Vec::from_iter(self.list_root_keys().cloned());
@@ -25,7 +40,7 @@ impl LabDirectory {
         for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains_key(&node.key)) {
             node.state = NodeState::Retired;
         }
-        Ok(KeyRing::build(list, revoked_keys, &previous, &root_keys)?)
+        Ok(KeyRing::build(list, revoked_keys, &previous, &self.recovered_generations, &root_keys)?)
     }
 }
 

@@ -6,9 +6,10 @@
 //! | `lab.toml` | public: the signed node list and key ring |
 //! | `client.toml`, `users/NAME/` | secret: client configs |
 //! | `nodes/NAME/` | secret: everything that one node needs |
-//! | `pool.toml`, `pool.updates` | public: the pool config and the last known membership |
+//! | `pool.toml`, `pool.updates` | public: the pool config and the last membership that the pool confirmed |
 //!
-//! Changes to the node list stay in memory until [`LabDirectory::save_list`] signs and writes them.
+//! Changes to the node list stay in memory until [`LabDirectory::save_list`] signs and writes them. Until their
+//! publication only `lab.toml` holds them, because clients apply `pool.updates` and nodes spread it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,8 +17,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    DataKeys, FileMode, Hash, LabId, Membership, MembershipUpdate, NO_POOL, NodeList, PoolConfig, PublicKey,
-    Scope, SecretKey, SponsorCertificate, Verifier, get_updates_path, read_toml, write_file, write_toml,
+    DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList, PoolConfig,
+    PublicKey, Scope, SecretKey, SponsorCertificate, Verifier, get_updates_path, read_toml, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +36,7 @@ pub struct LabDirectory {
     pub(crate) path: PathBuf,
     pub(crate) list: NodeList,
     secrets: RootSecrets,
-    /// It lacks an unpublished key ring, because clients that read `pool.updates` would encrypt with its keys.
+    /// It holds no unpublished change.
     pub(crate) membership: Option<Membership>,
     /// The contents of `lab.toml`, unless that is lost.
     pub(crate) file: Option<LabFile>,
@@ -43,6 +44,9 @@ pub struct LabDirectory {
     adopted_list: Option<NodeList>,
     /// The user keys of every list that this value has held. Those that `list` omits are revoked.
     pub(crate) issued_user_keys: BTreeMap<PublicKey, String>,
+    pub(crate) recovered_generations: Vec<Generation>,
+    /// The nodes whose directories have no pool files yet.
+    pub(crate) added_node_names: Vec<String>,
     /// Excludes other commands, which would sign a second list with the same version.
     _lock: File,
 }
@@ -62,7 +66,7 @@ impl LabDirectory {
         for file_name in [ROOT_FILE_NAME, LAB_FILE_NAME, CLIENT_FILE_NAME] {
             AdminError::require_absent(&path.join(file_name))?;
         }
-        let data_keys = DataKeys::derive_from_root(root_key.seed());
+        let data_keys = RootDataKeys { lab: DataKey::derive_from_root(root_key.seed()) };
         let secrets = RootSecrets {
             lab: list.compute_lab_id(),
             root_keys: vec![RootKey(root_key)],
@@ -118,6 +122,22 @@ impl LabDirectory {
         self.membership.as_ref().ok_or_else(|| AdminError::NotJoined(self.list.name.clone()))
     }
 
+    /// Returns the pool config beside a `lab.toml` from before `lab join`, as in a restored early backup.
+    pub fn load_unjoined_pool(&self) -> Result<Option<Membership>, AdminError> {
+        let path = self.path.join(POOL_FILE_NAME);
+        Ok((self.membership.is_none() && path.exists()).then(|| Membership::load(&path)).transpose()?)
+    }
+
+    /// Returns the lab's entry in the last known membership.
+    pub fn find_published_lab(&self) -> Option<&Lab> {
+        self.membership.as_ref()?.get_lab(&self.id())
+    }
+
+    /// Returns the contents of `lab.toml`, unless that is lost.
+    pub fn file(&self) -> Option<&LabFile> {
+        self.file.as_ref()
+    }
+
     /// Returns the root keys, newest first. The pool accepts an older one until a rotation is published.
     pub fn list_root_keys(&self) -> impl Iterator<Item = &SecretKey> {
         self.secrets.root_keys.iter().rev().map(|key| &key.0)
@@ -128,24 +148,35 @@ impl LabDirectory {
     pub fn join_pool(&mut self, config: &PoolConfig, membership: Membership) -> Result<(), AdminError> {
         self.check_entry(&membership)?;
         config.save(&self.path.join(POOL_FILE_NAME))?;
+        let is_first_join = self.membership.is_none();
         self.set_membership(membership)?;
-        self.save_list()
+        self.save_list()?;
+        // A founder joins before any node runs, so its nodes publish the list.
+        if is_first_join {
+            let publication = self.build_publication()?;
+            self.list_node_directories()
+                .try_for_each(|directory| self.write_pool_files(&directory, &publication))?;
+        }
+        Ok(())
     }
 
-    /// Stores a newer view of the pool. Adopts the lab's published node list if `lab.toml` is outdated.
-    pub fn set_membership(&mut self, mut membership: Membership) -> Result<(), AdminError> {
-        if let Some(published) = membership.get_lab(&self.id())
-            && let Some(file) = &self.file
-            && file.pool == membership.pool_id()
-            && !file.is_outdated(published)
+    /// Stores a membership that the pool has confirmed. Adopts the lab's published node list if `lab.toml` is outdated.
+    pub fn set_membership(&mut self, membership: Membership) -> Result<(), AdminError> {
+        // Only the list with which the lab entered has no signature.
+        if self.membership.is_none()
+            && membership.get_lab(&self.id()).is_none_or(|lab| lab.get_current_list() == lab.get_first_list())
         {
-            let update = MembershipUpdate::NodeList(file.to_signed_list().into());
-            membership.apply_update(&update, &Verifier::new(file.pool))?;
+            self.check_entry(&membership)?;
         }
         membership.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
         self.membership = Some(membership);
         self.adopt_published_list();
         Ok(())
+    }
+
+    /// Returns whether `lab.toml` has a change that the last known membership lacks.
+    pub fn has_unpublished_change(&self) -> bool {
+        self.find_published_lab().is_some_and(|lab| *lab.get_current_list() != self.list)
     }
 
     /// Returns whether `lab.toml` lacks a published change. Of its own unpublished changes, the next list then
@@ -157,7 +188,9 @@ impl LabDirectory {
     /// Returns the last known membership with everything that `lab.toml` adds to it.
     pub fn build_publication(&self) -> Result<Membership, AdminError> {
         let mut membership = self.get_membership()?.clone();
-        if let Some(file) = self.file.as_ref().filter(|_| !self.has_outdated_file()) {
+        if let Some(file) =
+            self.file.as_ref().filter(|file| file.pool != NO_POOL && !self.has_outdated_file())
+        {
             membership.apply_updates(&file.list_updates(), &Verifier::new(file.pool))?;
         }
         Ok(membership)
@@ -167,9 +200,8 @@ impl LabDirectory {
     pub fn save_list(&mut self) -> Result<(), AdminError> {
         self.list.version = self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version)) + 1;
         self.write_lab_file()?;
-        if let Some(membership) = self.membership.clone() {
-            self.set_membership(membership)?;
-            self.distribute_pool_files()?;
+        if self.membership.is_some() {
+            self.prepare_new_directories()?;
         } else {
             self.secrets.application_hashes.push(compute_list_hash(&self.list));
             self.save_secrets()?;
@@ -190,7 +222,9 @@ impl LabDirectory {
     pub fn sign_certificate(&self, certificate: &mut SponsorCertificate) -> Result<(), AdminError> {
         let membership = self.get_membership()?;
         membership.verify_sponsors(certificate, &Verifier::new(membership.pool_id()))?;
-        certificate.add_signature(&membership.pool_id(), self.id(), self.get_root_key()?);
+        // The pool does not know the root key of an unpublished rotation.
+        let list = self.find_published_lab().map_or(&self.list, Lab::get_current_list);
+        certificate.add_signature(&membership.pool_id(), self.id(), self.find_root_key(list)?);
         Ok(())
     }
 
@@ -208,13 +242,17 @@ impl LabDirectory {
         self.write_lab_file()
     }
 
-    pub(crate) fn get_data_keys(&self) -> &DataKeys {
-        &self.secrets.data_keys
+    /// Derives the keys again, because nothing shows damage to the stored ones. The lab id shows that of a seed.
+    pub(crate) fn get_data_keys(&self) -> DataKeys {
+        match self.list_root_keys().find(|key| key.public_key() == self.list.first_root_key) {
+            Some(first_key) => DataKeys::derive_from_root(first_key.seed()),
+            None => DataKeys::from_lab_key(self.secrets.data_keys.lab.clone()),
+        }
     }
 
     fn new(path: &Path, list: NodeList, secrets: RootSecrets, lock: File) -> Self {
         let issued_user_keys = list_user_keys(&list).collect();
-        let (membership, file, adopted_list) = Default::default();
+        let (membership, file, adopted_list, recovered_generations, added_node_names) = Default::default();
         Self {
             path: path.into(),
             list,
@@ -223,6 +261,8 @@ impl LabDirectory {
             file,
             adopted_list,
             issued_user_keys,
+            recovered_generations,
+            added_node_names,
             _lock: lock,
         }
     }
@@ -276,38 +316,13 @@ impl LabDirectory {
         Ok(())
     }
 
-    /// Copies `pool.toml` and `pool.updates` into the node and user directories, so that each can be moved alone.
-    fn distribute_pool_files(&self) -> Result<(), AdminError> {
-        let pool_path = self.path.join(POOL_FILE_NAME);
-        let pool_text = fs::read(&pool_path).map_err(AdminError::wrap_io("read", &pool_path))?;
-        let user_directories = self.list.users.iter().map(|user| self.get_user_directory(&user.name));
-        let (publication, membership) = (self.build_publication()?, self.get_membership()?);
-        let user_directories = user_directories.filter(|directory| directory.exists());
-        let node_directories = self.list_node_directories().map(|directory| (directory, &publication));
-        for (directory, membership) in
-            node_directories.chain(user_directories.map(|directory| (directory, membership)))
-        {
-            let copy_path = directory.join(POOL_FILE_NAME);
-            if !copy_path.exists() {
-                write_file(&copy_path, &pool_text, FileMode::Public)?;
-            }
-            membership.save_updates(&get_updates_path(&copy_path))?;
-        }
-        Ok(())
-    }
-
-    /// Returns the node directories that have not been moved to their machines.
-    fn list_node_directories(&self) -> impl Iterator<Item = PathBuf> {
-        self.list
-            .nodes
-            .iter()
-            .map(|node| self.get_node_directory(&node.name))
-            .filter(|directory| directory.exists())
-    }
-
     fn get_root_key(&self) -> Result<&SecretKey, AdminError> {
-        let key = self.list_root_keys().find(|key| key.public_key() == self.list.get_root_key());
-        key.ok_or_else(|| AdminError::WrongRootKey(self.list.name.clone()))
+        self.find_root_key(&self.list)
+    }
+
+    fn find_root_key(&self, list: &NodeList) -> Result<&SecretKey, AdminError> {
+        let key = self.list_root_keys().find(|key| key.public_key() == list.get_root_key());
+        key.ok_or_else(|| AdminError::WrongRootKey(list.name.clone()))
     }
 
     fn save_secrets(&self) -> Result<(), AdminError> {
@@ -325,7 +340,13 @@ struct RootSecrets {
     /// The node lists that the lab signed before it joined. The pool must have admitted one of them.
     #[serde(with = "jesper_types::hex_encoding")]
     application_hashes: Vec<Hash>,
-    data_keys: DataKeys,
+    data_keys: RootDataKeys,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RootDataKeys {
+    lab: DataKey,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use jesper_store::{FileDisk, log::format_disk};
 use jesper_types::work::WorkerSettings;
 use jesper_types::{
-    ClientConfig, DEFAULT_NODE_WEIGHT, NodeEntry, NodeList, NodeState, Scope, SecretKey, UserEntry,
-    parse_address,
+    ClientConfig, DEFAULT_NODE_WEIGHT, NodeEntry, NodeList, NodeState, PublicKey, Scope, SecretKey,
+    UserEntry, parse_address,
 };
 
 use crate::{ADMIN_USER_NAME, AdminError, CLIENT_FILE_NAME, LabDirectory, NodeConfig, POOL_FILE_NAME};
@@ -56,7 +56,7 @@ impl LabDirectory {
             metrics_address: options.metrics_address.or(derive_metrics_address(listen_address)),
             disk_limit_bytes: options.disk_limit_bytes,
             jobs: options.jobs.clone(),
-            data_keys: self.get_data_keys().clone(),
+            data_keys: self.get_data_keys(),
         };
         let directory = self.get_node_directory(name);
         let data_directory = directory.join(&config.data_directory);
@@ -65,19 +65,30 @@ impl LabDirectory {
         config.save(&directory)?;
         let format_store = || format_disk(&FileDisk::open(&data_directory)?, 0);
         format_store().map_err(AdminError::Store)?;
+        self.added_node_names.push(name.into());
         self.list = list;
         Ok(())
     }
 
     /// Returns the entry of a node that is not retired. `name` may have the `LAB.` prefix.
     pub fn get_node_mut(&mut self, name: &str) -> Result<&mut NodeEntry, AdminError> {
-        let lab = self.list.name.clone();
-        let name = name.strip_prefix(&format!("{lab}.")).unwrap_or(name);
-        match self.list.nodes.iter_mut().find(|node| node.name == name) {
-            Some(node) if node.is_retired() => Err(AdminError::NodeRetired(name.into())),
-            Some(node) => Ok(node),
-            None => Err(AdminError::NotFound { lab, kind: "node", name: name.into() }),
+        let index = self.find_node_index(name)?;
+        match &mut self.list.nodes[index] {
+            node if node.is_retired() => Err(AdminError::NodeRetired(node.name.clone())),
+            node => Ok(node),
         }
+    }
+
+    /// Retires a node and returns its key. It can be repeated until the retirement is published.
+    pub fn retire_node(&mut self, name: &str) -> Result<PublicKey, AdminError> {
+        let index = self.find_node_index(name)?;
+        let key = self.list.nodes[index].key;
+        let published = self.find_published_lab().and_then(|lab| lab.get_node(&key));
+        if published.is_none_or(NodeEntry::is_retired) {
+            self.get_node_mut(name)?;
+        }
+        self.list.nodes[index].state = NodeState::Retired;
+        Ok(key)
     }
 
     /// Lists a user and writes its client config, with only the data keys that `scope` covers. Returns its path.
@@ -89,7 +100,7 @@ impl LabDirectory {
     ) -> Result<PathBuf, AdminError> {
         let data_keys = match &scope.namespaces {
             Some(names) => self.get_data_keys().restrict_to(names.iter().map(String::as_str)),
-            None => self.get_data_keys().clone(),
+            None => self.get_data_keys(),
         };
         let mut list = self.list.clone();
         list.users.push(UserEntry { name: name.into(), key: secret_key.public_key(), scope });
@@ -117,6 +128,19 @@ impl LabDirectory {
                 Err(AdminError::NotFound { lab: self.list.name.clone(), kind: "user", name: name.into() })
             }
         }
+    }
+
+    /// Returns whether `lab.toml` has revoked a user whom the last known membership still lists.
+    pub fn has_unpublished_revocation(&self, name: &str) -> bool {
+        let has_user = |list: &NodeList| list.users.iter().any(|user| user.name == name);
+        !has_user(&self.list) && self.find_published_lab().is_some_and(|lab| has_user(lab.get_current_list()))
+    }
+
+    fn find_node_index(&self, name: &str) -> Result<usize, AdminError> {
+        let lab = self.list.name.clone();
+        let name = name.strip_prefix(&format!("{lab}.")).unwrap_or(name);
+        let index = self.list.nodes.iter().position(|node| node.name == name);
+        index.ok_or_else(|| AdminError::NotFound { lab, kind: "node", name: name.into() })
     }
 
     /// Returns the validated node list with one more node.

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    ConfigError, FileMode, Hash, KeyRing, Lab, LabSites, MembershipUpdate, NO_POOL, NodeList, PoolConfig,
-    PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier, read_toml, write_toml,
+    ConfigError, FileMode, Hash, KeyRing, Lab, LabSites, MembershipError, MembershipUpdate, NO_POOL,
+    NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier,
+    read_toml, write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -81,13 +82,10 @@ impl LabFile {
             let reason = format!("it has format version {version}; expected {LAB_FILE_VERSION}");
             return Err(ConfigError::new_invalid(path, reason));
         }
-        match file.to_signed_list().verify(&Verifier::new(file.pool)) {
-            Ok(()) => Ok(file),
-            Err(error) => Err(ConfigError::new_invalid(
-                path,
-                format!("{error}; only jesper commands may edit this file"),
-            )),
-        }
+        file.verify_signatures().map_err(|error| {
+            ConfigError::new_invalid(path, format!("{error}; only jesper commands may edit this file"))
+        })?;
+        Ok(file)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
@@ -105,15 +103,28 @@ impl LabFile {
         let list = published.get_current_list();
         let oldest_version = self.ancestors.first().map_or(self.lab.version, |(version, _)| *version);
         let is_ancestor = list.get_precedence() < self.lab.get_precedence()
+            && self.lab.continues_root_keys(list)
             && (list.version < oldest_version
                 || self.ancestors.contains(&(list.version, compute_list_hash(list))));
         let has_ring =
             |ring: &Arc<Signed<KeyRing>>| self.key_ring.as_ref().is_some_and(|own| own.supersedes(ring));
-        !(*list == self.lab || (is_ancestor && published.key_rings.iter().all(has_ring)))
+        !((*list == self.lab || is_ancestor) && published.key_rings.iter().all(has_ring))
     }
 
     pub fn to_signed_list(&self) -> Signed<NodeList> {
         Signed { payload: self.lab.clone(), signature: self.signature.clone() }
+    }
+
+    fn verify_signatures(&self) -> Result<(), MembershipError> {
+        let verifier = Verifier::new(self.pool);
+        self.to_signed_list().verify(&verifier)?;
+        match &self.key_ring {
+            Some(ring) if ring.precedence != self.lab.get_precedence() => {
+                Err(MembershipError::InvalidKeyRing("it belongs to another node list"))
+            }
+            Some(ring) => Ok(verifier.verify(&self.lab.get_root_key(), ring)?),
+            None => Ok(()),
+        }
     }
 }
 

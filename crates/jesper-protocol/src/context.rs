@@ -23,6 +23,7 @@ use crate::{
     divergence::Divergences,
     import_credit::ImportCredit,
     liveness::{Liveness, Urgency},
+    membership_check::MembershipCheck,
     message::{PeerMessage, ShardMessage},
     owner_loads::OwnerLoads,
     peer_latency::PeerLatencies,
@@ -56,6 +57,7 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     pub verifier: Arc<Verifier>,
     pub membership: Arc<Membership>,
+    pub membership_check: MembershipCheck,
     /// Per writer, when its last large commit arrived.
     pub large_commit_times: foldhash::HashMap<NodeId, Timestamp>,
     pub directory: Directory,
@@ -125,6 +127,7 @@ impl Context {
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             membership,
+            membership_check: MembershipCheck::default(),
             ledger,
             receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),

@@ -16,6 +16,7 @@ mod gossip_message;
 mod import_credit;
 mod link_repair;
 mod liveness;
+mod membership_check;
 pub mod message;
 mod owner_loads;
 mod peer_latency;

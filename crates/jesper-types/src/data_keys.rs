@@ -15,11 +15,20 @@ use serde::{Deserialize, Serialize};
 pub struct DataKey([u8; 32]);
 
 /// The first data keys, as one config file holds them: the lab data key, or the keys of single namespaces.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[serde(try_from = "StoredDataKeys", into = "StoredDataKeys")]
 pub struct DataKeys {
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     lab: Option<DataKey>,
+    namespaces: BTreeMap<String, DataKey>,
+}
+
+/// A damaged key would encrypt values that no other config decrypts, and no node can detect that.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredDataKeys {
+    lab: Option<DataKey>,
+    /// Configs of format version 1 lack it.
+    checksum: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     namespaces: BTreeMap<String, DataKey>,
 }
@@ -27,12 +36,15 @@ pub struct DataKeys {
 impl DataKeys {
     /// Derives the lab data key from the secret seed of the lab's first root key.
     pub fn derive_from_root(root_seed: &[u8; 32]) -> Self {
-        let lab = DataKey(blake3::derive_key("jesper 1 lab data key", root_seed));
-        Self { lab: Some(lab), namespaces: BTreeMap::new() }
+        Self::from_lab_key(DataKey::derive_from_root(root_seed))
+    }
+
+    pub fn from_lab_key(key: DataKey) -> Self {
+        Self { lab: Some(key), namespaces: BTreeMap::new() }
     }
 
     /// Derives the lab data key of a later generation, which a [`crate::KeyRing`] distributes.
-    pub(crate) fn derive_generation_key(root_seed: &[u8; 32], id: &crate::GenerationId) -> DataKey {
+    pub fn derive_generation_key(root_seed: &[u8; 32], id: &crate::GenerationId) -> DataKey {
         DataKey(blake3::derive_key("jesper 2 lab data key", &[&root_seed[..], id].concat()))
     }
 
@@ -52,9 +64,36 @@ impl DataKeys {
             None => self.namespaces.get(namespace).cloned(),
         }
     }
+
+    fn compute_checksum(&self) -> String {
+        hex::encode(&crate::hash_object("jesper.data-keys", self)[..8])
+    }
+}
+
+impl TryFrom<StoredDataKeys> for DataKeys {
+    type Error = &'static str;
+
+    fn try_from(StoredDataKeys { lab, checksum, namespaces }: StoredDataKeys) -> Result<Self, Self::Error> {
+        let keys = Self { lab, namespaces };
+        if checksum.is_some_and(|checksum| checksum != keys.compute_checksum()) {
+            return Err("data_keys does not match its checksum; restore this file, or have a new key issued");
+        }
+        Ok(keys)
+    }
+}
+
+impl From<DataKeys> for StoredDataKeys {
+    fn from(keys: DataKeys) -> Self {
+        Self { checksum: Some(keys.compute_checksum()), lab: keys.lab, namespaces: keys.namespaces }
+    }
 }
 
 impl DataKey {
+    /// Derives the first lab data key from the secret seed of the lab's first root key.
+    pub fn derive_from_root(root_seed: &[u8; 32]) -> Self {
+        Self(blake3::derive_key("jesper 1 lab data key", root_seed))
+    }
+
     /// Derives an independent key for each distinct `(purpose, inputs)`.
     pub fn derive_child(&self, purpose: &str, inputs: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
@@ -64,7 +103,7 @@ impl DataKey {
         Self(hasher.finalize().into())
     }
 
-    pub(crate) fn derive_namespace_key(&self, namespace: &str) -> Self {
+    pub fn derive_namespace_key(&self, namespace: &str) -> Self {
         self.derive_child("namespace", &[namespace.as_bytes()])
     }
 
@@ -107,6 +146,21 @@ mod tests {
         assert_eq!(user_keys.get_namespace_key("raw"), lab_keys.get_namespace_key("raw"));
         assert_eq!(user_keys.get_namespace_key("notes"), None);
         assert_ne!(lab_keys.get_namespace_key("raw"), lab_keys.get_namespace_key("notes"));
+    }
+
+    #[test]
+    fn no_flipped_bit_in_stored_keys_gives_another_key() {
+        let lab_keys = DataKeys::derive_from_root(&[7; 32]);
+        for keys in [lab_keys.restrict_to(["raw"]), lab_keys] {
+            let text = toml::to_string_pretty(&keys).unwrap();
+            assert_eq!(toml::from_str::<DataKeys>(&text).unwrap(), keys);
+            for bit_index in 0..8 * text.len() {
+                let mut damaged = text.clone().into_bytes();
+                damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+                let parsed = toml::from_str::<DataKeys>(&String::from_utf8_lossy(&damaged));
+                assert!(parsed.ok().is_none_or(|parsed| parsed == keys), "bit {bit_index}");
+            }
+        }
     }
 
     #[test]

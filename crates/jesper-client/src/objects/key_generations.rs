@@ -3,10 +3,12 @@
 use std::collections::HashMap;
 
 use jesper_types::wire::Refusal;
-use jesper_types::{DataKey, GenerationId, Salt, create_salt, get_salt_generation};
+use jesper_types::{AccessError, DataKey, GenerationId, Salt, create_salt, get_salt_generation};
 
 use super::{Client, ObjectError, ObjectResult, Visibility};
 use crate::{Answer, Environment, Error, WriteOptions};
+
+const KEY_RING_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// The namespace keys that a client has decrypted from its lab's key ring.
 pub(super) type NamespaceKeyCache = parking_lot::RwLock<HashMap<GenerationId, HashMap<String, DataKey>>>;
@@ -27,6 +29,7 @@ impl Client {
 
     /// Calls `write` with a new salt. A node refuses a private record whose generation is replaced, and `write`
     /// is then called again with a salt of the new one. Both calls get one request id, so at most one applies.
+    /// A key ring can reach this client before the writer, whose refusals are then retried until the timeout.
     pub(super) async fn write_with_salt<T, F: Future<Output = ObjectResult<T>>>(
         &self,
         visibility: Visibility,
@@ -38,7 +41,7 @@ impl Client {
             Box::pin(self.records.refresh_membership()).await?;
         }
         let mut generation = self.get_current_generation(visibility)?;
-        let mut open_error = None;
+        let (mut open_error, mut deadline) = (None, None);
         loop {
             let generate_random = || u128::from(self.records.environment().generate_random());
             let salt = create_salt(generation, (generate_random() << 64 | generate_random()).to_le_bytes());
@@ -48,13 +51,21 @@ impl Client {
             };
             let refused_generation = generation;
             if visibility == Visibility::Private
-                && is_denied(&error)
+                && !list_denials(&error).is_empty()
                 && Box::pin(self.records.refresh_membership()).await.is_ok()
             {
                 generation = self.get_current_generation(visibility).unwrap_or(generation);
             }
             if generation == refused_generation {
-                return Err(open_error.unwrap_or(error));
+                let retry_time = self.records.environment().get_time() + KEY_RING_RETRY_INTERVAL_US;
+                let awaits_key_ring = [AccessError::UnknownDataKey, AccessError::DivergentKeyRings]
+                    .iter()
+                    .any(|reason| list_denials(&error).contains(&&reason.to_string()));
+                if !awaits_key_ring || retry_time >= *deadline.get_or_insert(self.records.compute_deadline())
+                {
+                    return Err(open_error.unwrap_or(error));
+                }
+                self.records.environment().sleep_until(retry_time).await;
             }
             if matches!(error, ObjectError::Record(Error::OutcomeUnknown(_))) {
                 (options.is_retry, open_error) = (true, Some(error));
@@ -73,14 +84,17 @@ impl Client {
     }
 }
 
-fn is_denied(error: &ObjectError) -> bool {
+/// Returns the reasons for which nodes have denied a write.
+fn list_denials(error: &ObjectError) -> Vec<&String> {
     match error {
-        ObjectError::Record(Error::PermissionDenied(_)) => true,
+        ObjectError::Record(Error::PermissionDenied(reason)) => vec![reason],
         // An attempt at a node that has just been retired can still be open.
-        ObjectError::Record(Error::OutcomeUnknown(answers)) => answers
-            .0
-            .iter()
-            .any(|(_, answer)| matches!(answer, Answer::Refused(Refusal::PermissionDenied(_)))),
-        _ => false,
+        ObjectError::Record(Error::OutcomeUnknown(answers)) => {
+            Vec::from_iter(answers.0.iter().filter_map(|(_, answer)| match answer {
+                Answer::Refused(Refusal::PermissionDenied(reason)) => Some(reason),
+                _ => None,
+            }))
+        }
+        _ => Vec::new(),
     }
 }

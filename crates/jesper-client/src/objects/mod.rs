@@ -9,6 +9,7 @@ mod comparison;
 mod envelope;
 mod error;
 mod key_generations;
+mod lost_generations;
 mod manifest;
 mod namespace;
 mod part;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use jesper_types::{
-    Directory, Evidence, Key, KeyRange, Membership, PossibleLoss, Query, Shard, ShardId, Succession,
-    Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
+    Directory, Evidence, Key, KeyRange, Membership, MembershipError, PossibleLoss, Query, Shard, ShardId,
+    Succession, Verifier, VerifyError, WRITER_INDEX, list_possible_losses,
 };
 
 use super::{PageProof, ProofClaim, ProofFile, RangeProof, ReceiptProof};
@@ -37,10 +37,16 @@ impl ProofVerifier {
             return Err(Violation::WrongPool(file.pool));
         }
         let mut this = Self::new(membership);
-        let result = this.membership.apply_updates(&file.membership_updates, &this.verifier);
-        result
-            .map(|_| this)
-            .map_err(|error| Violation::Malformed(format!("invalid membership update: {error}")))
+        for update in &file.membership_updates {
+            match this.membership.apply_update(update, &this.verifier) {
+                // Release 0.2.0 embedded root key rotations that were never published. Such a list adds no signer.
+                Ok(_) | Err(MembershipError::ConflictingRootKey(_)) => {}
+                Err(error) => {
+                    return Err(Violation::Malformed(format!("invalid membership update: {error}")));
+                }
+            }
+        }
+        Ok(this)
     }
 
     pub fn membership(&self) -> &Membership {

@@ -4,12 +4,13 @@
 //! it is replaced. A client therefore accepts them only under the root key that nodes of several labs report.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::{Either, select, select_all};
 use jesper_types::{
     LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NodeId, PublicKey, QUORUM_SIZE,
-    RecordHeader, RecordSalt, get_salt_generation, hash_object,
-    wire::{Request, Response},
+    RecordHeader, RecordSalt, Timestamp, get_salt_generation, hash_object,
+    wire::{Refusal, Request, Response},
 };
 
 use super::control::{SAMPLED_LAB_COUNT, STRAGGLER_TIMEOUT_US};
@@ -19,7 +20,8 @@ use crate::{Answer, Result, Violation};
 /// The number of labs that confirm a root key while more responses can arrive.
 pub(super) const CONFIRMING_LAB_COUNT: usize = 3;
 /// The number that suffices once all other labs have failed to respond. One liar cannot reach it.
-const MIN_CONFIRMING_LAB_COUNT: usize = 2;
+pub(super) const MIN_CONFIRMING_LAB_COUNT: usize = 2;
+const OVERLOAD_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// The latest response of each lab to a membership request.
 #[derive(Default)]
@@ -27,16 +29,28 @@ pub(super) struct MembershipResponses(BTreeMap<LabId, MembershipResponse>);
 
 struct MembershipResponse {
     updates: Vec<MembershipUpdate>,
-    /// The signer of each lab's last node list or key ring in `updates`.
+    /// The signer of each lab's newest node list in `updates`. A key ring can be older than the list.
     root_keys: BTreeMap<LabId, PublicKey>,
     is_truncated: bool,
 }
 
 impl MembershipResponses {
     pub fn insert(&mut self, sender: LabId, updates: Vec<MembershipUpdate>) {
-        let root_keys = updates.iter().filter_map(get_root_signer).collect();
-        let is_truncated =
-            borsh::object_length(&updates).is_ok_and(|size| size >= MAX_MEMBERSHIP_RESPONSE_BYTES);
+        let is_truncated = is_truncated(&updates);
+        self.insert_response(sender, updates, is_truncated);
+    }
+
+    pub fn insert_response(&mut self, sender: LabId, updates: Vec<MembershipUpdate>, is_truncated: bool) {
+        let mut lists = Vec::from_iter(updates.iter().filter_map(|update| match update {
+            MembershipUpdate::NodeList(list) => Some(list),
+            _ => None,
+        }));
+        lists.sort_by_key(|list| list.get_precedence());
+        let mut root_keys =
+            BTreeMap::from_iter(lists.iter().map(|list| (list.compute_lab_id(), list.get_root_key())));
+        if is_truncated && let Some(MembershipUpdate::NodeList(list)) = updates.last() {
+            root_keys.remove(&list.compute_lab_id());
+        }
         self.0.insert(sender, MembershipResponse { updates, root_keys, is_truncated });
     }
 
@@ -46,10 +60,11 @@ impl MembershipResponses {
         known: &Membership,
         required_count: usize,
     ) -> (Vec<MembershipUpdate>, bool) {
-        let labs: BTreeSet<_> = self.0.values().flat_map(|response| response.root_keys.keys()).collect();
+        let updates = self.0.values().flat_map(|response| &response.updates);
+        let labs: BTreeSet<_> = updates.filter_map(get_root_signer).map(|(lab, _)| lab).collect();
         let root_keys: BTreeMap<_, _> = labs
             .into_iter()
-            .map(|lab| (lab, self.find_confirmed_root_key(known, lab, required_count)))
+            .map(|lab| (lab, self.find_confirmed_root_key(known, &lab, required_count)))
             .collect();
         // Nodes keep a list from before a rotation if it is the only proof of a node.
         let mut senders = BTreeMap::<_, BTreeSet<_>>::new();
@@ -70,14 +85,14 @@ impl MembershipResponses {
         )
     }
 
-    fn find_confirmed_root_key(
+    pub fn find_confirmed_root_key(
         &self,
         known: &Membership,
         lab: &LabId,
         required_count: usize,
     ) -> Option<PublicKey> {
         let known_key = known.get_lab(lab).map(|lab| lab.get_current_list().get_root_key());
-        // A complete response without an update of the lab confirms what the client knows.
+        // A complete response without a list of the lab confirms what the client knows.
         let keys = Vec::from_iter(self.0.values().filter_map(|response| {
             response
                 .root_keys
@@ -97,27 +112,66 @@ impl MembershipResponses {
 impl<E: Environment> RecordClient<E> {
     /// Fetches membership updates from nodes of several labs.
     pub async fn refresh_membership(&self) -> Result<()> {
-        let known = self.get_membership();
-        let (responses, _) = self.collect_responses(&known).await?;
-        self.apply_membership_updates(&responses.list_confirmed_updates(&known, MIN_CONFIRMING_LAB_COUNT).0);
-        Ok(())
+        let apply_updates = |_: &Membership, updates: &[MembershipUpdate]| {
+            self.apply_membership_updates(updates);
+            self.get_membership()
+        };
+        self.fetch_updates(self.get_membership(), apply_updates).await.map(drop)
     }
 
     /// Returns the membership with exactly those node lists and key rings of `labs` that the pool holds. This
-    /// client's own can include unpublished ones, if its config is in a lab directory.
+    /// client's own can include unpublished ones, if its `pool.updates` is from release 0.2.0.
     pub async fn fetch_published_membership(&self, labs: &[LabId]) -> Result<Membership> {
         self.refresh_membership().await?;
-        let mut membership = self.get_membership().without_lab_changes(labs);
-        let (responses, answers) = self.collect_responses(&membership).await?;
+        let apply_updates = |known: &Membership, updates: &[MembershipUpdate]| {
+            let mut membership = known.clone();
+            // A lying node can add invalid updates.
+            let _ = membership.apply_confirmed_updates(updates, self.verifier());
+            Arc::new(membership)
+        };
+        let known = Arc::new(self.get_membership().without_lab_changes(labs));
+        let (membership, responses, answers) = self.fetch_updates(known, apply_updates).await?;
         if labs.iter().any(|lab| {
             responses.find_confirmed_root_key(&membership, lab, MIN_CONFIRMING_LAB_COUNT).is_none()
         }) {
             return Err(self.create_error(answers));
         }
-        let (updates, _) = responses.list_confirmed_updates(&membership, MIN_CONFIRMING_LAB_COUNT);
-        // A lying node can add invalid updates.
-        let _ = membership.apply_updates(&updates, self.verifier());
-        Ok(membership)
+        Ok(Arc::unwrap_or_clone(membership))
+    }
+
+    /// Repeats the request while truncated responses extend `known`. Also returns the last responses and answers.
+    async fn fetch_updates(
+        &self,
+        mut known: Arc<Membership>,
+        apply_updates: impl Fn(&Membership, &[MembershipUpdate]) -> Arc<Membership>,
+    ) -> Result<(Arc<Membership>, MembershipResponses, Vec<(NodeId, Answer)>)> {
+        loop {
+            let (responses, answers) = self.collect_responses(&known).await?;
+            let (updates, _) = responses.list_confirmed_updates(&known, MIN_CONFIRMING_LAB_COUNT);
+            let membership = apply_updates(&known, &updates);
+            let truncated_count = responses.0.values().filter(|response| response.is_truncated).count();
+            if truncated_count < MIN_CONFIRMING_LAB_COUNT || membership.generation() == known.generation() {
+                return Ok((membership, responses, answers));
+            }
+            known = membership;
+        }
+    }
+
+    /// As [`Self::call_until`], but it repeats a request that an overloaded node refuses.
+    pub(super) async fn call_until_admitted(
+        &self,
+        node: NodeId,
+        request: &Request,
+        deadline: Timestamp,
+    ) -> Result<Response, Answer> {
+        loop {
+            let result = self.call_until(node, request.clone(), deadline).await;
+            let retry_time = self.environment().get_time() + OVERLOAD_RETRY_INTERVAL_US;
+            if retry_time >= deadline || !matches!(result, Err(Answer::Refused(Refusal::Overloaded { .. }))) {
+                return result;
+            }
+            self.environment().sleep_until(retry_time).await;
+        }
     }
 
     pub(super) async fn fetch_missing_key_ring(&self, page: &ProvedPage) -> Result<()> {
@@ -150,7 +204,7 @@ impl<E: Environment> RecordClient<E> {
         let (request, deadline) = (Request::Membership(known.compute_digest()), self.compute_deadline());
         let request = &request;
         let call_node = |node: NodeId| {
-            Box::pin(async move { (node, self.call_until(node, request.clone(), deadline).await) })
+            Box::pin(async move { (node, self.call_until_admitted(node, request, deadline).await) })
         };
         let mut unasked_nodes = self.select_pool_nodes(usize::MAX).into_iter();
         let mut calls = Vec::from_iter(unasked_nodes.by_ref().take(SAMPLED_LAB_COUNT).map(call_node));
@@ -183,6 +237,10 @@ impl<E: Environment> RecordClient<E> {
         }
         if responses.0.is_empty() { Err(self.create_error(answers)) } else { Ok((responses, answers)) }
     }
+}
+
+pub(super) fn is_truncated(updates: &[MembershipUpdate]) -> bool {
+    borsh::object_length(updates).is_ok_and(|size| size >= MAX_MEMBERSHIP_RESPONSE_BYTES)
 }
 
 /// Returns the lab and the root key that claims to have signed `update`.

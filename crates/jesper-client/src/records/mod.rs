@@ -23,6 +23,7 @@ mod network;
 pub(crate) mod page;
 mod pool_window;
 mod possible_loss;
+mod publisher;
 mod quorum;
 mod read;
 mod state_directory;
@@ -52,6 +53,7 @@ pub use environment::{Environment, LinkError};
 pub use manual::{ManualEnvironment, PendingOperation};
 pub use network::NetEnvironment;
 pub use page::ProvedPage;
+pub use publisher::{LabSurvey, Publisher, compute_lab_quorum};
 pub use read::{Consistency, ReadOptions};
 pub use window::Permit;
 pub use write::{SaveProof, SavedWrite, WriteOptions};
@@ -169,7 +171,7 @@ impl<E: Environment> RecordClient<E> {
         &self.shared.view
     }
 
-    fn compute_deadline(&self) -> Timestamp {
+    pub(crate) fn compute_deadline(&self) -> Timestamp {
         let timeout = u64::try_from(self.timeout.as_micros()).unwrap_or(u64::MAX);
         self.environment().get_time().saturating_add(timeout)
     }

@@ -96,7 +96,7 @@ impl PoolView {
         let _guard = self.topology.membership_update_lock.lock();
         let mut membership = Membership::clone(&self.get_membership());
         let generation = membership.generation();
-        let _ = membership.apply_updates(updates, &self.verifier);
+        let _ = membership.apply_confirmed_updates(updates, &self.verifier);
         if membership.generation() == generation {
             return false;
         }

@@ -50,3 +50,15 @@ fn a_replaced_root_key_adds_no_node_on_a_new_client() {
         }
     }
 }
+
+#[test]
+fn a_conflicting_rotation_in_a_proof_file_is_skipped() {
+    let pool = FakePool::new();
+    let ((published, _), (abandoned, abandoned_node)) = (sign_list(&pool, 10, 1), sign_list(&pool, 20, 1));
+    let mut membership = pool.keys.membership.clone();
+    membership.apply_update(&published, &Verifier::new(pool.pool_id)).unwrap();
+    let claim = ProofClaim::Extension { kind: String::new(), payload: Vec::new() };
+    let file = ProofFile { pool: pool.pool_id, membership_updates: vec![abandoned], claim };
+    let verifier = ProofVerifier::for_file(membership, &file).unwrap();
+    assert!(!verifier.membership().is_known_node(&abandoned_node));
+}

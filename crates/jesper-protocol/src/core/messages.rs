@@ -30,9 +30,19 @@ impl Core {
 
     pub(super) fn process_message(&mut self, from: NodeId, message: PeerMessage) {
         let context = &mut self.context;
+        if from.lab != context.me.node.lab {
+            context.membership_check.record_message(context.now);
+        }
         match message {
             PeerMessage::Shard(id, message) => self.process_shard_message(from, id, message),
-            PeerMessage::Gossip(message) => self.gossip.handle_message(context, from, message),
+            PeerMessage::Gossip(message) => {
+                let was_current = context.membership_check.is_current(context.now);
+                self.gossip.handle_message(context, from, message);
+                if !was_current && context.membership_check.is_current(context.now) {
+                    let shards = self.shards.iter().filter(|(_, local)| local.has_pending_writes());
+                    self.dirty.extend(shards.map(|(id, _)| *id));
+                }
+            }
             PeerMessage::Ping if context.is_stopping => context.send_message(from, PeerMessage::Leaving),
             PeerMessage::Ping => {
                 context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))

@@ -73,13 +73,23 @@ impl Gossip {
         }
     }
 
+    /// Sends the due requests of the membership check. A request has no response if this node lacks nothing, so the
+    /// reply to a summary marks its end.
+    pub(crate) fn send_membership_checks(&self, context: &mut Context) {
+        for node in context.membership_check.take_due_requests(context.now) {
+            send_message(context, node, GossipMessage::MembershipRequest(self.forwarded.digest.clone()));
+            self.send_summary(context, node);
+        }
+    }
+
     /// Applies the persisted updates and announces this node's incarnation.
     pub(super) fn restore_membership(&mut self, context: &mut Context) {
         for (_, value) in context.ledger.list_metadata(METADATA_KEY) {
             let updates: Vec<MembershipUpdate> =
                 decode(&value).expect("the ledger returns the bytes that were stored");
             // An update fails only if it contradicts one from the node's config files, which then prevails.
-            let _ = Arc::make_mut(&mut context.membership).apply_updates(&updates, &context.verifier);
+            let _ =
+                Arc::make_mut(&mut context.membership).apply_confirmed_updates(&updates, &context.verifier);
         }
         context.directory.add_first_shards(&context.membership);
         self.forwarded = ForwardedMembership::new(context);

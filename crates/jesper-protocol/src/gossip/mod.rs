@@ -94,6 +94,9 @@ impl Gossip {
         match message {
             Summary { checksums, sent_at, is_reply } => {
                 context.add_clock_sample(from, sent_at);
+                if is_reply {
+                    context.membership_check.record_response(from);
+                }
                 self.handle_summary(context, from, checksums, is_reply)
             }
             MembershipRequest(digest) => {
@@ -133,6 +136,7 @@ impl Gossip {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context) {
         self.forward_membership(context);
+        self.send_membership_checks(context);
         // The absolute difference also starts a round after the clock has jumped backwards.
         if context.now.abs_diff(self.round_started_at) >= ROUND_INTERVAL_US {
             self.run_round(context);
@@ -171,17 +175,21 @@ impl Gossip {
             neighbours.iter().enumerate().filter(|(index, _)| is_selected(*index)).collect();
         for (_, &neighbour) in selected {
             self.overlay.record_request(neighbour, context.now);
-            let checksums = self.compute_checksums(context, &neighbour);
-            send_message(
-                context,
-                neighbour,
-                GossipMessage::Summary { checksums, sent_at: context.now, is_reply: false },
-            );
+            self.send_summary(context, neighbour);
         }
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);
         context.peer_clocks.advance_round();
         self.round += 1;
+    }
+
+    fn send_summary(&self, context: &mut Context, to: NodeId) {
+        let checksums = self.compute_checksums(context, &to);
+        send_message(
+            context,
+            to,
+            GossipMessage::Summary { checksums, sent_at: context.now, is_reply: false },
+        );
     }
 
     fn compute_checksums(&self, context: &Context, peer: &NodeId) -> Checksums {

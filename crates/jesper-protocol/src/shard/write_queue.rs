@@ -35,6 +35,9 @@ struct QueuedWrite {
     /// The answer if the write turns out to raise its key's charge.
     growth_refusal: Option<Box<Refusal>>,
     received_at: Timestamp,
+    /// The generation of the membership that has authorized the write.
+    membership_generation: u64,
+    is_new_private_value: bool,
     /// Loads the key's record.
     ticket: Option<ReadTicket>,
 }
@@ -52,9 +55,9 @@ impl WriteQueue {
         self.0.is_empty()
     }
 
-    /// Returns whether a write does not wait for the disk.
-    pub fn has_ready_write(&self) -> bool {
-        self.0.iter().any(|write| !ReadTicket::is_pending(&write.ticket))
+    /// Returns whether a write waits neither for the disk nor for the membership check.
+    pub fn has_ready_write(&self, context: &Context) -> bool {
+        self.0.iter().any(|write| !ReadTicket::is_pending(&write.ticket)) && !self.awaits_membership(context)
     }
 
     /// Returns whether the oldest write arrived at least `duration` ago.
@@ -74,6 +77,11 @@ impl WriteQueue {
         while let Some(write) = self.pop_write(context) {
             context.send_refusal(write.token, refusal.clone());
         }
+    }
+
+    fn awaits_membership(&self, context: &Context) -> bool {
+        !context.membership_check.is_current(context.now)
+            && self.0.iter().any(|write| write.is_new_private_value)
     }
 
     fn find_pending_ticket(&self, key: &Key) -> Option<ReadTicket> {
@@ -124,6 +132,11 @@ impl LocalShard {
                 .find_pending_ticket(&mutation.key)
                 .or_else(|| self.prefetch_replaced_records(context, std::slice::from_ref(&mutation)))
         });
+        let is_new_private_value = RecordSalt::find_new_salt(&mutation.key, &mutation.operation).is_some();
+        if is_new_private_value && !context.membership_check.is_current(context.now) {
+            self.request_membership_check(context);
+            gossip.send_membership_checks(context);
+        }
         self.queue.0.push_back(QueuedWrite {
             ticket: ticket.flatten(),
             token,
@@ -132,8 +145,24 @@ impl LocalShard {
             searched_counter,
             growth_refusal,
             received_at: context.now,
+            membership_generation: context.membership.generation(),
+            is_new_private_value,
         });
         Ok(())
+    }
+
+    fn request_membership_check(&self, context: &mut Context) {
+        context.membership_check.add_candidates(self.descriptor().replicas.map(|replica| replica.node));
+    }
+
+    /// A revocation also applies to the writes that are queued when it arrives.
+    fn reauthorize_write(&self, context: &Context, write: &QueuedWrite) -> Result<(), AccessError> {
+        let (membership, mutation) = (&context.membership, &write.mutation);
+        if membership.generation() == write.membership_generation {
+            return Ok(());
+        }
+        let principal = membership.authenticate(self.descriptor().owner, mutation.author)?;
+        membership.authorize_write(&principal, &mutation.key, &mutation.operation)
     }
 
     /// Returns a ticket if a record that `mutations` replace is outside the page cache.
@@ -180,7 +209,9 @@ impl LocalShard {
             let is_write_once = matches!(mutation.key.namespace(), RECEIPTS_NAMESPACE | SNAPSHOTS_NAMESPACE);
             let is_conditional =
                 is_write_once || write.condition != Condition::Always || write.growth_refusal.is_some();
-            let response = if let Err(refusal) =
+            let response = if let Err(error) = self.reauthorize_write(context, &write) {
+                Some(Response::Refused(Refusal::PermissionDenied(error.to_string())))
+            } else if let Err(refusal) =
                 context.peer_clocks.check_request_id(mutation.request_id, context.now, last_timestamp)
                 && !write.is_exempt_from(&refusal)
             {
@@ -225,6 +256,9 @@ impl LocalShard {
     }
 
     pub(super) fn tick_queue(&mut self, context: &mut Context) {
+        if self.queue.awaits_membership(context) {
+            self.request_membership_check(context);
+        }
         while self
             .queue
             .0

@@ -145,7 +145,7 @@ impl LocalShard {
         if self.role.as_writer()?.unfinished_commit.is_some() {
             return Some(context.now + CONTINUATION_DELAY);
         }
-        if !self.queue.has_ready_write() || !self.can_commit(context) {
+        if !self.queue.has_ready_write(context) || !self.can_commit(context) {
             return None;
         }
         let clock =

@@ -85,6 +85,8 @@ pub enum AccessError {
     SnapshotOutOfScope(String),
     #[error("the value is encrypted with a data key that its lab has replaced")]
     ReplacedDataKey,
+    #[error("the value is encrypted with a data key that is not in the key ring of its lab")]
+    UnknownDataKey,
     #[error(
         "two copies of the lab directory have revoked different keys; private writes resume after `jesper lab publish`"
     )]
@@ -224,21 +226,20 @@ impl Membership {
         self.find_restrictions(principal)?.map_or(Ok(()), |user| user.require_permission(permission))
     }
 
-    /// Refuses a new private value that a revoked key can decrypt. An unknown generation is newer than this node's.
+    /// Refuses a new private value that a revoked key can decrypt, or that the key ring cannot.
     fn require_current_data_key(
         &self,
         lab: &LabId,
         key: &Key,
         operation: &Operation,
     ) -> Result<(), AccessError> {
-        if let Operation::Put { metadata, .. } = operation
-            && let Some(RecordSalt { salt, is_new: true }) = RecordSalt::find(key, metadata)
+        if let Some(salt) = RecordSalt::find_new_salt(key, operation)
             && let Some(rings) = self.get_lab(lab).map(|lab| &lab.key_rings)
             && let generation = get_salt_generation(&salt)
-            && generation.is_none_or(|id| rings.has_generation(id))
             && generation != rings.get_current_generation()?
         {
-            return Err(AccessError::ReplacedDataKey);
+            let is_known = generation.is_none_or(|id| rings.has_generation(id));
+            return Err(if is_known { AccessError::ReplacedDataKey } else { AccessError::UnknownDataKey });
         }
         Ok(())
     }

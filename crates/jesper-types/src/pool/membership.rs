@@ -67,7 +67,7 @@ impl Membership {
         let updates: Vec<MembershipUpdate> =
             decode(body.unwrap_or(&bytes)).map_err(|error| create_error(error.to_string()))?;
         if !updates.is_empty() {
-            self.apply_updates(&updates, &Verifier::new(self.pool_id))
+            self.apply_confirmed_updates(&updates, &Verifier::new(self.pool_id))
                 .map_err(|error| create_error(error.to_string()))?;
         }
         Ok(())

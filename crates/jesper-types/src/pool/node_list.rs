@@ -104,6 +104,11 @@ impl NodeList {
         self.rotations.last().map_or(self.first_root_key, |rotation| rotation.root_key)
     }
 
+    /// Returns whether the root keys of this list start with those of `earlier`.
+    pub fn continues_root_keys(&self, earlier: &Self) -> bool {
+        self.list_root_keys().take(earlier.rotations.len() + 1).eq(earlier.list_root_keys())
+    }
+
     /// Makes `next` the root key. `current` must be the secret of the present one.
     pub fn rotate_root_key(&mut self, current: &SecretKey, next: PublicKey) {
         let signature = current.sign(&NO_POOL, RotationPayload(self.first_root_key, next)).signature;

@@ -89,13 +89,43 @@ impl Membership {
         updates: &[MembershipUpdate],
         verifier: &Verifier,
     ) -> Result<bool, MembershipError> {
-        let results: Vec<_> = updates.iter().map(|update| self.apply_update(update, verifier)).collect();
-        results.into_iter().try_fold(false, |has_changed, result| Ok(result? || has_changed))
+        combine_results(updates.iter().map(|update| self.apply_update(update, verifier)))
+    }
+
+    /// As [`Self::apply_updates`], for updates that this process has saved or that several labs hold. A key ring among
+    /// them can precede a root key rotation, so it applies as long as no later root key has signed one.
+    pub fn apply_confirmed_updates(
+        &mut self,
+        updates: &[MembershipUpdate],
+        verifier: &Verifier,
+    ) -> Result<bool, MembershipError> {
+        combine_results(updates.iter().map(|update| match update {
+            MembershipUpdate::KeyRing(ring) => {
+                let lab = self.require_lab(&ring.lab)?;
+                let ring_signer = lab.key_rings.iter().next().map(|known| known.root_key);
+                let root_keys = lab.get_current_list().list_root_keys();
+                let is_usable = root_keys
+                    .skip_while(|key| ring_signer.is_some_and(|signer| signer != *key))
+                    .any(|key| key == ring.root_key);
+                let changed_lab = if is_usable { merge_signed_ring(lab, ring, verifier)? } else { None };
+                Ok(changed_lab.map(|lab| self.store_lab(lab)).is_some())
+            }
+            _ => self.apply_update(update, verifier),
+        }))
     }
 
     pub fn compute_digest(&self) -> MembershipDigest {
         let digests = self.list_all_labs().map(|lab| (lab.id, LabDigest::new(lab)));
         MembershipDigest(digests.filter(|(_, digest)| *digest != LabDigest::default()).collect())
+    }
+
+    /// As [`Self::compute_digest`], but it selects no node list or key ring of a known lab other than `selected`.
+    pub fn compute_lab_digest(&self, selected: &LabId) -> MembershipDigest {
+        let mut digest = self.compute_digest();
+        for lab in self.list_all_labs().filter(|lab| lab.id != *selected) {
+            digest.0.entry(lab.id).or_default().precedence = (u64::MAX, u64::MAX);
+        }
+        digest
     }
 
     /// Returns the updates that the holder of `digest` may lack, each after those that it depends on.
@@ -239,18 +269,10 @@ impl Membership {
         verifier: &Verifier,
     ) -> Result<Option<Lab>, MembershipError> {
         let lab = self.require_lab(&ring.lab)?;
-        if ring.root_key != lab.get_current_list().get_root_key()
-            || lab.key_rings.iter().any(|known| known == ring)
-        {
+        if ring.root_key != lab.get_current_list().get_root_key() {
             return Ok(None);
         }
-        verifier.verify(&ring.root_key, ring)?;
-        let key_rings = lab.key_rings.merge_ring(ring)?;
-        Ok((key_rings != lab.key_rings).then(|| {
-            let mut merged = lab.clone();
-            merged.key_rings = key_rings;
-            merged
-        }))
+        merge_signed_ring(lab, ring, verifier)
     }
 
     fn merge_incarnation(
@@ -274,6 +296,31 @@ impl Membership {
     fn require_lab(&self, id: &LabId) -> Result<&Lab, MembershipError> {
         self.get_lab(id).ok_or(MembershipError::UnknownLab(*id))
     }
+}
+
+/// The caller has checked that `ring.root_key` may sign the key ring of `lab`.
+fn merge_signed_ring(
+    lab: &Lab,
+    ring: &Arc<Signed<KeyRing>>,
+    verifier: &Verifier,
+) -> Result<Option<Lab>, MembershipError> {
+    if lab.key_rings.iter().any(|known| known == ring) {
+        return Ok(None);
+    }
+    verifier.verify(&ring.root_key, ring)?;
+    let key_rings = lab.key_rings.merge_ring(ring)?;
+    Ok((key_rings != lab.key_rings).then(|| {
+        let mut merged = lab.clone();
+        merged.key_rings = key_rings;
+        merged
+    }))
+}
+
+/// Consumes all of `results`. Returns the first error, or else whether any result is true.
+fn combine_results(
+    results: impl Iterator<Item = Result<bool, MembershipError>>,
+) -> Result<bool, MembershipError> {
+    Vec::from_iter(results).into_iter().try_fold(false, |has_changed, result| Ok(result? || has_changed))
 }
 
 impl MembershipError {

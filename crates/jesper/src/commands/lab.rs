@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use jesper_admin::{AdminError, LabDirectory};
-use jesper_types::{Membership, PoolConfig, SecretKey};
+use jesper_types::{Lab, Membership, PoolConfig, SecretKey};
 use serde_json::json;
 
 use super::lab_session::LabArguments;
@@ -33,7 +33,7 @@ enum LabCommand {
         #[command(flatten)]
         lab: LabArguments,
     },
-    /// Send the lab's node list to the pool
+    /// Send the lab's node list to the pool, and restore any data key that its key ring has lost
     Publish(LabArguments),
     /// Replace the root key; nodes, users and data are not affected
     RotateKey(LabArguments),
@@ -45,10 +45,15 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             LabCommand::Create { name, lab } => create_lab(&name, &lab.lab_directory, context),
             LabCommand::Join { pool, lab } => join_pool(&pool, &lab, context).await,
             LabCommand::Publish(lab) => {
-                lab.open_session(context).await?.commit_list(json!({}), "Signed the node list.".into()).await
+                let mut session = lab.open_session(context).await?;
+                // It can repeat a revocation that has reached too few labs.
+                session.needs_lab_quorum = true;
+                session.commit_list(json!({}), "Signed the node list.".into()).await?;
+                lab.recover_generations(session).await
             }
             LabCommand::RotateKey(lab) => {
                 let mut session = lab.open_session(context).await?;
+                session.require_lab_quorum().context("nothing was changed")?;
                 session.lab.rotate_root_key(SecretKey::generate())?;
                 let fields = json!({ "root_key": session.lab.list().get_root_key() });
                 session.commit_list(fields, "Replaced the root key. Back up root.toml again.".into()).await
@@ -73,14 +78,16 @@ async fn join_pool(pool_path: &Path, lab: &LabArguments, context: &Context) -> R
     let (config, mut membership) = (PoolConfig::load(pool_path)?, Membership::load(pool_path)?);
     let name = session.lab.list().name.clone();
     // A founder joins before any node runs. An admitted lab fetches its certificate from the running pool.
-    let is_pool_running = membership.get_lab(&session.lab.id()).is_none() && !lab.offline;
+    let is_pool_running = !membership.get_lab(&session.lab.id()).is_some_and(Lab::is_founder) && !lab.offline;
     if is_pool_running {
         let client = session.connect(&membership).await.context(AdminError::NotMember(name.clone()))?;
-        membership = (*client.get_membership()).clone();
+        // The lab's nodes would spread an unpublished change in the sponsor's `pool.updates`.
+        let labs = Vec::from_iter(membership.list_all_labs().map(|lab| lab.id));
+        membership = client.fetch_published_membership(&labs).await?;
     }
     session.lab.join_pool(&config, membership)?;
     if is_pool_running {
-        session.publish_membership().await?;
+        session.publish_list().await?;
     }
     let text = format!(
         "Lab {name} joined pool {}.\nMove each directory in {} to its machine, and run `jesper node run --dir DIRECTORY` there.",

@@ -1,22 +1,20 @@
 //! What the commands that use a lab's root key share: they fetch the pool's membership, sign a change and publish it.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
-use futures::future::join_all;
+use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabDirectory;
-use jesper_client::RecordClient;
-use jesper_types::wire::Request;
-use jesper_types::{Lab, Membership, MembershipDigest, NodeId};
+use jesper_client::{Client, LabSurvey, Publisher, RecordClient, compute_lab_quorum};
+use jesper_types::{DataKeys, Lab, Membership, MembershipUpdate, NodeList};
 use serde_json::Value;
 
+use super::publication::{Publication, require_lab_count};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A change counts as published when this many labs hold it, so that one lying lab cannot suppress it.
-const MIN_PUBLISHED_LAB_COUNT: usize = 2;
+/// Two copies of a lab directory that merge each other's revocations agree in the third attempt.
+const MAX_PUBLICATION_ATTEMPTS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct LabArguments {
@@ -33,6 +31,11 @@ pub struct LabSession<'a> {
     pub lab: LabDirectory,
     /// False with `--offline` and before the lab has joined a pool.
     pub is_online: bool,
+    /// Requires a quorum of labs to hold the list, even if it has no change that the reachable ones lack.
+    pub needs_lab_quorum: bool,
+    /// The pool of a directory whose `lab.toml` is from before `lab join`.
+    unjoined_pool: Option<Membership>,
+    responding_lab_count: usize,
     context: &'a Context,
 }
 
@@ -46,13 +49,55 @@ impl LabArguments {
             eprintln!(
                 "warning: lab.toml lacks a published change, so the published node list replaces it; repeat any unpublished change other than a revocation or retirement"
             );
+        } else if session.is_online && session.lab.has_unpublished_change() {
+            eprintln!(
+                "warning: lab.toml has an unpublished change, which the lab's next change without --offline also publishes"
+            );
         }
         Ok(session)
     }
 
     pub fn open_unrefreshed_session<'a>(&self, context: &'a Context) -> Result<LabSession<'a>> {
         let lab = LabDirectory::open(&self.lab_directory)?;
-        Ok(LabSession { is_online: !self.offline && lab.get_membership().is_ok(), lab, context })
+        let unjoined_pool = if self.offline { None } else { lab.load_unjoined_pool()? };
+        let is_online = !self.offline && (lab.get_membership().is_ok() || unjoined_pool.is_some());
+        Ok(LabSession {
+            is_online,
+            lab,
+            needs_lab_quorum: false,
+            unjoined_pool,
+            responding_lab_count: 0,
+            context,
+        })
+    }
+
+    /// Adds the generations that saved values use, but that the published key ring has lost, and publishes it again.
+    /// The scan can take long, so it releases the lock on the lab directory.
+    pub async fn recover_generations(&self, session: LabSession<'_>) -> Result<()> {
+        let has_key_ring =
+            session.lab.find_published_lab().is_some_and(|lab| lab.key_rings.iter().next().is_some());
+        if !session.is_online || !has_key_ring {
+            return Ok(());
+        }
+        let client = Client::new(session.connect(session.lab.get_membership()?).await?, DataKeys::default());
+        let (root_keys, context) = (Vec::from_iter(session.lab.list_root_keys().cloned()), session.context);
+        drop(session);
+        let mut generations = Vec::new();
+        if let Err(error) = client.find_lost_generations(&root_keys, &mut generations).await {
+            eprintln!(
+                "warning: cannot check that the key ring has the data keys of all values; `jesper lab publish` checks again: {error}"
+            );
+        }
+        if generations.is_empty() {
+            return Ok(());
+        }
+        let (generation_count, mut session) = (generations.len(), self.open_session(context).await?);
+        session.lab.recover_generations(generations);
+        session.save_and_publish_list().await?;
+        eprintln!(
+            "Restored {generation_count} lost generations of data keys, whose values are readable again."
+        );
+        Ok(())
     }
 }
 
@@ -60,10 +105,25 @@ impl LabSession<'_> {
     /// Stores the pool's membership in the lab directory, unless the session is offline.
     pub async fn refresh_membership(&mut self) -> Result<()> {
         if self.is_online {
-            let client = self.connect(self.lab.get_membership()?).await?;
-            self.lab.set_membership(client.fetch_published_membership(&[self.lab.id()]).await?)?;
+            let known = self.unjoined_pool.as_ref().map_or_else(|| self.lab.get_membership(), Ok)?;
+            let known = self.connect(known).await?.get_membership();
+            let survey = self.create_publisher(&known).survey_lab(&known, false).await?;
+            self.apply_survey(survey)?;
+            self.unjoined_pool = None;
         }
         Ok(())
+    }
+
+    /// Fails unless enough labs have responded to show every revocation that was reported as published.
+    pub fn require_lab_quorum(&self) -> Result<()> {
+        if !self.is_online {
+            return Ok(());
+        }
+        require_lab_count(
+            self.responding_lab_count,
+            compute_lab_quorum(self.lab.get_membership()?),
+            "respond",
+        )
     }
 
     /// Returns a client that the pool accepts and that has fetched the updates that `membership` lacks.
@@ -80,25 +140,90 @@ impl LabSession<'_> {
 
     /// Signs and publishes the node list. Prints `summary`, or `fields` with the list's version as JSON.
     pub async fn commit_list(&mut self, mut fields: Value, summary: String) -> Result<()> {
-        self.lab.save_list()?;
-        self.warn_of_full_key_ring();
-        let path = self.lab.get_lab_file_path();
+        self.save_and_publish_list().await?;
         let mut text = summary;
-        if self.is_online {
-            let retry_hint =
-                "the change is signed and saved, but not published; retry with `jesper lab publish`";
-            self.publish_membership().await.context(retry_hint)?;
-        } else if self.lab.get_membership().is_ok() {
-            text += &format!("\nIt takes effect after `jesper pool publish {}`.", path.display());
+        if self.lab.get_membership().is_err() {
+            text += "\nThis directory has not joined a pool, so nothing was published.";
+        } else if !self.is_online {
+            text += &format!(
+                "\nIt takes effect after `jesper pool publish {}`.",
+                self.lab.get_lab_file_path().display()
+            );
         }
         fields["version"] = self.lab.list().version.into();
         fields["published"] = self.is_online.into();
         self.context.print_result(&fields, text)
     }
 
-    pub async fn publish_membership(&self) -> Result<()> {
-        let membership = self.lab.build_publication()?;
-        publish_membership(&membership, self.create_clients(&membership)).await
+    /// Publishes a complete sponsor certificate, and stores the membership that it results in.
+    pub async fn publish_certificate(
+        &mut self,
+        membership: Membership,
+        certificate: MembershipUpdate,
+    ) -> Result<()> {
+        self.create_publisher(self.lab.get_membership()?).publish_updates(vec![certificate]).await?;
+        Ok(self.lab.set_membership(membership)?)
+    }
+
+    /// Publishes `lab.toml`. What another copy of the lab directory publishes meanwhile is merged into a next version.
+    pub async fn publish_list(&mut self) -> Result<()> {
+        let base_list = self
+            .lab
+            .find_published_lab()
+            .context("the pool does not list the lab")?
+            .get_current_list()
+            .clone();
+        let signed_list = self.lab.list().clone();
+        self.publish_until_merged()
+            .await
+            .context("the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`")?;
+        self.lab.distribute_pool_files()?;
+        ensure!(
+            self.lab.find_published_lab().is_some_and(|lab| has_changes(lab, &base_list, &signed_list)),
+            "another copy of the lab directory has published a change at the same time, which replaced this one; repeat the command"
+        );
+        Ok(())
+    }
+
+    async fn save_and_publish_list(&mut self) -> Result<()> {
+        self.lab.save_list()?;
+        self.warn_of_full_key_ring();
+        if self.is_online { self.publish_list().await } else { Ok(()) }
+    }
+
+    async fn publish_until_merged(&mut self) -> Result<()> {
+        let mut required_count =
+            if self.needs_lab_quorum { compute_lab_quorum(self.lab.get_membership()?) } else { 0 };
+        for _ in 0..MAX_PUBLICATION_ATTEMPTS {
+            let file = self.lab.file().context("lab.toml is missing")?.clone();
+            let (known, publisher) =
+                (self.lab.get_membership()?.clone(), self.create_publisher(&self.lab.build_publication()?));
+            let publication = Publication { publisher: &publisher, file: &file, known: &known };
+            required_count = publication.count_required_labs()?.max(required_count);
+            if publication.is_rotation()? {
+                self.apply_survey(publication.publish_rotation().await?)?;
+                if self.lab.has_outdated_file() || self.lab.lacks_recovered_generation() {
+                    self.lab.save_list()?;
+                    continue;
+                }
+            }
+            self.apply_survey(publication.publish_file(required_count).await?)?;
+            if !self.lab.find_published_lab().is_some_and(Lab::needs_new_key_ring) {
+                return Ok(());
+            }
+            self.lab.save_list()?;
+        }
+        bail!("another copy of the lab directory keeps publishing changes")
+    }
+
+    fn apply_survey(&mut self, survey: LabSurvey) -> Result<()> {
+        self.responding_lab_count = survey.count_responding_labs();
+        self.lab.recover_generations(survey.list_unconfirmed_generations());
+        Ok(self.lab.set_membership(survey.membership)?)
+    }
+
+    fn create_publisher(&self, membership: &Membership) -> Publisher {
+        Publisher::new(self.create_clients(membership).collect(), self.lab.id())
     }
 
     fn warn_of_full_key_ring(&self) {
@@ -120,33 +245,10 @@ impl LabSession<'_> {
     }
 }
 
-/// Sends the updates of `membership` to all directory nodes and to all nodes of the clients' lab, which enforce
-/// its revocations. Each client is tried on the nodes that accepted none before it.
-pub async fn publish_membership(
-    membership: &Membership,
-    clients: impl IntoIterator<Item = RecordClient>,
-) -> Result<()> {
-    let request = Request::PublishMembership(membership.list_missing_updates(&MembershipDigest::default()));
-    let (mut updated_nodes, mut last_error) = (BTreeSet::<NodeId>::new(), None);
-    for client in clients {
-        let nodes = membership
-            .list_labs()
-            .flat_map(Lab::list_directory_nodes)
-            .chain(membership.list_lab_nodes(&client.lab()));
-        let nodes: BTreeSet<_> = nodes.filter(|node| !updated_nodes.contains(node)).collect();
-        let results = join_all(nodes.iter().map(|&node| client.call_node(node, request.clone()))).await;
-        for (node, result) in nodes.into_iter().zip(results) {
-            match result {
-                Ok(_) => updated_nodes.extend([node]),
-                Err(error) => last_error = Some(error),
-            }
-        }
-    }
-    let lab_count = updated_nodes.iter().map(|node| node.lab).collect::<BTreeSet<_>>().len();
-    match last_error {
-        Some(error) if lab_count < MIN_PUBLISHED_LAB_COUNT => Err(error).context(format!(
-            "{lab_count} labs accepted the change, but {MIN_PUBLISHED_LAB_COUNT} are required"
-        )),
-        _ => Ok(()),
-    }
+/// Returns whether `published` has the users and node entries that `changed` adds to `base`. The key ring holds the rest.
+fn has_changes(published: &Lab, base: &NodeList, changed: &NodeList) -> bool {
+    let list = published.get_current_list();
+    let mut nodes = changed.nodes.iter().filter(|node| !node.is_retired());
+    changed.users.iter().all(|user| base.users.contains(user) || list.users.contains(user))
+        && nodes.all(|node| base.nodes.contains(node) || list.nodes.contains(node))
 }

@@ -19,6 +19,7 @@ mod node_drain;
 mod node_run;
 mod pool;
 mod pool_settings;
+mod publication;
 mod put;
 mod repair;
 mod restore;

@@ -9,7 +9,7 @@ use jesper_types::{MIN_LAB_COUNT, MembershipError, NodeId, NodeState, SecretKey}
 use serde::Serialize;
 use serde_json::json;
 
-use super::lab_session::{LabArguments, LabSession};
+use super::lab_session::LabArguments;
 use super::node_drain::{list_dependent_shards, wait_for_drain};
 use super::pool_settings::parse_byte_count;
 use crate::context::{Context, block_on};
@@ -153,7 +153,9 @@ async fn drain_node(
     context: &Context,
 ) -> Result<()> {
     let mut session = lab.open_session(context).await?;
-    let node = set_node_state(&mut session, &name, NodeState::Draining)?;
+    let entry = session.lab.get_node_mut(&name)?;
+    entry.state = NodeState::Draining;
+    let node = NodeId { key: entry.key, lab: session.lab.id() };
     let other_lab_count =
         session.lab.get_membership()?.list_labs().filter(|lab| lab.id != node.lab && lab.weight > 0).count();
     if other_lab_count < MIN_LAB_COUNT && !session.lab.list().nodes.iter().any(|entry| entry.is_active()) {
@@ -179,7 +181,7 @@ async fn retire_node(
     context: &Context,
 ) -> Result<()> {
     let mut session = lab.open_session(context).await?;
-    let node = set_node_state(&mut session, &name, NodeState::Retired)?;
+    let node = NodeId { lab: session.lab.id(), key: session.lab.retire_node(&name)? };
     if let Ok(membership) = session.lab.get_membership()
         && !is_forced
     {
@@ -199,13 +201,6 @@ async fn retire_node(
     }
     let text = format!("Node {name} is retired. Stop it and delete its directory.");
     session.commit_list(json!({ "node": name, "state": NodeState::Retired }), text).await
-}
-
-fn set_node_state(session: &mut LabSession, name: &str, state: NodeState) -> Result<NodeId> {
-    let lab = session.lab.id();
-    let entry = session.lab.get_node_mut(name)?;
-    entry.state = state;
-    Ok(NodeId { lab, key: entry.key })
 }
 
 #[derive(Serialize)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
+use jesper_client::{Publisher, RecordClient};
 use jesper_types::{
     Decision, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate,
     Verifier,
@@ -12,8 +13,9 @@ use jesper_types::{
 use serde::Serialize;
 use serde_json::json;
 
-use super::lab_session::{LabArguments, LabSession, publish_membership};
+use super::lab_session::{LabArguments, LabSession};
 use super::pool_settings::SettingsArguments;
+use super::publication::publish_lab_file;
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
 
@@ -167,13 +169,10 @@ async fn sign_certificate(
     CertificateFile { pool: membership.pool_id(), certificate: certificate.clone() }.save(path)?;
     let is_published = signature_count >= required_count && session.is_online;
     let next_step = if is_published {
-        membership.apply_update(
-            &MembershipUpdate::Certificate(Arc::new(certificate)),
-            &Verifier::new(membership.pool_id()),
-        )?;
-        session.lab.set_membership(membership)?;
+        let update = MembershipUpdate::Certificate(Arc::new(certificate));
+        membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
         session
-            .publish_membership()
+            .publish_certificate(membership, update)
             .await
             .context("the certificate is complete, but not published; retry with `jesper pool publish`")?;
         "It is published and in effect.".into()
@@ -224,30 +223,25 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
 
 async fn publish_file(path: &Path, context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
-    let (updates, lab_file) = match PublicFile::load(path, client.get_membership().pool_id())? {
-        PublicFile::Lab(file) => (file.list_updates(), Some(file)),
-        PublicFile::Certificate(file) => (vec![MembershipUpdate::Certificate(file.certificate.into())], None),
-    };
-    let signer = lab_file.as_ref().map_or(client.lab(), |file| file.lab.compute_lab_id());
-    let mut membership = client.fetch_published_membership(&[signer, client.lab()]).await?;
-    if let Some((file, published)) = lab_file.zip(membership.get_lab(&signer)) {
-        ensure!(
-            !file.is_outdated(published),
-            "the pool has a newer node list of lab {} than the one that version {} was derived from; repeat the change without --offline, or after copying a current pool.updates into the lab directory",
-            file.lab.name,
-            file.lab.version
-        );
+    match PublicFile::load(path, client.get_membership().pool_id())? {
+        PublicFile::Lab(file) => publish_lab_file(&client, &file).await?,
+        PublicFile::Certificate(file) => publish_certificate(client, file.certificate).await?,
     }
+    context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
+}
+
+async fn publish_certificate(client: RecordClient, certificate: SponsorCertificate) -> Result<()> {
+    let mut membership = client.fetch_published_membership(&[client.lab()]).await?;
     // Other labs can have left since the sponsors signed a removal.
-    if let [MembershipUpdate::Certificate(certificate)] = updates.as_slice()
-        && let Decision::Remove(id) = &certificate.decision
+    if let Decision::Remove(id) = &certificate.decision
         && membership.get_lab(id).is_some_and(|lab| !lab.is_removed())
     {
         check_decision(&certificate.decision, &membership)?;
     }
-    membership.apply_updates(&updates, client.verifier())?;
-    publish_membership(&membership, [client]).await?;
-    context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
+    let (update, lab) = (MembershipUpdate::Certificate(certificate.into()), client.lab());
+    membership.apply_update(&update, client.verifier())?;
+    Publisher::new(vec![client], lab).publish_updates(vec![update]).await?;
+    Ok(())
 }
 
 #[derive(Serialize)]

@@ -50,24 +50,36 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         match arguments.command {
             UserCommand::Add { user, namespaces, permissions } => {
                 let scope = build_scope(namespaces, permissions)?;
-                issue_user(user.lab.open_session(context).await?, &user.name, scope).await
+                issue_user(&mut user.lab.open_session(context).await?, &user.name, scope).await
             }
             UserCommand::Rotate(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
-                let scope = session.lab.revoke_user(&name)?;
-                issue_user(session, &name, scope).await
+                let (is_recovery, scope) = (session.lab.file().is_none(), session.lab.revoke_user(&name)?);
+                issue_user(&mut session, &name, scope).await?;
+                if is_recovery { lab.recover_generations(session).await } else { Ok(()) }
             }
             UserCommand::Revoke(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
-                session.lab.revoke_user(&name)?;
+                if !session.lab.has_unpublished_revocation(&name) {
+                    session.lab.revoke_user(&name)?;
+                }
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
             }
             UserCommand::List(lab) => {
                 let mut session = lab.open_unrefreshed_session(context)?;
-                if session.refresh_membership().await.is_err() {
+                let is_refreshed = session.refresh_membership().await.is_ok();
+                let mut users = session.lab.list().users.clone();
+                if !is_refreshed {
                     eprintln!("warning: cannot reach the pool; this list is from the lab directory");
+                } else if let Some(published) = session.lab.find_published_lab().filter(|_| session.is_online)
+                {
+                    users.clone_from(&published.get_current_list().users);
+                    users.retain(|user| !published.key_rings.is_revoked(&user.key));
+                    if session.lab.has_unpublished_change() {
+                        eprintln!("warning: lab.toml has an unpublished change; --offline lists its users");
+                    }
                 }
-                context.print_list(&session.lab.list().users, ["USER", "PERMISSIONS", "NAMESPACES"], |user| {
+                context.print_list(&users, ["USER", "PERMISSIONS", "NAMESPACES"], |user| {
                     let namespaces = user.scope.namespaces.as_ref().map_or("all".into(), join_names);
                     [user.name.clone(), join_names(&user.scope.permissions), namespaces]
                 })
@@ -90,7 +102,7 @@ fn build_scope(namespaces: Vec<String>, mut permissions: Vec<Permission>) -> Res
     Ok(Scope { permissions: permissions.into_iter().collect(), namespaces })
 }
 
-async fn issue_user(mut session: LabSession<'_>, name: &str, scope: Scope) -> Result<()> {
+async fn issue_user(session: &mut LabSession<'_>, name: &str, scope: Scope) -> Result<()> {
     let config_path = session.lab.issue_user(name, scope, SecretKey::generate())?;
     let text = format!(
         "Issued a key to user {name}. Their config is {}, with the pool files beside it.",

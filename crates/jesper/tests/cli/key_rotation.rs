@@ -3,9 +3,9 @@
 use std::fs;
 
 use futures::TryStreamExt;
-use jesper_admin::{DevLayout, NodeConfig};
-use jesper_client::{CHUNK_BYTES, Client, Metadata, PutOptions, RecordClient};
-use jesper_types::{ClientConfig, DataKeys, Key, Membership, SecretKey};
+use jesper_admin::{DevLayout, LabFile, NodeConfig};
+use jesper_client::{CHUNK_BYTES, Client, Metadata, Publisher, PutOptions, RecordClient};
+use jesper_types::{ClientConfig, DataKeys, Key, Membership, MembershipUpdate, SecretKey};
 use serde_json::json;
 
 use crate::data::generate_bytes;
@@ -161,4 +161,121 @@ fn a_node_keeps_root_key_rotations_outside_its_data_directory() {
         let membership = Membership::load(&pool.get_lab_directory(1).join("nodes/n00/pool.toml")).unwrap();
         membership.find_lab("lab-00").unwrap().get_current_list().rotations.len() == 1
     });
+}
+
+/// Revokes eve and saves `notes/a`, while the copy `backup` rotates the root key. Returns that copy's updates.
+fn sign_outdated_rotation(pool: &TestPool) -> Vec<MembershipUpdate> {
+    pool.add_user("eve", "");
+    copy_lab_directory(pool, "backup");
+    pool.run_line(0, "lab rotate-key --offline --lab-dir backup").assert_success();
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    pool.put_value("notes/a", "saved");
+    LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()
+}
+
+async fn publish_unchecked(pool: &TestPool, updates: Vec<MembershipUpdate>) {
+    let client = connect_admin(pool).await.records().clone();
+    let publisher = Publisher::new(vec![client.clone()], client.lab());
+    assert_eq!(publisher.publish_updates(updates).await.unwrap(), 6);
+}
+
+#[tokio::test]
+async fn an_interrupted_rotation_keeps_a_concurrent_revocation_through_a_restart() {
+    let pool = TestPool::start_with_namespaces();
+    let updates = sign_outdated_rotation(&pool);
+    publish_unchecked(&pool, updates[..1].to_vec()).await;
+    pool.stop_all().unwrap();
+    pool.start_all().unwrap();
+    pool.run_line(1, "pool publish backup/lab.toml").assert_failure(1, "newer node list");
+    for command in ["pool labs", "user add bob --lab-dir backup"] {
+        pool.run_line(0, command).assert_success();
+        pool.run_as_user("eve", "put - lab-00:notes/b").assert_failure(8, "revoked");
+        assert_eq!(pool.run_line(0, "--config backup/client.toml get lab-00:notes/a").into_text(), "saved");
+    }
+}
+
+#[tokio::test]
+async fn lab_publish_restores_generations_that_a_key_ring_has_dropped() {
+    let pool = TestPool::start_with_namespaces();
+    let updates = sign_outdated_rotation(&pool);
+    pool.run_line(0, "rm lab-00:notes/a").assert_success();
+    pool.add_user("mallory", "");
+    pool.run_line(0, "user revoke mallory --lab-dir pool/lab-00").assert_success();
+    let large = generate_bytes(1, CHUNK_BYTES + 1);
+    pool.run_with_stdin(0, &["put", "-", "lab-00:notes/large"], &large).assert_success();
+    // Release 0.2.0 published both updates at once.
+    publish_unchecked(&pool, updates).await;
+    pool.put_value("notes/a", "later");
+    let get_value = |arguments| pool.run_line(0, &format!("--config backup/client.toml get {arguments}"));
+    get_value("lab-00:notes/large").assert_exit_code(8);
+
+    let output = pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    assert!(output.stderr.contains("Restored 2 lost generations"), "{}", output.stderr);
+    assert_eq!(get_value("lab-00:notes/a --version 1").into_text(), "saved");
+    assert_eq!(get_value("lab-00:notes/a").into_text(), "later");
+    assert!(get_value("lab-00:notes/large").assert_success().stdout == large);
+}
+
+#[test]
+fn a_change_of_users_or_the_root_key_needs_a_quorum_of_labs() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    copy_lab_directory(&pool, "backup");
+    pool.run_line(0, "lab rotate-key --offline --lab-dir backup").assert_success();
+    pool.nodes()[3..].iter().for_each(|node| node.kill().unwrap());
+    for command in [
+        "pool publish backup/lab.toml",
+        "lab rotate-key --lab-dir pool/lab-00",
+        "user revoke eve --lab-dir pool/lab-00",
+        "lab publish --lab-dir pool/lab-00",
+    ] {
+        pool.run_line(0, command).assert_failure(1, "but 4 are required");
+    }
+    pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
+}
+
+#[test]
+fn an_unpublished_change_reaches_no_client_and_a_repeated_command_publishes_it() {
+    let pool = TestPool::start_with(&DevLayout::new(6, 2));
+    pool.add_user("eve", "");
+    let list_users = || pool.list_field("user list --lab-dir pool/lab-00", "name");
+    pool.run_line(0, "user revoke eve --offline --lab-dir pool/lab-00").assert_success();
+    assert_eq!(list_users(), json!(["admin", "eve"]));
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    assert_eq!(list_users(), json!(["admin"]));
+
+    pool.run_line(0, "node add phantom --address 127.0.0.1:1 --offline --lab-dir pool/lab-00")
+        .assert_success();
+    pool.run_line(0, "node retire n01 --force --offline --lab-dir pool/lab-00").assert_success();
+    assert_eq!(pool.list_field("node list", "state"), json!(vec!["active"; 12]));
+    for directory in ["", "nodes/n00"] {
+        let membership =
+            Membership::load(&pool.get_lab_directory(0).join(directory).join("pool.toml")).unwrap();
+        assert_eq!(membership.find_node("lab-00.phantom"), None);
+    }
+    NodeConfig::load(&pool.get_lab_directory(0).join("nodes/phantom")).unwrap().load_membership().unwrap();
+    pool.run_line(0, "node retire n01 --force --lab-dir pool/lab-00").assert_success();
+    assert_eq!(pool.list_field("node list", "state")[1], "retired");
+}
+
+#[test]
+fn a_key_can_publish_its_own_revocation() {
+    let pool = TestPool::start_with_namespaces();
+    pool.add_user("alice", "");
+    copy_lab_directory(&pool, "offline");
+    pool.run_line(0, "user rotate admin --offline --lab-dir offline").assert_success();
+    pool.run_line(0, "pool publish offline/lab.toml").assert_success();
+    pool.run_line(0, "--config offline/client.toml put - lab-00:notes/a").assert_success();
+}
+
+#[test]
+fn a_damaged_data_key_in_root_toml_reaches_no_config() {
+    let pool = TestPool::start_with_namespaces();
+    pool.put_value("notes/a", "saved");
+    let root_path = pool.get_lab_directory(0).join("root.toml");
+    let text = fs::read_to_string(&root_path).unwrap();
+    let (start, _) = text.split_once("[data_keys]").unwrap();
+    fs::write(&root_path, format!("{start}[data_keys]\nlab = \"{}\"\n", "0".repeat(64))).unwrap();
+    pool.add_user("alice", "");
+    assert_eq!(pool.run_as_user("alice", "get lab-00:notes/a").into_text(), "saved");
 }

@@ -55,6 +55,10 @@ impl Grant {
         self.encrypted_grant_keys.contains_key(key)
     }
 
+    pub(super) fn list_recipients(&self) -> impl Iterator<Item = &PublicKey> {
+        self.encrypted_grant_keys.keys()
+    }
+
     pub(super) fn count_generations(&self) -> usize {
         // The length prefix and the tag together are shorter than a key.
         self.encrypted_data_keys.len() / DATA_KEY_BYTES

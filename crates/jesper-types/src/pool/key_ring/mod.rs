@@ -8,14 +8,14 @@ mod salt;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use salt::*;
 
 use self::grant::{DATA_KEY_BYTES, Grant};
-use super::{AccessError, Membership, MembershipError, NodeList};
+use super::{AccessError, Lab, Membership, MembershipError, NodeList};
 use crate::{DataKey, DataKeys, Hash, LabId, PublicKey, SecretKey, Signable, Signed, encode, hash_object};
 
 pub const MAX_KEY_RING_BYTES: usize = 1 << 20;
@@ -37,15 +37,20 @@ pub struct KeyRing {
 }
 
 /// Its lab data key is derived from `id` and the lab's root key at `root_index`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Generation {
-    id: GenerationId,
-    root_index: u8,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    pub root_index: u8,
 }
 
-/// The key rings of one lab and root key, highest precedence first. Each has a generation that those before it lack.
+/// The key rings of one lab and root key. That key is a replaced one until its successor has published a ring.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct KeyRings(Vec<Arc<Signed<KeyRing>>>);
+pub struct KeyRings {
+    /// Highest precedence first. No ring supersedes one after it.
+    rings: Vec<Arc<Signed<KeyRing>>>,
+    /// The last generation of the ring that supersedes all others.
+    current_generation: Option<GenerationId>,
+}
 
 impl Signable for KeyRing {
     const DOMAIN: &'static str = "jesper.key-ring";
@@ -54,10 +59,12 @@ impl Signable for KeyRing {
 impl KeyRing {
     /// Returns the ring for `list` that supersedes all of `previous`, or `None` if the lab needs none.
     /// `revoked_keys` includes those of `previous`. `root_keys` holds the secrets of the root keys of `list`.
+    /// `recovered_generations` can be in use although no ring of `previous` has them.
     pub fn build(
         list: &NodeList,
         revoked_keys: BTreeMap<PublicKey, String>,
         previous: &[&KeyRing],
+        recovered_generations: &[Generation],
         root_keys: &[SecretKey],
     ) -> Result<Option<Self>, MembershipError> {
         if revoked_keys.is_empty() && list.rotations.is_empty() {
@@ -68,6 +75,13 @@ impl KeyRing {
         for generation in previous.iter().flat_map(|ring| &ring.generations) {
             if generation.root_index <= root_index && !generations.contains(generation) {
                 generations.push(*generation);
+            }
+        }
+        // These can come from a lying node, and must not hide the key of a known id.
+        for recovered in recovered_generations {
+            if recovered.root_index <= root_index && generations.iter().all(|known| known.id != recovered.id)
+            {
+                generations.push(*recovered);
             }
         }
         let unchanged =
@@ -110,9 +124,15 @@ impl KeyRing {
         granted_count.map_or(0, |count| self.generations.len().saturating_sub(count))
     }
 
-    /// Returns whether this ring holds the generations of `other`, and therefore its revoked keys.
+    pub fn generations(&self) -> &[Generation] {
+        &self.generations
+    }
+
+    /// Returns whether this ring holds all generations and revoked keys of `other`.
     pub fn supersedes(&self, other: &Self) -> bool {
-        other.generations.last().is_none_or(|generation| self.generations.contains(generation))
+        let generations = BTreeSet::from_iter(&self.generations);
+        other.generations.iter().all(|generation| generations.contains(generation))
+            && other.revoked_keys.keys().all(|key| self.revoked_keys.contains_key(key))
     }
 
     fn validate(&self) -> Result<(), MembershipError> {
@@ -126,7 +146,7 @@ impl KeyRing {
 
 impl KeyRings {
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Signed<KeyRing>>> {
-        self.0.iter()
+        self.rings.iter()
     }
 
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
@@ -139,12 +159,9 @@ impl KeyRings {
 
     /// Returns the generation for new values, or `None` for the first data keys.
     pub fn get_current_generation(&self) -> Result<Option<GenerationId>, AccessError> {
-        match self
-            .iter()
-            .find(|ring| self.iter().all(|other| Arc::ptr_eq(ring, other) || ring.supersedes(other)))
-        {
-            None if !self.0.is_empty() => Err(AccessError::DivergentKeyRings),
-            ring => Ok(ring.and_then(|ring| ring.generations.last()).map(|generation| generation.id)),
+        match self.current_generation {
+            None if !self.rings.is_empty() => Err(AccessError::DivergentKeyRings),
+            generation => Ok(generation),
         }
     }
 
@@ -161,24 +178,25 @@ impl KeyRings {
         })
     }
 
-    /// Returns these rings with `ring`, which the lab's current root key has signed.
+    /// Returns these rings with `ring`, which their root key or a later one has signed.
     pub(super) fn merge_ring(&self, ring: &Arc<Signed<KeyRing>>) -> Result<Self, MembershipError> {
         ring.validate()?;
         let mut candidates =
             Vec::from_iter(self.iter().filter(|known| known.root_key == ring.root_key).chain([ring]));
         candidates.sort_by_cached_key(|ring| std::cmp::Reverse((ring.precedence, encode(ring.as_ref()))));
-        let mut merged = Self::default();
+        let mut rings = Vec::<Arc<Signed<KeyRing>>>::new();
         for candidate in candidates {
-            if !merged.iter().any(|kept| kept.supersedes(candidate)) {
-                merged.0.push(candidate.clone());
+            if !rings.iter().any(|kept| kept.supersedes(candidate)) {
+                rings.push(candidate.clone());
             }
         }
-        MembershipError::check_list_sizes(&[(
-            "divergent key rings",
-            merged.0.len(),
-            MAX_RETAINED_KEY_RINGS,
-        )])?;
-        Ok(merged)
+        MembershipError::check_list_sizes(&[("divergent key rings", rings.len(), MAX_RETAINED_KEY_RINGS)])?;
+        // A ring that supersedes all others leaves none after it.
+        let current_generation = rings
+            .split_last()
+            .filter(|(last, others)| others.iter().all(|other| last.supersedes(other)))
+            .and_then(|(last, _)| Some(last.generations.last()?.id));
+        Ok(Self { rings, current_generation })
     }
 
     /// A verified signature identifies its ring, and is much shorter.
@@ -188,10 +206,28 @@ impl KeyRings {
     }
 }
 
+impl Lab {
+    /// Returns whether the root key is replaced, and its successor has not yet published a key ring.
+    pub fn has_replaced_key_ring(&self) -> bool {
+        self.key_rings.iter().any(|ring| ring.root_key != self.get_current_list().get_root_key())
+    }
+
+    /// Returns whether the key rings diverge, or lack a grant for a listed node or user.
+    pub fn needs_new_key_ring(&self) -> bool {
+        let (list, rings) = (self.get_current_list(), &self.key_rings);
+        let [ring] = &rings.rings[..] else { return !rings.rings.is_empty() };
+        let recipients = BTreeSet::from_iter(ring.grants.iter().flat_map(Grant::list_recipients));
+        let users =
+            list.users.iter().filter(|user| !user.scope.namespaces.as_ref().is_some_and(BTreeSet::is_empty));
+        let mut keys = list.nodes.iter().map(|node| &node.key).chain(users.map(|user| &user.key));
+        self.has_replaced_key_ring() || keys.any(|key| !recipients.contains(key) && !rings.is_revoked(key))
+    }
+}
+
 impl Membership {
     /// Removes the key rings of `lab` if they are older than its user `key`, who then fetches the published ones.
     pub(super) fn remove_key_rings_before_user(&mut self, lab: &LabId, key: &PublicKey) {
-        if let Some(lab) = self.get_lab(lab).filter(|lab| !lab.key_rings.0.is_empty())
+        if let Some(lab) = self.get_lab(lab).filter(|lab| !lab.key_rings.rings.is_empty())
             && !lab.key_rings.iter().flat_map(|ring| &ring.grants).any(|grant| grant.has_recipient(key))
         {
             let mut lab = lab.clone();

@@ -2,7 +2,7 @@
 
 use borsh::BorshDeserialize;
 
-use crate::{Key, UPLOADS_NAMESPACE, Visibility};
+use crate::{Key, Operation, UPLOADS_NAMESPACE, Visibility};
 
 /// Starts every envelope in a record header's metadata; the last byte is the format version.
 pub const ENVELOPE_TAG: [u8; 3] = *b"JO\x01";
@@ -21,6 +21,12 @@ pub struct RecordSalt {
 }
 
 impl RecordSalt {
+    /// Returns the salt of the private value or upload that `operation` begins.
+    pub fn find_new_salt(key: &Key, operation: &Operation) -> Option<Salt> {
+        let Operation::Put { metadata, .. } = operation else { return None };
+        Self::find(key, metadata).filter(|found| found.is_new).map(|found| found.salt)
+    }
+
     /// Decodes only the leading fields of the object layer's envelope or marker.
     pub fn find(key: &Key, mut metadata: &[u8]) -> Option<Self> {
         if key.is_in_namespace(UPLOADS_NAMESPACE) {

@@ -11,7 +11,7 @@ fn sign_ring(
 ) -> Arc<Signed<KeyRing>> {
     let (lab, revoked_keys) =
         (&pool.labs[0], revoked_keys.iter().map(|key| (key.public_key(), "user".into())).collect());
-    let ring = KeyRing::build(&lab.list, revoked_keys, previous, std::slice::from_ref(&lab.root_key));
+    let ring = KeyRing::build(&lab.list, revoked_keys, previous, &[], std::slice::from_ref(&lab.root_key));
     Arc::new(lab.root_key.sign(&pool.config.id, ring.unwrap().unwrap()))
 }
 
@@ -116,8 +116,65 @@ fn a_full_ring_accepts_a_revocation_and_refuses_a_larger_scope() {
     let mut list = list.clone();
     let mut build_ring = |namespace_count| {
         list.users.last_mut().unwrap().scope = create_scope(namespace_count);
-        KeyRing::build(&list, ring.revoked_keys.clone(), &[&ring], std::slice::from_ref(root_key))
+        KeyRing::build(&list, ring.revoked_keys.clone(), &[&ring], &[], std::slice::from_ref(root_key))
     };
     assert!(build_ring(65).is_err());
     assert_eq!(build_ring(32).unwrap().unwrap().count_omitted_generations(), 0);
+}
+
+#[test]
+fn a_later_ring_with_only_the_last_generation_drops_no_other() {
+    let mut pool = create_pool();
+    let key = pool.labs[0].user_key.clone();
+    let [first, second] = [(); 2].map(|()| sign_ring(&pool, &[&key], &[]));
+    pool.labs[0].list.version += 1;
+    let merged = sign_ring(&pool, &[&key], &[&first, &second]);
+    pool.labs[0].list.version += 1;
+    let outdated = sign_ring(&pool, &[&key], &[&first]);
+    let rings = apply_rings(&pool, &[&merged, &outdated]);
+    assert!(rings.has_generation(second.generations[0].id));
+    assert_eq!(rings.get_current_generation(), Ok(Some(first.generations[0].id)));
+}
+
+#[test]
+fn a_saved_ring_outlasts_its_root_key_until_the_successor_signs_one() {
+    let mut pool = create_pool();
+    let (founding, verifier) = (pool.membership.clone(), Verifier::new(pool.config.id));
+    let old_ring = sign_ring(&pool, &[&pool.labs[0].user_key], &[]);
+    let next_key = SecretKey::from_seed([4; 32]);
+    let old_key = std::mem::replace(&mut pool.labs[0].root_key, next_key.clone());
+    let rotation = pool.labs[0]
+        .update_list(&pool.config.id, |list| list.rotate_root_key(&old_key, next_key.public_key()));
+    let old_update = MembershipUpdate::KeyRing(old_ring.clone());
+    pool.membership.apply_updates(&[old_update.clone(), rotation], &verifier).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut loaded) = (directory.path().join("pool.updates"), founding);
+    pool.membership.save_updates(&path).unwrap();
+    loaded.load_updates(&path).unwrap();
+    assert!(loaded.authorize_admin(&pool.labs[0].get_user()).is_err());
+
+    let root_keys = [old_key, next_key.clone()];
+    let ring =
+        KeyRing::build(&pool.labs[0].list, old_ring.revoked_keys.clone(), &[&old_ring], &[], &root_keys);
+    let ring = MembershipUpdate::KeyRing(next_key.sign(&pool.config.id, ring.unwrap().unwrap()).into());
+    loaded.apply_confirmed_updates(&[ring, old_update], &verifier).unwrap();
+    assert!(!loaded.get_lab(&pool.labs[0].id).unwrap().needs_new_key_ring());
+}
+
+#[test]
+fn a_new_value_needs_the_current_generation() {
+    let mut pool = create_pool();
+    let ring = sign_ring(&pool, &[&pool.labs[0].node_keys[1]], &[]);
+    let current_id = ring.generations[0].id;
+    pool.membership.apply_update(&MembershipUpdate::KeyRing(ring), &Verifier::new(pool.config.id)).unwrap();
+    for (generation, expected) in [
+        (Some(current_id), Ok(())),
+        (None, Err(AccessError::ReplacedDataKey)),
+        (Some(current_id.map(|byte| !byte)), Err(AccessError::UnknownDataKey)),
+    ] {
+        let metadata = encode(&(ENVELOPE_TAG, 0_u64, None::<Salt>, Some(create_salt(generation, [0; 16]))));
+        let (key, put) =
+            (Key::new("raw", "a").unwrap(), Operation::Put { value: Default::default(), metadata });
+        assert_eq!(pool.membership.authorize_write(&pool.labs[0].get_user(), &key, &put), expected);
+    }
 }

@@ -1,0 +1,207 @@
+//! Publishes membership updates, and asks every directory node which node lists and key rings of a lab it holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::{Either, join_all, select};
+use futures::{StreamExt, stream::FuturesUnordered};
+use jesper_types::wire::{Refusal, Request, Response};
+use jesper_types::{Generation, KeyRing, Lab, LabId, Membership, MembershipUpdate, NodeId, NodeList, Signed};
+
+use super::control::STRAGGLER_TIMEOUT_US;
+use super::membership::{MIN_CONFIRMING_LAB_COUNT, MembershipResponses, is_truncated};
+use super::{Environment, RecordClient};
+use crate::{Answer, Result, Violation};
+
+/// Bounds what a stolen node and a replaced root key can add to the next key ring.
+const MAX_UNCONFIRMED_GENERATIONS: usize = 64;
+/// Together these outlast the longest backoff of a connection.
+const MAX_DENIAL_RETRIES: usize = 24;
+const DENIAL_RETRY_INTERVAL_US: u64 = 50_000;
+
+/// Reaches the directory nodes of all labs, and all nodes of one lab, which enforce its revocations.
+pub struct Publisher {
+    clients: Vec<RecordClient>,
+    lab: LabId,
+}
+
+/// The node lists and key rings of one lab that the pool holds.
+pub struct LabSurvey {
+    /// It has the lab's changes only as far as the nodes confirm them.
+    pub membership: Membership,
+    lab: LabId,
+    responses: BTreeMap<NodeId, Vec<MembershipUpdate>>,
+}
+
+/// Returns the smallest number of labs of which any two sets share two labs, and so an honest one.
+pub fn compute_lab_quorum(membership: &Membership) -> usize {
+    (membership.list_labs().filter(|lab| lab.list_nodes().next().is_some()).count() + 3) / 2
+}
+
+impl Publisher {
+    /// A node gets the request from the first of `clients` that it accepts, because a root key rotation reaches the
+    /// nodes at different times. `clients` must not be empty, and their membership selects the nodes.
+    pub fn new(clients: Vec<RecordClient>, lab: LabId) -> Self {
+        Self { clients, lab }
+    }
+
+    /// Returns the number of labs that accept `updates`, or fails if it is below two. A node also accepts an update that
+    /// a newer one has replaced.
+    pub async fn publish_updates(&self, updates: Vec<MembershipUpdate>) -> Result<usize> {
+        let request = Request::PublishMembership(updates);
+        let results =
+            join_all(self.list_nodes().into_iter().map(|node| self.call_node(node, &request))).await;
+        let lab_count = count_labs(results.iter().filter(|(_, result)| result.is_ok()).map(|(node, _)| node));
+        if lab_count >= MIN_CONFIRMING_LAB_COUNT {
+            return Ok(lab_count);
+        }
+        let answers = results.into_iter().filter_map(|(node, result)| Some((node, result.err()?)));
+        Err(self.clients[0].create_error(answers.collect()))
+    }
+
+    /// Asks all nodes. Once a quorum of labs has responded, it waits only briefly for the others, unless
+    /// `awaits_own_nodes` is set and they belong to the lab. `known` supplies the state of the other labs.
+    pub async fn survey_lab(&self, known: &Membership, awaits_own_nodes: bool) -> Result<LabSurvey> {
+        let (client, mut membership) = (&self.clients[0], known.without_lab_changes(&[self.lab]));
+        let request = Request::Membership(membership.compute_lab_digest(&self.lab));
+        let mut pending_nodes = self.list_nodes();
+        let mut calls =
+            FuturesUnordered::from_iter(pending_nodes.iter().map(|&node| self.call_node(node, &request)));
+        let (mut responses, mut answers) = (BTreeMap::new(), Vec::new());
+        let mut wake_at = client.compute_deadline().saturating_add(STRAGGLER_TIMEOUT_US);
+        while let Either::Left((Some((node, result)), _)) =
+            select(calls.next(), client.environment().sleep_until(wake_at)).await
+        {
+            pending_nodes.remove(&node);
+            match result {
+                Ok(Response::Membership(updates)) if !is_truncated(&updates) => {
+                    responses.insert(node, updates);
+                    answers.push((node, Answer::Voted));
+                }
+                result => answers.push((node, result.err().unwrap_or(Violation::UnexpectedResponse.into()))),
+            }
+            if count_labs(responses.keys()) >= compute_lab_quorum(known)
+                && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
+            {
+                wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
+            }
+        }
+
+        let mut lab_responses = MembershipResponses::default();
+        for sender in BTreeSet::from_iter(responses.keys().map(|node| node.lab)) {
+            let updates =
+                responses.iter().filter(|(node, _)| node.lab == sender).flat_map(|(_, updates)| updates);
+            lab_responses.insert_response(sender, updates.cloned().collect(), false);
+        }
+        if lab_responses.find_confirmed_root_key(&membership, &self.lab, MIN_CONFIRMING_LAB_COUNT).is_none() {
+            return Err(client.create_error(answers));
+        }
+        let (updates, _) = lab_responses.list_confirmed_updates(&membership, MIN_CONFIRMING_LAB_COUNT);
+        // A lying node can add invalid updates.
+        let _ = membership.apply_confirmed_updates(&updates, client.verifier());
+        // A ring that has raced with a rotation can be at fewer labs than a majority.
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for (node, updates) in &responses {
+            for ring in list_rings(updates, self.lab) {
+                let labs = holders.entry(jesper_types::hash_object("jesper.update", ring)).or_default();
+                if labs.insert(node.lab) && labs.len() == MIN_CONFIRMING_LAB_COUNT {
+                    let update = MembershipUpdate::KeyRing(ring.clone());
+                    let _ = membership.apply_confirmed_updates(&[update], client.verifier());
+                }
+            }
+        }
+        Ok(LabSurvey { membership, lab: self.lab, responses })
+    }
+
+    fn list_nodes(&self) -> BTreeSet<NodeId> {
+        let membership = self.clients[0].get_membership();
+        let directory_nodes = membership.list_labs().flat_map(Lab::list_directory_nodes);
+        directory_nodes.chain(membership.list_lab_nodes(&self.lab)).collect()
+    }
+
+    async fn call_node(&self, node: NodeId, request: &Request) -> (NodeId, Result<Response, Answer>) {
+        let (first_client, older_clients) = self.clients.split_first().expect("a publisher has a client");
+        let (deadline, mut retry_count) = (first_client.compute_deadline(), 0);
+        loop {
+            let result = first_client.call_until_admitted(node, request, deadline).await;
+            if older_clients.is_empty() || !is_denied(&result) || retry_count == MAX_DENIAL_RETRIES {
+                return (node, result);
+            }
+            for client in older_clients {
+                let result = client.call_until_admitted(node, request, deadline).await;
+                if !is_denied(&result) && !matches!(result, Err(Answer::Unreachable(_))) {
+                    return (node, result);
+                }
+            }
+            // The rotation can arrive between the attempts, and a client repeats a rejection until it dials again.
+            retry_count += 1;
+            let environment = first_client.environment();
+            environment.sleep_until(environment.get_time() + DENIAL_RETRY_INTERVAL_US).await;
+        }
+    }
+}
+
+impl LabSurvey {
+    /// Returns `None` if the pool has not admitted the lab.
+    pub fn get_lab(&self) -> Option<&Lab> {
+        self.membership.get_lab(&self.lab)
+    }
+
+    pub fn count_responding_labs(&self) -> usize {
+        count_labs(self.responses.keys())
+    }
+
+    /// Returns the number of labs that hold `list` and `ring`, or later ones.
+    pub fn count_holding_labs(&self, list: &NodeList, ring: Option<&KeyRing>) -> usize {
+        let first_list = self.get_lab().map(Lab::get_first_list);
+        let holders = self.responses.iter().filter(|(_, updates)| {
+            let lists = updates.iter().filter_map(|update| match update {
+                MembershipUpdate::NodeList(list) => Some(&list.payload),
+                _ => None,
+            });
+            lists
+                .chain(first_list)
+                .any(|held| held.get_precedence() >= list.get_precedence() && held.continues_root_keys(list))
+                && ring.is_none_or(|ring| list_rings(updates, self.lab).any(|held| held.supersedes(ring)))
+        });
+        count_labs(holders.map(|(node, _)| node))
+    }
+
+    /// Returns the generations under which a node of the lab can have saved values, although the confirmed key rings
+    /// lack them: that node received their ring before a root key rotation, and the other nodes after it.
+    pub fn list_unconfirmed_generations(&self) -> Vec<Generation> {
+        let Some(lab) = self.get_lab() else { return Vec::new() };
+        let (root_key, rotation_count) =
+            (lab.get_current_list().get_root_key(), lab.get_current_list().rotations.len());
+        // Otherwise a stolen node could extend every later ring.
+        if lab.key_rings.iter().any(|ring| ring.root_key == root_key) {
+            return Vec::new();
+        }
+        let own_responses = self.responses.iter().filter(|(node, _)| node.lab == self.lab);
+        let mut generations = BTreeSet::from_iter(
+            own_responses
+                .flat_map(|(_, updates)| list_rings(updates, self.lab))
+                .flat_map(|ring| ring.generations().iter().copied())
+                .filter(|generation| usize::from(generation.root_index) < rotation_count),
+        );
+        for generation in lab.key_rings.iter().flat_map(|ring| ring.generations()) {
+            generations.remove(generation);
+        }
+        generations.into_iter().take(MAX_UNCONFIRMED_GENERATIONS).collect()
+    }
+}
+
+fn is_denied(result: &Result<Response, Answer>) -> bool {
+    matches!(result, Err(Answer::Refused(Refusal::PermissionDenied(_))))
+}
+
+fn list_rings(updates: &[MembershipUpdate], lab: LabId) -> impl Iterator<Item = &Arc<Signed<KeyRing>>> {
+    updates.iter().filter_map(move |update| match update {
+        MembershipUpdate::KeyRing(ring) if ring.lab == lab => Some(ring),
+        _ => None,
+    })
+}
+
+fn count_labs<'a>(nodes: impl Iterator<Item = &'a NodeId>) -> usize {
+    BTreeSet::from_iter(nodes.map(|node| node.lab)).len()
+}

@@ -1,0 +1,123 @@
+//! Publishes a lab's signed node list and key ring, and confirms that the pool holds them.
+//!
+//! Nodes replace all key rings by the first one of a new root key, and cannot tell what it must contain. A rotation
+//! is therefore published in two steps: the list alone, after which no node accepts a ring of the old key, and then
+//! a ring that supersedes those that the nodes have kept.
+
+use anyhow::{Context as _, Result, bail, ensure};
+use jesper_admin::LabFile;
+use jesper_client::{LabSurvey, Publisher, RecordClient, compute_lab_quorum};
+use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate};
+
+/// Suffices for a change to nodes, so that a pool can recover from the loss of most of its labs.
+const MIN_LAB_COUNT_FOR_NODE_CHANGE: usize = 2;
+
+/// One attempt to publish `file`, which is not outdated by the membership `known`.
+pub struct Publication<'a> {
+    pub publisher: &'a Publisher,
+    pub file: &'a LabFile,
+    pub known: &'a Membership,
+}
+
+impl Publication<'_> {
+    /// Returns the number of labs that must hold the change. Any later rotation hears from one that holds a revocation.
+    pub fn count_required_labs(&self) -> Result<usize> {
+        let has_same_users = self.get_published_lab()?.get_current_list().users == self.file.lab.users;
+        Ok(match has_same_users && !self.is_rotation()? {
+            true => MIN_LAB_COUNT_FOR_NODE_CHANGE,
+            false => compute_lab_quorum(self.known),
+        })
+    }
+
+    /// Returns whether the file's key ring replaces those of an earlier root key.
+    pub fn is_rotation(&self) -> Result<bool> {
+        let lab = self.get_published_lab()?;
+        Ok(lab.get_current_list().get_root_key() != self.file.lab.get_root_key()
+            || lab.has_replaced_key_ring())
+    }
+
+    /// Publishes the list of a rotation alone, and returns what the nodes hold afterwards.
+    pub async fn publish_rotation(&self) -> Result<LabSurvey> {
+        self.publisher
+            .publish_updates(vec![MembershipUpdate::NodeList(self.file.to_signed_list().into())])
+            .await?;
+        let survey = self.publisher.survey_lab(self.known, true).await?;
+        require_lab_count(
+            survey.count_holding_labs(&self.file.lab, None),
+            compute_lab_quorum(self.known),
+            "hold the new root key",
+        )?;
+        Ok(survey)
+    }
+
+    /// Publishes the list and the key ring, and returns what the nodes hold afterwards.
+    pub async fn publish_file(&self, required_count: usize) -> Result<LabSurvey> {
+        self.publisher.publish_updates(self.file.list_updates()).await?;
+        let survey = self.publisher.survey_lab(self.known, false).await?;
+        let ring = self.file.key_ring.as_ref().map(|ring| &ring.payload);
+        require_lab_count(
+            survey.count_holding_labs(&self.file.lab, ring),
+            required_count,
+            "hold the change",
+        )?;
+        Ok(survey)
+    }
+
+    fn get_published_lab(&self) -> Result<&Lab> {
+        let id = self.file.lab.compute_lab_id();
+        Ok(self.known.get_lab(&id).ok_or(MembershipError::UnknownLab(id))?)
+    }
+}
+
+/// Publishes the `lab.toml` of any lab. Without its root key, this cannot merge another published change into it.
+pub async fn publish_lab_file(client: &RecordClient, file: &LabFile) -> Result<()> {
+    let (id, name) = (file.lab.compute_lab_id(), &file.lab.name);
+    let next_step =
+        "repeat the change without --offline, or after copying a current pool.updates into the lab directory";
+    client.refresh_membership().await?;
+    let publisher = Publisher::new(vec![client.clone()], id);
+    let survey = publisher.survey_lab(&client.get_membership(), false).await?;
+    let is_outdated = |survey: &LabSurvey| survey.get_lab().is_some_and(|lab| file.is_outdated(lab));
+    ensure!(
+        !is_outdated(&survey),
+        "the pool has a newer node list of lab {name} than the one that version {} was derived from; {next_step}",
+        file.lab.version
+    );
+    let publication = Publication { publisher: &publisher, file, known: &survey.membership };
+    let required_count = publication.count_required_labs()?;
+    require_lab_count(survey.count_responding_labs(), required_count, "respond")
+        .context("cannot check that the file lacks no published change")?;
+    // A key that the file revokes can send one request, and none after it.
+    let key = client.environment().public_key();
+    if id == client.lab() && file.key_ring.as_ref().is_some_and(|ring| ring.revoked_keys.contains_key(&key)) {
+        ensure!(
+            !publication.is_rotation()?,
+            "the file replaces the root key and revokes this client's key, so nothing was published; use the config of another user of any lab"
+        );
+        let lab_count = publisher.publish_updates(file.list_updates()).await?;
+        return require_lab_count(lab_count, required_count, "accepted the change");
+    }
+    let merge_step = format!("run `jesper lab publish` in the directory of lab {name}, without --offline");
+    if publication.is_rotation()? {
+        let survey =
+            publication.publish_rotation().await.context("the publication is incomplete; repeat it")?;
+        if is_outdated(&survey) || !survey.list_unconfirmed_generations().is_empty() {
+            bail!(
+                "the root key is replaced, but the file's key ring lacks a concurrent revocation and is not published; {merge_step}"
+            );
+        }
+    }
+    let survey =
+        publication.publish_file(required_count).await.context("the publication is incomplete; repeat it")?;
+    client.refresh_membership().await?;
+    ensure!(
+        !is_outdated(&survey) && !survey.get_lab().is_some_and(Lab::needs_new_key_ring),
+        "another change of lab {name} was published at the same time; {merge_step}"
+    );
+    Ok(())
+}
+
+pub fn require_lab_count(actual: usize, required: usize, predicate: &str) -> Result<()> {
+    ensure!(actual >= required, "{actual} labs {predicate}, but {required} are required");
+    Ok(())
+}
