@@ -38,13 +38,16 @@ pub fn abandon_write_on_intact_disks(
         simulation.start_node(index)?;
     }
     simulation.network.filter = None;
-    let [holders, others] = [&replicas[..3], &[&replicas[3..], &writers].concat()]
+    let [holders, others, owner_nodes] = [&replicas[..3], &replicas[3..], &writers]
         .map(|indexes| Vec::from_iter(indexes.iter().copied().map(crate::network::Endpoint::Node)));
     simulation.block_links(&holders, &others);
     simulation.run_for(10 * SECOND)?;
-    let policy = ResumePolicy::Forced { saved_head: None };
-    simulation.submit_request(writers[0], Request::Resume { shard, policy });
-    simulation.run_for(20 * SECOND)?;
+    simulation.block_links(&holders, &owner_nodes);
+    for _ in 0..20 {
+        let policy = ResumePolicy::Forced { saved_head: None };
+        simulation.submit_request(writers[0], Request::Resume { shard, policy });
+        simulation.run_for(SECOND)?;
+    }
     simulation.require_forced_seal()?;
     for &index in &replicas[..3] {
         let mut archive = [0; 3072];

@@ -14,6 +14,8 @@ use jesper_types::{Descriptor, KeyRange, LabId, Member, Membership, NodeId, QUOR
 
 /// A node that is silent for this long counts as holding no copy, until the next check.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_RECHECK_COUNT: usize = 4;
+const RECHECK_DELAY: Duration = Duration::from_millis(500);
 
 /// One node's copies, by owner and range start.
 type NodeCopies = BTreeMap<LabId, BTreeMap<Vec<u8>, ShardStatus>>;
@@ -22,6 +24,19 @@ type ShardCopies = BTreeMap<ShardId, Vec<(Member, ShardStatus)>>;
 
 /// Returns the shards that still need `node`.
 pub async fn list_dependent_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
+    let mut shards = check_shards(client, node).await?;
+    // A shard that splits or moves during a check lacks reports, which must not fail a retirement after a drain.
+    for _ in 0..MAX_RECHECK_COUNT {
+        if shards.is_empty() || shards.iter().any(|shard| shard.descriptor.has_replica_node(node)) {
+            break;
+        }
+        tokio::time::sleep(RECHECK_DELAY).await;
+        shards = check_shards(client, node).await?;
+    }
+    Ok(shards)
+}
+
+async fn check_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
     client.refresh_membership().await?;
     let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
     let (membership, range) = (client.get_membership(), KeyRange::full());
