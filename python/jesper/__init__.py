@@ -1,7 +1,7 @@
 """A client of a Jesper pool. It trusts no node: every result is verified first."""
 
 from jesper._native import VERSION as __version__
-from jesper._native import Object, ObjectInfo, Saved
+from jesper._native import Object, ObjectInfo, ReadInfo, Saved
 from jesper.async_client import AsyncClient
 from jesper.client import Client
 from jesper.errors import (
@@ -47,6 +47,7 @@ __all__ = [
     "PossibleLossError",
     "Proof",
     "QuotaExceededError",
+    "ReadInfo",
     "Restoration",
     "Saved",
     "SnapshotInfo",

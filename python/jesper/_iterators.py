@@ -41,3 +41,31 @@ class AsyncStreamIterator(AsyncIterator[Item]):
         item = self._items[0]
         del self._items[0]
         return item
+
+
+class ValueIterator(Iterator[bytes]):
+    """The pieces of one version. `is_stale` is as in `Object`, and true until the first `next` has opened the value."""
+
+    def __init__(self, stream: "Stream[tuple[bytes, bool]]") -> None:
+        self.is_stale = True
+        self._pieces = StreamIterator(stream)
+
+    def __next__(self) -> bytes:
+        piece = b""
+        while not piece:
+            piece, self.is_stale = self._pieces.__next__()
+        return piece
+
+
+class AsyncValueIterator(AsyncIterator[bytes]):
+    """As `ValueIterator`."""
+
+    def __init__(self, stream: "Stream[tuple[bytes, bool]]") -> None:
+        self.is_stale = True
+        self._pieces = AsyncStreamIterator(stream)
+
+    async def __anext__(self) -> bytes:
+        piece = b""
+        while not piece:
+            piece, self.is_stale = await self._pieces.__anext__()
+        return piece

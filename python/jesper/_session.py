@@ -1,11 +1,12 @@
 """What both clients share: one native session per process, and the check of batch results."""
 
 import os
+from pathlib import Path
 from typing import Any, Self
 
 from jesper import _native
 from jesper._types import FilePath
-from jesper.errors import InvalidArgumentError, JesperError
+from jesper.errors import ConfigError, InvalidArgumentError, JesperError
 
 os.register_at_fork(before=_native.pause_runtime, after_in_parent=_native.resume_runtime)
 
@@ -22,7 +23,7 @@ class BaseClient:
                 "no client config: pass config or set JESPER_CONFIG "
                 "(`jesper dev up --dir D` writes D/lab-00/client.toml)"
             )
-        self._config_path = os.path.join(os.getcwd(), config)
+        self._config_path = resolve_config_path(config)
         self._timeout = timeout
         self._is_closed = False
         self._sessions = {_native.get_fork_depth(): self._create_session()}
@@ -58,6 +59,14 @@ class BaseClient:
     def _close_session(self) -> None:
         self._is_closed = True
         self._sessions.clear()
+
+
+def resolve_config_path(config: FilePath) -> str:
+    """Returns the absolute path. Only a relative `config` needs the working directory, which may have been deleted."""
+    try:
+        return str(Path(config).absolute())
+    except OSError as error:
+        raise ConfigError(f"cannot resolve the relative config path {str(config)!r}: {error}") from error
 
 
 def check_batch(batch: tuple[list[Any], int | None], return_exceptions: bool) -> list[Any]:

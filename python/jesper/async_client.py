@@ -6,8 +6,8 @@ from datetime import datetime
 from typing import Literal, Self, overload
 
 from jesper._event_loop import run_operation
-from jesper._iterators import AsyncStreamIterator
-from jesper._native import Object, ObjectInfo, Saved
+from jesper._iterators import AsyncStreamIterator, AsyncValueIterator
+from jesper._native import Object, ObjectInfo, ReadInfo, Saved
 from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
@@ -174,7 +174,7 @@ class AsyncClient(BaseClient):
         snapshot: str | None = None,
         allow_stale: bool = False,
         proof: FilePath | None = None,
-    ) -> ObjectInfo:
+    ) -> ReadInfo:
         """See `Client.get_file`."""
         reader = await run_operation(self._session.open_reader(address, (version, snapshot, allow_stale), proof))
         return await run_operation(reader.write_file(path))
@@ -189,9 +189,9 @@ class AsyncClient(BaseClient):
         snapshot: str | None = None,
         allow_stale: bool = False,
         proof: FilePath | None = None,
-    ) -> AsyncIterator[bytes]:
+    ) -> AsyncValueIterator:
         """See `Client.get_stream`."""
-        return AsyncStreamIterator(
+        return AsyncValueIterator(
             self._session.get_stream(address, (version, snapshot, allow_stale), (start, end), proof)
         )
 

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator
 from datetime import datetime
 from typing import Literal, overload
 
-from jesper._iterators import StreamIterator
-from jesper._native import Object, ObjectInfo, Saved
+from jesper._iterators import StreamIterator, ValueIterator
+from jesper._native import Object, ObjectInfo, ReadInfo, Saved
 from jesper._session import BaseClient, check_batch
 from jesper._types import BytesLike, FilePath, Readable
 from jesper.errors import JesperError, NotFoundError
@@ -180,7 +180,7 @@ class Client(BaseClient):
         snapshot: str | None = None,
         allow_stale: bool = False,
         proof: FilePath | None = None,
-    ) -> ObjectInfo:
+    ) -> ReadInfo:
         """Writes the value to the file at `path`, which changes only once the whole value is verified."""
         return (
             self._session.open_reader(address, (version, snapshot, allow_stale), proof).wait().write_file(path).wait()
@@ -196,9 +196,9 @@ class Client(BaseClient):
         snapshot: str | None = None,
         allow_stale: bool = False,
         proof: FilePath | None = None,
-    ) -> Iterator[bytes]:
+    ) -> ValueIterator:
         """Iterates over the bytes of one version, in verified pieces of at most 1 MiB."""
-        return StreamIterator(self._session.get_stream(address, (version, snapshot, allow_stale), (start, end), proof))
+        return ValueIterator(self._session.get_stream(address, (version, snapshot, allow_stale), (start, end), proof))
 
     def open_reader(
         self,

@@ -15,11 +15,15 @@ class JesperError(Exception):
 
 
 class NotFoundError(JesperError, FileNotFoundError):
-    """A proof shows that there is no value. `version` is the deleted or purged one, and otherwise 0."""
+    """A proof shows that there is no value. `version` is the deleted or purged one, and otherwise 0.
 
-    def __init__(self, message: str, state: MissingState = "absent", version: int = 0) -> None:
+    With `is_stale`, the proof is from one replica, which can lack a saved write.
+    """
+
+    def __init__(self, message: str, state: MissingState = "absent", version: int = 0, is_stale: bool = False) -> None:
         super().__init__(message)
         self.state = state
+        self.is_stale = is_stale
         self.version = version
 
     @property
@@ -37,7 +41,10 @@ class ConflictError(JesperError):
 
 
 class UnavailableError(JesperError):
-    """Too few members answered before the timeout. This says nothing about whether a key exists."""
+    """Too few members answered before the timeout, or a value was replaced and removed while it was read.
+
+    This says nothing about whether a key exists.
+    """
 
 
 class OutcomeUnknownError(UnavailableError):

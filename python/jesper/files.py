@@ -5,12 +5,14 @@ import errno
 import inspect
 import io
 import itertools
+import sys
 import threading
+import warnings
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
 from typing import TypeVar
 
-from jesper._native import CHUNK_BYTES, ObjectInfo, Reader, Saved, Writer
+from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer
 from jesper._types import BytesLike, Readable
 
 MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
@@ -27,7 +29,7 @@ class ObjectReader(io.BufferedReader):
 
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
-        self.info: ObjectInfo = reader.info
+        self.info: ReadInfo = reader.info
         self.size = self.info.size
         self._lock = threading.RLock()
 
@@ -66,8 +68,9 @@ class ObjectReader(io.BufferedReader):
 class ObjectWriter(io.BufferedIOBase):
     """A binary file whose contents become one version when it is closed. `saved` is then that version.
 
-    It saves nothing if a write fails, if its `with` block raises, or if it is never closed. After a failed `write`
-    or `close`, every `close` raises that error again. Threads can share it.
+    It saves nothing if a write fails, if its `with` block raises, or if it is never closed. A `close` while an
+    exception that is newer than the file propagates or is handled saves nothing either, and raises that exception.
+    After a failed `write` or `close`, every `close` raises that error again. Threads can share it.
     """
 
     mode = "wb"
@@ -79,6 +82,8 @@ class ObjectWriter(io.BufferedIOBase):
         self._lock = threading.RLock()
         self._buffer = bytearray()
         self._position = 0
+        self._outer_exception = sys.exception()
+        self._is_wrapper_finalizing = False
 
     def writable(self) -> bool:
         return True
@@ -108,6 +113,41 @@ class ObjectWriter(io.BufferedIOBase):
     def close(self) -> None:
         """Returns once the value is saved."""
         with self._lock:
+            if self._is_wrapper_finalizing:
+                self._is_wrapper_finalizing = False
+                return
+            # Wrappers such as `TextIOWrapper`, fsspec's `OpenFile` and pandas call `close` after an exception too.
+            error = sys.exception()
+            if self._writer is not None and error is not None and error is not self._outer_exception:
+                error.add_note("jesper did not save the file that was open for writing when this was raised")
+                self._record_failure(error)
+            self._save_contents()
+
+    def discard(self) -> None:
+        """Closes the file without saving it."""
+        self._writer = None
+        super().close()
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        if error_type is None:
+            self._save_contents()
+        else:
+            self.discard()
+
+    def __del__(self) -> None:
+        has_unsaved_bytes = self._writer is not None and self._position > 0
+        self.discard()
+        if has_unsaved_bytes:
+            warnings.warn("a jesper file was never closed, so it is not saved", RuntimeWarning, stacklevel=2)
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The finalizer of an unclosed `io` wrapper calls this before `close`, which must not save the file."""
+        self._is_wrapper_finalizing = True
+
+    def _save_contents(self) -> None:
+        with self._lock:
             if self._failure is not None:
                 raise self._failure
             writer = self._writer
@@ -120,22 +160,6 @@ class ObjectWriter(io.BufferedIOBase):
             except BaseException as error:
                 self._record_failure(error)
                 raise
-
-    def discard(self) -> None:
-        """Closes the file without saving it."""
-        self._writer = None
-        super().close()
-
-    def __exit__(
-        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
-    ) -> None:
-        if error_type is None:
-            self.close()
-        else:
-            self.discard()
-
-    def __del__(self) -> None:
-        self.discard()
 
     def _record_failure(self, error: BaseException) -> None:
         self._failure = error

@@ -6,21 +6,34 @@ A directory below a namespace exists exactly while it contains a key.
 
 import asyncio
 import contextlib
-import errno
 import os
-from collections.abc import Iterator
+import warnings
+from collections import Counter
+from collections.abc import Callable, Iterator
 from datetime import datetime
+from glob import has_magic
 from typing import Any, NamedTuple
 
-from fsspec.asyn import AsyncFileSystem, get_loop, reset_lock
+from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, reset_lock, sync
 
-from jesper._native import ObjectInfo, Writer
+from jesper._event_loop import run_operation
+from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
+from jesper._filesystem_files import (
+    DeferredWrite,
+    TextFile,
+    TransactionalWriter,
+    convert_conflict,
+    create_exists_error,
+    register_closing_codecs,
+)
+from jesper._native import Object, ObjectInfo, Operation, Reader, ReadInfo, Saved
 from jesper._types import BytesLike, FilePath
 from jesper.async_client import AsyncClient
 from jesper.errors import ConflictError, InvalidArgumentError, JesperError, NotFoundError, PermissionDeniedError
 from jesper.files import ObjectReader, ObjectWriter
 
 Entry = dict[str, Any]
+Paths = str | list[str]
 
 # In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
 os.register_at_fork(after_in_child=reset_lock)
@@ -44,27 +57,27 @@ class PathParts(NamedTuple):
         return f"{self.owner}:{self.namespace}/{self.key_prefix}"
 
 
-class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no type annotations.
+class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignore[misc]  # fsspec has no type annotations.
     """Caches no listing and no value. A refusal is never an `OSError`, so no caller takes it for a missing file."""
 
     protocol = "jesper"
     root_marker = ""
+    _extra_tokenize_attributes = ("_cache_context",)
 
     def __init__(
         self, config: FilePath | None = None, timeout: float | None = None, snapshot: str | None = None, **options: Any
     ) -> None:
         """`config` and `timeout` are those of `Client`. With `snapshot`, it is a read-only view of that snapshot."""
         super().__init__(**options)
-        self._config = config
+        self._config = find_default_config() if config is None else os.fspath(config)
         self._timeout = timeout
         self._snapshot = snapshot
-        self._clients: dict[FilePath | None, AsyncClient] = {}
+        self._client: AsyncClient | None = None
 
     @property
     def client(self) -> AsyncClient:
-        # fsspec caches instances by their arguments, which do not include the environment.
-        config = os.environ.get("JESPER_CONFIG") if self._config is None else self._config
-        return self._clients.get(config) or self._clients.setdefault(config, AsyncClient(config, timeout=self._timeout))
+        self._client = self._client or open_shared_client(self._config, self._timeout)
+        return self._client
 
     @property
     def loop(self) -> asyncio.AbstractEventLoop | None:
@@ -75,8 +88,35 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
     def modified(self, path: str) -> datetime:
         return self.client._session.stat(self._parse_path(path).address, self._snapshot).wait().modified
 
-    async def _info(self, path: str, **options: Any) -> Entry:
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: object = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        if "b" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        text_options = {name: options.pop(name, None) for name in ["encoding", "errors", "newline"]}
+        file = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options)
+        return TextFile(file, **text_options)
+
+    def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        """Unlike `_rm`, it expands patterns."""
+        sync(self.loop, self._delete_paths, self.expand_path(path, recursive=recursive, maxdepth=maxdepth), recursive)
+
+    def mv(
+        self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> None:
+        """Deletes exactly the versions that it has copied, so a concurrent write to the source stays there."""
+        sync(self.loop, self._mv, path1, path2, recursive, maxdepth)
+
+    async def _info(self, path: str, version: int | None = None, **options: Any) -> Entry:
         path, parts = self._strip_protocol(path), self._parse_path(path)
+        if version is not None:
+            return describe_file(path, (await self._open_version(parts, version)).info)
         if info := await self._find_object(parts):
             return describe_file(path, info)
         if await self._is_directory(parts):
@@ -89,7 +129,7 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
     async def _ls(self, path: str, detail: bool = True, prefix: str = "", **options: Any) -> list[Entry] | list[str]:
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if parts.namespace:
-            with self._require_snapshot_data():
+            with self._convert_read_errors():
                 directory = await self.client.list_directory(parts.prefix_address + prefix, snapshot=self._snapshot)
             offset = len(parts.key_prefix)
             # An empty name is a directory marker or a doubled `/`, and would denote `path` itself.
@@ -120,7 +160,7 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
             return await super()._find(path, maxdepth, withdirs, detail=detail, **options)
         entries: dict[str, Entry] = {}
         offset = len(parts.key_prefix)
-        with self._require_snapshot_data():
+        with self._convert_read_errors():
             async for info in self.client.list(parts.prefix_address + prefix, snapshot=self._snapshot):
                 name = f"{path}/{info.key[offset:]}"
                 if not name.endswith("/"):
@@ -131,58 +171,143 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
             entries[path] = describe_file(path, own_info)
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
+    async def _glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        first_segment = self._strip_protocol(path).partition("/")[0]
+        if ":" not in first_segment or not has_magic(first_segment):
+            return await super()._glob(path, maxdepth, **options)
+        # A listing of the labs yields only the spelling with a slash.
+        pattern = path.replace(first_segment, first_segment.replace(":", "/", 1), 1)
+        matches = await super()._glob(pattern, maxdepth, **options)
+        names = {match: match.replace("/", ":", 1) for match in matches}
+        if isinstance(matches, dict):
+            return {name: matches[match] | {"name": name} for match, name in names.items()}
+        return list(names.values())
+
+    async def _expand_path(
+        self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> list[str]:
+        """A name that exists, such as `run[1]`, is not a pattern."""
+        paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
+        literal_paths = {
+            path for path in paths if not options.get("assume_literal") and await self._has_literal_magic(path)
+        }
+        expanded = await self._expand_literal_paths(
+            list(literal_paths), recursive, maxdepth, options.get("withdirs", True)
+        )
+        try:
+            other_paths = [path for path in paths if path not in literal_paths]
+            expanded += await super()._expand_path(other_paths, recursive, maxdepth, **options)
+        except FileNotFoundError as error:
+            if not expanded or isinstance(error, JesperError):
+                raise
+        return sorted(set(expanded))
+
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
     ) -> bytes:
         address = self._parse_path(path).address
-        with self._require_snapshot_data():
-            return (
-                await self.client.get(address, start=start, end=end, version=version, snapshot=self._snapshot)
-            ).value
+        with self._convert_read_errors():
+            result = await self.client.get(address, start=start, end=end, version=version, snapshot=self._snapshot)
+        warn_if_stale(result)
+        return result.value
 
-    async def _get_file(self, rpath: str, lpath: FilePath, **options: Any) -> None:
+    async def _get(self, rpath: Paths, lpath: Paths, *arguments: Any, **options: Any) -> Any:
+        if isinstance(lpath, os.PathLike):
+            lpath = os.fspath(lpath)
+        if isinstance(rpath, str) and isinstance(lpath, str) and await self._has_literal_magic(rpath):
+            rpath, lpath = await self._pair_literal_source(rpath, lpath, os.path.isdir(lpath))
+        return await super()._get(rpath, lpath, *arguments, **options)
+
+    async def _get_file(self, rpath: str, lpath: FilePath, version: int | None = None, **options: Any) -> None:
         parts = self._parse_path(rpath)
         try:
-            with self._require_snapshot_data():
-                await self.client.get_file(parts.address, lpath, snapshot=self._snapshot)
+            reader = await self._open_version(parts, version)
         except NotFoundError:
             if not await self._is_directory(parts):
                 raise
             os.makedirs(lpath, exist_ok=True)
+            return
+        with self._require_snapshot_data():
+            await run_operation(reader.write_file(lpath))
 
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
+        address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
+        if self._intrans:
+            writer = self.client._session.open_writer(address, (None, if_absent, None), None)
+            await run_operation(writer.write(value))
+            await self._commit_write(writer.commit, lambda: convert_conflict(path))
+            return
         with convert_conflict(path):
-            await self.client.put(self._parse_writable_path(path).address, value, if_absent=mode == "create")
+            await self.client.put(address, value, if_absent=if_absent)
 
     async def _put_file(self, lpath: FilePath, rpath: str, mode: str = "overwrite", **options: Any) -> None:
         if not os.path.isdir(lpath):
-            with convert_conflict(rpath):
-                await self.client.put_file(self._parse_writable_path(rpath).address, lpath, if_absent=mode == "create")
+            address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
+            write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
+            await self._commit_write(write.commit, lambda: convert_conflict(rpath))
 
-    async def _cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        destination = self._parse_writable_path(path2).address
-        if info := await self._find_object(self._parse_path(path1)):
-            pieces = self.client.get_stream(info.address, version=info.version)
-            await self.client.put_stream(destination, pieces, metadata=info.metadata)
-        elif not await self._is_directory(self._parse_path(path1)):
+    async def _copy(self, path1: Paths, path2: Paths, *arguments: Any, **options: Any) -> None:
+        if isinstance(path1, str) and isinstance(path2, str) and await self._has_literal_magic(path1):
+            path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
+        await super()._copy(path1, path2, *arguments, **options)
+
+    async def _cp_file(
+        self,
+        path1: str,
+        path2: str,
+        version: int | None = None,
+        planned_copies: set[tuple[str, str]] | None = None,
+        **options: Any,
+    ) -> None:
+        """With `planned_copies`, it only adds the source's and the destination's address to that set."""
+        source, destination = self._parse_path(path1), self._parse_writable_path(path2)
+        if version is not None or await self._find_object(source):
+            addresses = source.address, destination.address
+        elif not await self._is_directory(source):
             raise NotFoundError(f"{path1} is absent")
+        elif source.key and destination.key and await self._find_object(source._replace(key=source.key_prefix)):
+            # A directory marker can have a value and attributes.
+            addresses = source.prefix_address, destination.prefix_address
+        else:
+            return
+        if planned_copies is None:
+            await self._copy_object(*addresses, version)
+        else:
+            planned_copies.add(addresses)
+
+    async def _mv(self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None) -> None:
+        copies: set[tuple[str, str]] = set()
+        options = {"on_error": "raise", "maxdepth": maxdepth, "planned_copies": copies}
+        if isinstance(path1, list) and isinstance(path2, list):
+            if len(path1) != len(path2):
+                raise InvalidArgumentError(f"path1 has {len(path1)} paths, but path2 has {len(path2)}")
+            # fsspec expands no directory in a pair of lists.
+            for directory, target in zip(path1, path2):
+                if recursive and await self._isdir(directory):
+                    await self._copy(f"{self._strip_protocol(directory)}/", target, recursive, **options)
+        elif not isinstance(path1, list) and not isinstance(path2, list):
+            source, destination = self._parse_writable_path(path1), self._parse_writable_path(path2)
+            if source == destination:
+                return
+            if destination.address.startswith(source.prefix_address):
+                raise InvalidArgumentError(f"cannot move {path1} into itself, to {path2}")
+        await self._copy(path1, path2, recursive, **options)
+        if path1 and not copies and not recursive:
+            raise InvalidArgumentError(f"{path1} selects no file; pass recursive=True to move a directory")
+        await self._move_objects(copies)
+
+    async def _mv_file(self, path1: str, path2: str) -> None:
+        await self._mv([path1], [path2])
 
     async def _rm_file(self, path: str, **options: Any) -> None:
         await self.client.delete(self._parse_writable_path(path).address)
 
-    async def _rm(
-        self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **options: Any
-    ) -> None:
-        """Saves tombstones, and deletes no namespace."""
-        paths = await self._expand_path(path, recursive=recursive, maxdepth=maxdepth)
-        targets = [self._parse_writable_path(path) for path in paths]
-        results = await self.client.delete_many(parts.address for parts in targets)
-        errors = {parts: result for parts, result in zip(targets, results) if isinstance(result, NotFoundError)}
-        if recursive:
-            # These are directories, whose markers `jesper sync` or the S3 gateway can have written.
-            await self.client.delete_many(parts.prefix_address for parts in errors if parts.key)
-        elif errors:
-            raise next(iter(errors.values()))
+    async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        """Expands no pattern, because zarr passes the literal names of chunks and arrays that need not exist."""
+        paths = [path] if isinstance(path, str | os.PathLike) else path
+        if not (expanded := await self._expand_literal_paths(paths, recursive, maxdepth)):
+            raise NotFoundError(f"{path} is absent")
+        await self._delete_paths(expanded, recursive)
 
     async def _mkdir(self, path: str, create_parents: bool = True, shared: bool | None = None, **options: Any) -> None:
         """Creates the namespace of `path` only if `shared` is given, because a visibility never changes."""
@@ -198,9 +323,11 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
     ) -> ObjectReader | ObjectWriter:
         session = self.client._session
         if mode == "rb":
-            with self._require_snapshot_data():
+            with self._convert_read_errors():
                 selection = (version, self._snapshot, False)
-                return ObjectReader(session.open_reader(self._parse_path(path).address, selection, None).wait())
+                reader = session.open_reader(self._parse_path(path).address, selection, None).wait()
+            warn_if_stale(reader.info)
+            return ObjectReader(reader)
         if mode not in ("wb", "xb"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected 'rb', 'wb' or 'xb'")
         if mode == "xb":
@@ -208,27 +335,119 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
             with contextlib.suppress(NotFoundError):
                 session.stat(self._parse_path(path).address, None).wait()
                 raise create_exists_error(path)
-        writer = session.open_writer(self._parse_writable_path(path).address, (None, mode == "xb", None), None)
-        return TransactionalWriter(writer, path, autocommit)
+        address = self._parse_writable_path(path).address
+        # `pyarrow.fs.copy_files` ignores the errors of `close`.
+        session.require_namespace(address).wait()
+        register_closing_codecs()
+        return TransactionalWriter(session.open_writer(address, (None, mode == "xb", None), None), path, autocommit)
+
+    async def _open_version(self, parts: PathParts, version: int | None) -> Reader:
+        with self._convert_read_errors():
+            selection = (version, self._snapshot, False)
+            reader = await run_operation(self.client._session.open_reader(parts.address, selection, None))
+        warn_if_stale(reader.info)
+        return reader
+
+    async def _commit_write(
+        self,
+        create_operation: Callable[[], "Operation[Saved]"],
+        convert_errors: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
+    ) -> None:
+        """Runs the operation now, or at the end of the current transaction."""
+
+        def commit() -> None:
+            with convert_errors():
+                create_operation().wait()
+
+        if self._intrans:
+            self.transaction.files.append(DeferredWrite(commit))
+            return
+        with convert_errors():
+            await run_operation(create_operation())
+
+    async def _copy_object(self, source: str, destination: str, version: int | None = None) -> int:
+        """Returns the version of `source` that it has copied."""
+        try:
+            operation = self.client._session.stage_copy(source, (version, None, False), destination)
+            write, copied_version = await run_operation(operation)
+            await self._commit_write(write.commit)
+        except NotFoundError as error:
+            if error.state == "no_namespace":
+                # A recursive copy would take a `FileNotFoundError` for a deleted source, and ignore it.
+                raise JesperError(f"cannot copy to {destination}: {error}") from error
+            raise
+        return copied_version
+
+    async def _move_objects(self, copies: set[tuple[str, str]]) -> None:
+        moves = sorted((source, destination) for source, destination in copies if source != destination)
+        address_counts = Counter(address for copy in copies for address in set(copy))
+        for _, destination in moves:
+            if address_counts[destination] > 1:
+                raise InvalidArgumentError(f"cannot move to {destination}, which is also another source or destination")
+
+        async def delete_source(source: str, version: int) -> None:
+            session = self.client._session
+            await self._commit_write(
+                lambda: session.delete(source, version, None), lambda: contextlib.suppress(ConflictError)
+            )
+
+        options = {"batch_size": self.batch_size, "nofiles": True}
+        versions = await _run_coros_in_chunks([self._copy_object(*move) for move in moves], **options)
+        versions_by_source = {source: version for (source, _), version in zip(moves, versions)}
+        await _run_coros_in_chunks([delete_source(*item) for item in versions_by_source.items()], **options)
+
+    async def _delete_paths(self, paths: list[str], recursive: bool) -> None:
+        """Saves tombstones, and deletes no namespace."""
+        targets = [self._parse_writable_path(path) for path in paths]
+        results = await self.client.delete_many(parts.address for parts in targets)
+        errors = {parts: result for parts, result in zip(targets, results) if isinstance(result, NotFoundError)}
+        if recursive:
+            # These are directories, whose markers `jesper sync` or the S3 gateway can have written.
+            await self.client.delete_many(parts.prefix_address for parts in errors if parts.key)
+        elif errors:
+            raise next(iter(errors.values()))
+
+    async def _expand_literal_paths(
+        self, paths: list[str], recursive: bool, maxdepth: int | None, withdirs: bool = True
+    ) -> list[str]:
+        if recursive:
+            paths = [name for path in paths for name in await self._find(path, maxdepth, withdirs)]
+        return sorted(set(self._strip_protocol(list(paths))))
+
+    async def _has_literal_magic(self, path: str) -> bool:
+        """Returns whether the key has pattern characters, and exists up to the last segment that has one."""
+        owner, namespace, key = self._parse_path(path)
+        while key and not has_magic(key.rpartition("/")[2]):
+            key = key.rpartition("/")[0]
+        return bool(key and not has_magic(owner + namespace) and await self._exists(f"{owner}:{namespace}/{key}"))
+
+    async def _pair_literal_source(self, source: str, destination: str, is_directory: bool) -> tuple[Paths, Paths]:
+        """fsspec would derive the destinations as it does for the matches of a pattern."""
+        if (is_directory or destination.endswith("/")) and not source.endswith("/"):
+            destination = f"{destination.rstrip('/')}/{source.rpartition('/')[2]}"
+        return ([source], [destination]) if await self._isfile(source) else (source, destination)
 
     async def _find_object(self, parts: PathParts) -> ObjectInfo | None:
-        with contextlib.suppress(NotFoundError), self._require_snapshot_data():
+        with contextlib.suppress(NotFoundError), self._convert_read_errors():
             return await self.client.stat(parts.address, snapshot=self._snapshot) if parts.key else None
         return None
 
     async def _is_directory(self, parts: PathParts) -> bool:
         if not parts.namespace:
-            return not parts.owner or parts.owner in await self.client.list_labs()
-        with self._require_snapshot_data():
+            return not parts.owner or parts.owner in await self._list_names("")
+        with self._convert_read_errors():
             if await anext(self.client.list(parts.prefix_address, limit=1, snapshot=self._snapshot), None):
                 return True
         return not parts.key and parts.namespace in await self._list_names(parts.owner)
 
     async def _list_names(self, owner: str) -> list[str]:
         """Returns the namespaces of `owner`, or the labs if it is empty."""
-        if not owner:
-            return await self.client.list_labs()
-        return [namespace.name for namespace in await self.client.list_namespaces(owner)]
+        with self._convert_read_errors():
+            if not owner:
+                return await self.client.list_labs()
+            if self._snapshot is not None:
+                return await run_operation(self.client._session.list_snapshot_namespaces(self._snapshot, owner))
+            return [namespace.name for namespace in await self.client.list_namespaces(owner)]
 
     def _parse_path(self, path: str) -> PathParts:
         first_segment, _, remainder = self._strip_protocol(path).lstrip("/").partition("/")
@@ -243,6 +462,17 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
         return self._parse_path(path)
 
     @contextlib.contextmanager
+    def _convert_read_errors(self) -> Iterator[None]:
+        """fsspec takes any `OSError`, such as a lack of file descriptors, for a missing file."""
+        try:
+            with self._require_snapshot_data():
+                yield
+        except OSError as error:
+            if isinstance(error, NotFoundError):
+                raise
+            raise JesperError(f"the read failed locally: {error}") from error
+
+    @contextlib.contextmanager
     def _require_snapshot_data(self) -> Iterator[None]:
         """A snapshot's purged value is not a missing file, for which zarr would return fill values."""
         try:
@@ -253,38 +483,18 @@ class JesperFileSystem(AsyncFileSystem):  # type: ignore[misc]  # fsspec has no 
             raise
 
 
-class TransactionalWriter(ObjectWriter):
-    """Without `autocommit`, the value is saved when the fsspec transaction ends. Each file is saved separately."""
-
-    def __init__(self, writer: Writer, path: str, autocommit: bool) -> None:
-        super().__init__(writer)
-        self.path = path
-        self.autocommit = autocommit
-        self._closed_writer: Writer | None = None
-
-    def commit(self) -> None:
-        self.close()
-        writer, self._closed_writer = self._closed_writer, None
-        if writer is not None:
-            with convert_conflict(self.path):
-                super()._finish_upload(writer)
-
-    def _finish_upload(self, writer: Writer) -> None:
-        self._closed_writer = writer
-        if self.autocommit:
-            self.commit()
+def parse_write_mode(mode: str) -> bool:
+    """Returns whether the key must be absent."""
+    if mode not in ("overwrite", "create"):
+        raise InvalidArgumentError(f"mode is {mode!r}; expected 'overwrite' or 'create'")
+    return mode == "create"
 
 
-@contextlib.contextmanager
-def convert_conflict(path: str) -> Iterator[None]:
-    try:
-        yield
-    except ConflictError as error:
-        raise create_exists_error(path) from error
-
-
-def create_exists_error(path: str) -> FileExistsError:
-    return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+def warn_if_stale(info: Object | ReadInfo) -> None:
+    """fsspec has no other label for a result."""
+    if info.is_stale:
+        message = f"version {info.version} of {info.address!r} may be stale: only one replica confirmed it"
+        warnings.warn(message, RuntimeWarning, stacklevel=2)
 
 
 def describe_file(name: str, info: ObjectInfo) -> Entry:

@@ -17,6 +17,8 @@ const MAX_OPERATIONS_IN_FLIGHT: usize = 4096;
 const BYTES_PER_PERMIT: u64 = 16 << 10;
 /// A chunked value has at most this much in flight.
 const MAX_TRANSFER_BYTES: u64 = (jesper_client::MAX_CHUNKS_IN_FLIGHT * jesper_client::CHUNK_BYTES) as u64;
+/// A smaller file counts as this size, which limits the number of open files.
+const MIN_FILE_TRANSFER_BYTES: u64 = 256 << 10;
 /// Each smaller value lowers the estimated size of a read by the inverse of this.
 const ESTIMATE_DECAY_DIVISOR: u64 = 32;
 
@@ -142,6 +144,11 @@ impl Limiter {
         if new_estimate != estimate {
             self.estimated_read_bytes.store(new_estimate, Relaxed);
         }
+    }
+
+    /// Admits an upload, download or copy of a file of `byte_count` bytes.
+    pub async fn admit_transfer(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        self.admit_operation(ValueSize::Known(byte_count.max(MIN_FILE_TRANSFER_BYTES) as usize)).await
     }
 
     pub async fn admit_operation(&self, size: ValueSize) -> SemaphorePermit<'_> {

@@ -1,6 +1,5 @@
 //! Reads and writes of single objects by address, with the rules of the command line.
 
-use std::collections::HashMap;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -18,16 +17,14 @@ use crate::batch::{Limiter, StartOrder};
 use crate::error::{ErrorClass, Failure, Result};
 use crate::origins::OriginCache;
 use crate::results::{Extended, ObjectInfo, ObjectOutput, Pieces, Saved};
-
-const MAX_OPEN_SNAPSHOTS: usize = 8;
+use crate::snapshot_cache::SnapshotCache;
 
 pub struct Connection {
     pub client: Client,
     pub lab_name: String,
     pub origins: OriginCache,
     pub limiter: Limiter,
-    /// A snapshot's name is never reused, so an entry cannot become outdated.
-    pub snapshots: tokio::sync::Mutex<HashMap<(LabId, String), Snapshot>>,
+    snapshots: SnapshotCache,
 }
 
 define_arguments! {
@@ -81,7 +78,7 @@ impl Connection {
         {
             Err(ObjectError::Record(Error::Conflict { version })) if if_version.is_none() => {
                 let state = if version == 0 { MissingState::Absent } else { MissingState::Deleted };
-                Err(ObjectError::Missing { key: address.key, state, version }.into())
+                Err(ObjectError::from_missing_state(address.key, state, version).into())
             }
             result => self.finish_write(result?.into_inner(), receipt_path).await,
         }
@@ -153,7 +150,7 @@ impl Connection {
             Some(name) => {
                 let snapshot = self.open_snapshot(owner, &name).await?;
                 let info = snapshot.list(KeyRange::point(key.as_bytes())).try_next().await?;
-                info.ok_or(ObjectError::Missing { key, state: MissingState::Absent, version: 0 })?
+                info.ok_or(ObjectError::from_missing_state(key, MissingState::Absent, 0))?
             }
         };
         Ok(self.describe_object(info).await)
@@ -171,7 +168,7 @@ impl Connection {
         self.write_record_proof(proof_path, &page).await?;
         let mut versions = self.client.describe_history(page);
         if versions.is_empty() {
-            return Err(ObjectError::Missing { key, state: MissingState::Absent, version: 0 }.into());
+            return Err(ObjectError::from_missing_state(key, MissingState::Absent, 0).into());
         }
         versions.retain(|version| version.info.header.version >= min_version);
         versions.reverse();
@@ -179,16 +176,7 @@ impl Connection {
     }
 
     pub async fn open_snapshot(&self, owner: LabId, name: &str) -> Result<Snapshot> {
-        let (mut snapshots, id) = (self.snapshots.lock().await, (owner, name.to_owned()));
-        if let Some(snapshot) = snapshots.get(&id) {
-            return Ok(snapshot.clone());
-        }
-        let snapshot = self.client.open_snapshot(owner, name).await?;
-        if snapshots.len() == MAX_OPEN_SNAPSHOTS {
-            snapshots.clear();
-        }
-        snapshots.insert(id, snapshot.clone());
-        Ok(snapshot)
+        self.snapshots.open_snapshot(&self.client, owner, name).await
     }
 
     /// Returns the lab called `name`, or the client's own lab.

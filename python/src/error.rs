@@ -23,6 +23,7 @@ pub enum ErrorClass {
     NotFound {
         state: &'static str,
         version: u64,
+        is_stale: bool,
     },
     Conflict {
         version: Option<u64>,
@@ -65,8 +66,8 @@ impl Failure {
     fn create_exception(self, py: Python) -> PyResult<Bound<PyAny>> {
         let (errors, message) = (py.import("jesper.errors")?, self.message);
         let name = match self.class {
-            ErrorClass::NotFound { state, version } => {
-                return errors.call_method1("NotFoundError", (message, state, version));
+            ErrorClass::NotFound { state, version, is_stale } => {
+                return errors.call_method1("NotFoundError", (message, state, version, is_stale));
             }
             ErrorClass::Conflict { version } => {
                 return errors.call_method1("ConflictError", (message, version));
@@ -120,17 +121,23 @@ impl From<ObjectError> for Failure {
         let class = match error {
             ObjectError::Record(error) => return error.into(),
             ObjectError::Io(error) => return error.into(),
-            ObjectError::Missing { state, version, .. } => {
+            ObjectError::Missing { state, version, is_stale, .. } => {
                 let state = match state {
                     MissingState::Absent => "absent",
                     MissingState::Deleted => "deleted",
                     MissingState::Purged => "purged",
                 };
-                ErrorClass::NotFound { state, version }
+                ErrorClass::NotFound { state, version, is_stale }
             }
-            ObjectError::NamespaceNotFound(_) => ErrorClass::NotFound { state: "no_namespace", version: 0 },
-            ObjectError::SnapshotNotFound(_) => ErrorClass::NotFound { state: "no_snapshot", version: 0 },
-            ObjectError::NoEarlierValue(_) => ErrorClass::NotFound { state: "absent", version: 0 },
+            ObjectError::NamespaceNotFound(_) => {
+                ErrorClass::NotFound { state: "no_namespace", version: 0, is_stale: false }
+            }
+            ObjectError::SnapshotNotFound(_) => {
+                ErrorClass::NotFound { state: "no_snapshot", version: 0, is_stale: false }
+            }
+            ObjectError::NoEarlierValue(_) => {
+                ErrorClass::NotFound { state: "absent", version: 0, is_stale: false }
+            }
             ObjectError::NamespaceNotEmpty(_) => ErrorClass::Conflict { version: None },
             _ => classify_exit_code(error.get_exit_code()),
         };

@@ -14,6 +14,8 @@ mod restore;
 mod results;
 mod runtime;
 mod session;
+mod snapshot_cache;
+mod staged_write;
 mod stream;
 mod transfer;
 mod verify;
@@ -28,9 +30,10 @@ mod _native {
     #[pymodule_export]
     use crate::{
         operation::{Completion, CompletionQueue, Operation, Task},
-        results::{Object, ObjectInfo, Saved},
+        results::{Object, ObjectInfo, ReadInfo, Saved},
         runtime::{get_fork_depth, pause_runtime, resume_runtime},
         session::{Session, connect},
+        staged_write::StagedWrite,
         stream::Stream,
         transfer::{Reader, Writer},
         verify::{parse_address, verify_export, verify_proof},

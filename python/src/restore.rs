@@ -72,7 +72,7 @@ impl Connection {
             RestoreOutcome::Unchanged => ("unchanged", None),
             RestoreOutcome::NoValue => ("no_value", None),
             RestoreOutcome::Purged { version } => {
-                return Err(ObjectError::Missing { key, state: MissingState::Purged, version }.into());
+                return Err(ObjectError::from_missing_state(key, MissingState::Purged, version).into());
             }
         };
         let saved = match saved {

@@ -46,6 +46,12 @@ pub struct Object {
     is_stale: bool,
 }
 
+/// One proved version of an object whose value is read as a file.
+#[pyclass(frozen, extends = ObjectInfo, get_all, module = "jesper")]
+pub struct ReadInfo {
+    pub is_stale: bool,
+}
+
 /// A write that is durable on a quorum.
 #[pyclass(frozen, extends = ObjectInfo, get_all, module = "jesper")]
 pub struct Saved {
@@ -164,6 +170,18 @@ impl Object {
 
     fn __getnewargs__(this: &Bound<Self>) -> (Vec<u8>, Py<PyBytes>, bool) {
         (encode(this.as_super().get()), this.get().value.clone_ref(this.py()), this.get().is_stale)
+    }
+}
+
+#[pymethods]
+impl ReadInfo {
+    #[new]
+    fn from_encoded(encoded: &[u8], is_stale: bool) -> Result<PyClassInitializer<Self>> {
+        Ok(PyClassInitializer::from(ObjectInfo::from_encoded(encoded)?).add_subclass(Self { is_stale }))
+    }
+
+    fn __getnewargs__(this: &Bound<Self>) -> (Vec<u8>, bool) {
+        (encode(this.as_super().get()), this.get().is_stale)
     }
 }
 

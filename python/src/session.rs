@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jesper_client::{Client, Visibility};
 use jesper_types::ClientConfig;
 use pyo3::prelude::*;
@@ -87,6 +87,34 @@ impl Session {
         })
     }
 
+    fn stage_file(
+        &self,
+        address: AddressArgument,
+        path: PathBuf,
+        arguments: PutArguments,
+    ) -> Result<Operation> {
+        let options = arguments.into_options()?;
+        self.create_operation(|connection| connection.stage_file(address.0, path, options))
+    }
+
+    fn stage_copy(
+        &self,
+        source: AddressArgument,
+        selection: Selection,
+        destination: AddressArgument,
+    ) -> Result<Operation> {
+        self.create_operation(|connection| connection.stage_copy(source.0, selection, destination.0))
+    }
+
+    /// Fails unless `address` is in an existing namespace of the client's own lab.
+    fn require_namespace(&self, address: AddressArgument) -> Result<Operation> {
+        self.create_limited_operation(ValueSize::Known(0), async move |connection| {
+            connection.require_writable(&address.0)?;
+            connection.client.get_visibility(address.0.key.namespace()).await?;
+            Ok(())
+        })
+    }
+
     fn open_writer(
         &self,
         py: Python,
@@ -158,7 +186,10 @@ impl Session {
             let object = connection.open_object(&address.0, &selection, proof).await?;
             let pieces = object.stream_range(slice.resolve_range(object.info.size));
             let pieces = pieces.try_filter(|piece| std::future::ready(!piece.is_empty()));
-            Ok(pieces.map_ok(|piece| [Pieces(vec![piece])]).err_into())
+            let is_stale = object.is_stale;
+            // The first, empty piece carries the label of an empty range.
+            let pieces = stream::iter([Ok(Default::default())]).chain(pieces);
+            Ok(pieces.map_ok(move |piece| [(Pieces(vec![piece]), is_stale)]).err_into())
         };
         Stream::new(py, open_stream.try_flatten_stream())
     }
@@ -171,7 +202,7 @@ impl Session {
     ) -> Result<Operation> {
         self.create_limited_operation(ValueSize::Unknown, async move |connection| {
             let object = connection.open_object(&address.0, &selection, proof).await?;
-            Ok(Reader::new(connection.describe_object(object.info.clone()).await, object))
+            Ok(Reader::new(connection, object).await)
         })
     }
 
@@ -279,12 +310,15 @@ impl Session {
         })
     }
 
-    fn delete_snapshot(&self, name: String) -> Result<Operation> {
+    fn list_snapshot_namespaces(&self, name: String, owner: String) -> Result<Operation> {
         self.create_operation(async move |connection| {
-            let result = connection.client.delete_snapshot(&name).await;
-            connection.snapshots.lock().await.remove(&(connection.client.lab(), name));
-            Ok(result?)
+            let owner = connection.resolve_owner(Some(&owner)).await?;
+            Ok(connection.open_snapshot(owner, &name).await?.list_namespaces().await?)
         })
+    }
+
+    fn delete_snapshot(&self, name: String) -> Result<Operation> {
+        self.create_operation(async move |connection| Ok(connection.client.delete_snapshot(&name).await?))
     }
 
     fn export_snapshot(

@@ -1,13 +1,12 @@
 //! Streams of large values, and transfers to and from local files.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use jesper_client::{Address, ExportSummary, Object, PutOptions, Snapshot, StagedValue};
-use jesper_local_files::input_file::InputFile;
 use jesper_local_files::output_file::OutputFile;
 use pyo3::prelude::*;
 use tokio::io::AsyncWriteExt;
@@ -16,21 +15,18 @@ use tokio::task::spawn_blocking;
 use tokio_util::io::StreamReader;
 
 use crate::arguments::Value;
-use crate::batch::ValueSize;
 use crate::connection::Connection;
 use crate::error::{Failure, Result};
 use crate::operation::Operation;
-use crate::results::{Extended, ObjectInfo, Pieces, Saved};
+use crate::results::{Extended, ObjectInfo, Pieces, ReadInfo};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
-
-/// A smaller file counts as this size, which limits the number of open files.
-const MIN_FILE_TRANSFER_BYTES: usize = 256 << 10;
 
 /// One version of an object. Every read returns bytes of that version, whatever is written later.
 #[pyclass(frozen, module = "jesper._native")]
 pub struct Reader {
     object: ProcessLocal<Arc<Object>>,
-    #[pyo3(get)]
+    connection: ProcessLocal<Arc<Connection>>,
+    is_stale: bool,
     info: ObjectInfo,
 }
 
@@ -50,13 +46,24 @@ struct Upload {
 }
 
 impl Reader {
-    pub fn new(info: ObjectInfo, object: Object) -> Self {
-        Self { info, object: ProcessLocal::new(object.into()) }
+    pub async fn new(connection: Arc<Connection>, object: Object) -> Self {
+        let (info, is_stale) = (connection.describe_object(object.info.clone()).await, object.is_stale);
+        Self {
+            info,
+            is_stale,
+            connection: ProcessLocal::new(connection),
+            object: ProcessLocal::new(object.into()),
+        }
     }
 }
 
 #[pymethods]
 impl Reader {
+    #[getter]
+    fn get_info(&self) -> Extended<ReadInfo> {
+        Extended(self.info.clone(), ReadInfo { is_stale: self.is_stale })
+    }
+
     fn read_range(&self, start: u64, end: u64) -> Result<Operation> {
         let object = self.object.get()?.clone();
         Ok(Operation::new(async move { Ok(Pieces(object.stream_range(start..end).try_collect().await?)) }))
@@ -64,15 +71,20 @@ impl Reader {
 
     /// Replaces the file at `path` once the whole value is verified.
     fn write_file(&self, path: PathBuf) -> Result<Operation> {
-        let (object, info) = (self.object.get()?.clone(), self.info.clone());
-        Ok(Operation::new(replace_file(path, 0o666, |mut file| async move {
+        let (object, info) = (self.object.get()?.clone(), self.get_info());
+        let (connection, size) = (self.connection.get()?.clone(), object.info.size);
+        let write_file = replace_file(path, 0o666, |mut file| async move {
             let mut pieces = object.stream_all();
             while let Some(piece) = pieces.try_next().await? {
                 file.write_all(&piece).await?;
             }
             file.flush().await?;
             Ok(info)
-        })))
+        });
+        Ok(Operation::new(async move {
+            let _permit = connection.limiter.admit_transfer(size).await;
+            write_file.await
+        }))
     }
 }
 
@@ -135,30 +147,6 @@ impl Upload {
     }
 }
 
-impl Connection {
-    /// Saves the file at `path`, unless it changes while it is read.
-    pub async fn put_file(
-        &self,
-        address: Address,
-        path: &Path,
-        options: PutOptions,
-        receipt_path: Option<PathBuf>,
-    ) -> Result<Extended<Saved>> {
-        self.require_writable(&address)?;
-        let stage_value = async {
-            let size = tokio::fs::metadata(path).await?.len() as usize;
-            let _permit =
-                self.limiter.admit_operation(ValueSize::Known(size.max(MIN_FILE_TRANSFER_BYTES))).await;
-            let path = path.to_owned();
-            let input = spawn_blocking(move || InputFile::open(&path)).await??;
-            let staged = input.stage_value(&self.client, &address.key, &options, |_| {}).await?;
-            Ok::<_, Failure>(staged.commit(options).await?)
-        };
-        let saved = stage_value.await.map_err(|failure| failure.with_path(path))?;
-        self.finish_write(saved.into_inner(), receipt_path).await
-    }
-}
-
 pub async fn export_snapshot(
     snapshot: Snapshot,
     path: PathBuf,
@@ -184,6 +172,6 @@ async fn replace_file<T, F: Future<Output = Result<T>>>(
     write_file.await.map_err(|failure| failure.with_path(&path))
 }
 
-fn create_committed_error() -> Failure {
+pub fn create_committed_error() -> Failure {
     Failure::from_invalid_argument("the upload is already committed")
 }

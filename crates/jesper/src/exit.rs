@@ -35,7 +35,11 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> std::process::ExitCode
     let code = error.chain().find_map(classify_error).unwrap_or(ExitCode::Other as u8);
     let message = format!("{error:#}");
     if json {
-        eprintln!("{}", serde_json::json!({ "error": message, "exit_code": code }));
+        let mut row = serde_json::json!({ "error": message, "exit_code": code });
+        if let Some(jesper_client::ObjectError::Missing { is_stale: true, .. }) = error.downcast_ref() {
+            row["stale"] = true.into();
+        }
+        eprintln!("{row}");
     } else {
         let lines: Vec<_> = message.lines().map(escape_control_characters).collect();
         eprintln!("error: {}", lines.join("\n"));

@@ -254,7 +254,10 @@ async fn remove_pinned_versions(
 }
 
 fn is_data_lost(error: &ObjectError) -> bool {
-    matches!(error, ObjectError::Malformed { .. } | ObjectError::Missing { .. })
+    matches!(
+        error,
+        ObjectError::Malformed { .. } | ObjectError::Missing { .. } | ObjectError::VersionRemoved { .. }
+    )
 }
 
 fn convert_snapshot_error(error: ObjectError, name: &str) -> ObjectError {

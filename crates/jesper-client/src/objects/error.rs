@@ -15,8 +15,19 @@ pub enum ObjectError {
     #[error(transparent)]
     Record(#[from] Error),
     /// A proof shows that there is no value. `version` is the deleted or removed one, and 0 if absent.
-    #[error("{} {state}", format_key(key))]
-    Missing { key: Key, state: MissingState, version: u64 },
+    /// With `is_stale`, the proof is from one replica, which can lack a saved write.
+    #[error(
+        "{} {state}{}",
+        format_key(key),
+        if *is_stale { " (this answer may be stale: no quorum confirmed it)" } else { "" }
+    )]
+    Missing { key: Key, state: MissingState, version: u64, is_stale: bool },
+    /// The version was removed after the read selected it. The key has a value, so it is not missing.
+    #[error(
+        "version {version} of {} was replaced and removed during the read; read the key again",
+        format_key(key)
+    )]
+    VersionRemoved { key: Key, version: u64 },
     #[error("{} has no such earlier value; `jesper history` lists its versions", format_key(.0))]
     NoEarlierValue(Key),
     #[error("namespace {0:?} does not exist; create it with `jesper namespace create {0}`")]
@@ -75,6 +86,19 @@ pub enum MissingState {
 }
 
 impl ObjectError {
+    /// Returns a [`Self::Missing`] that is not stale.
+    pub fn from_missing_state(key: Key, state: MissingState, version: u64) -> Self {
+        Self::Missing { key, state, version, is_stale: false }
+    }
+
+    /// Returns the error of a read whose selected `version` has been removed.
+    pub(super) fn from_removed_version(key: Key, version: u64, is_key_live: bool) -> Self {
+        if is_key_live {
+            return Self::VersionRemoved { key, version };
+        }
+        Self::from_missing_state(key, MissingState::Purged, version)
+    }
+
     /// Returns the exit code that the `jesper` command uses for this error.
     pub fn get_exit_code(&self) -> u8 {
         match self {
@@ -86,7 +110,7 @@ impl ObjectError {
             | Self::NoEarlierValue(_)
             | Self::NamespaceNotFound(_)
             | Self::SnapshotNotFound(_) => 3,
-            Self::UploadNotOpen(_) => 4,
+            Self::UploadNotOpen(_) | Self::VersionRemoved { .. } => 4,
             Self::VisibilityConflict { .. } | Self::RetentionConflict(_) | Self::SnapshotExists(_) => 5,
             Self::Malformed { .. } | Self::DamagedSnapshot(_) => 6,
             Self::NoDataKey(_) => 8,

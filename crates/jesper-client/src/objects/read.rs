@@ -69,7 +69,7 @@ impl Client {
             Some(version) if options.allow_stale => {
                 Box::pin(self.records.get_version(owner, key, version, read_options)).await?
             }
-            Some(version) => Box::pin(self.read_version(owner, key, version)).await?,
+            Some(version) => Box::pin(self.read_version(owner, key, version, false)).await?,
         })
     }
 
@@ -81,7 +81,8 @@ impl Client {
         options: GetOptions,
     ) -> ObjectResult<Object> {
         let (owner, is_stale) = (page.owner(), page.is_stale);
-        let create_error = |state, version| ObjectError::Missing { key: key.clone(), state, version };
+        let create_error =
+            |state, version| ObjectError::Missing { key: key.clone(), state, version, is_stale };
         let selected = options.version.map_or(page.get_latest(), |version| page.find_version(version));
         let Some((latest, selected)) = page.get_latest().zip(selected) else {
             return Err(create_error(MissingState::Absent, 0));
@@ -116,17 +117,17 @@ impl Client {
             Some(header) => (MissingState::Deleted, header.version),
             None => (MissingState::Absent, 0),
         };
-        Err(ObjectError::Missing { key: key.clone(), state, version })
+        Err(ObjectError::from_missing_state(key.clone(), state, version))
     }
 
     /// Reads exactly the version that `info`, from a listing, history or snapshot, describes.
     pub async fn open_object(&self, mut info: ObjectInfo) -> ObjectResult<Object> {
-        let stored = self.read_stored(&info).await?;
+        let (stored, is_stale) = self.read_stored(&info).await?;
         if info.cipher.is_none() {
             // That read has fetched the key ring, if `info` is from a file and needs a newer one.
             info = self.describe_header(info.owner, info.header);
         }
-        self.create_object(info, stored)
+        Ok(Object { is_stale, ..self.create_object(info, stored)? })
     }
 
     /// Lists the first `limit` live objects of `range` in key order. The stream ends only when a proof shows
@@ -220,44 +221,55 @@ impl Client {
 
     /// As [`Self::open_object`], but also for an object that this client cannot decrypt.
     pub(crate) async fn open_stored(&self, info: ObjectInfo) -> ObjectResult<Object> {
-        Ok(Object { stored: self.read_stored(&info).await?, info, is_stale: false, client: self.clone() })
+        let (stored, is_stale) = self.read_stored(&info).await?;
+        Ok(Object { stored, info, is_stale, client: self.clone() })
     }
 
-    async fn read_stored(&self, ObjectInfo { owner, header, .. }: &ObjectInfo) -> ObjectResult<Bytes> {
-        let create_error =
-            |state| ObjectError::Missing { key: header.key.clone(), state, version: header.version };
+    /// Returns the record's value, and whether it is stale.
+    async fn read_stored(
+        &self,
+        ObjectInfo { owner, header, .. }: &ObjectInfo,
+    ) -> ObjectResult<(Bytes, bool)> {
         if !header.is_live {
-            return Err(create_error(MissingState::Deleted));
+            return Err(ObjectError::from_missing_state(
+                header.key.clone(),
+                MissingState::Deleted,
+                header.version,
+            ));
         }
         let _download = self.records.expect_download(header.value_size.into());
-        let mut links = self.read_version(*owner, &header.key, header.version).await?.into_inner().records;
-        if links.first().is_some_and(|latest| latest.header.is_removed(header.version)) {
-            return Err(create_error(MissingState::Purged));
+        let page = self.read_version(*owner, &header.key, header.version, false).await?.into_inner();
+        let (mut links, is_stale) = (page.records, page.is_stale);
+        if let Some(latest) = links.first().filter(|latest| latest.header.is_removed(header.version)) {
+            // A stale tombstone does not prove that the key has no value.
+            let is_key_live = latest.header.is_live || is_stale;
+            return Err(ObjectError::from_removed_version(header.key.clone(), header.version, is_key_live));
         }
         let value = links
             .pop()
             .filter(|link| link.header.value_hash == header.value_hash)
             .and_then(|link| link.value);
-        value.ok_or_else(|| ObjectError::Malformed {
+        value.map(|value| (value, is_stale)).ok_or_else(|| ObjectError::Malformed {
             key: header.key.clone(),
             reason: "its history lacks this version",
         })
     }
 
     /// One replica can prove an old version, but can lag behind its purge. So a quorum's answer is
-    /// preferred, and one replica's is accepted only if that takes too long.
-    async fn read_version(
+    /// preferred, and one replica's is accepted, with `is_stale` set, only if that takes too long.
+    pub(crate) async fn read_version(
         &self,
         owner: LabId,
         key: &Key,
         version: u64,
+        headers_only: bool,
     ) -> crate::Result<Verified<ProvedPage>> {
         let read = |consistency| {
             self.records.get_version(
                 owner,
                 key,
                 version,
-                ReadOptions { consistency, ..ReadOptions::default() },
+                ReadOptions { consistency, headers_only, ..ReadOptions::default() },
             )
         };
         let read_later = async {

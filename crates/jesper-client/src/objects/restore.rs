@@ -6,7 +6,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use jesper_types::{Key, KeyRange, RecordHeader, wire::Condition};
 use tokio::sync::Semaphore;
-use tokio_util::{io::StreamReader, task::AbortOnDropHandle};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::write::require_writable;
 use super::{
@@ -71,7 +71,7 @@ impl Client {
     /// Saves an earlier version of `key` as the newest. It fails with [`ObjectError::Missing`] if the target has no
     /// retained value, and with a conflict if `key` is written concurrently.
     pub async fn restore(&self, key: &Key, options: RestoreOptions) -> ObjectResult<Restoration> {
-        let create_error = |state, version| ObjectError::Missing { key: key.clone(), state, version };
+        let create_error = |state, version| ObjectError::from_missing_state(key.clone(), state, version);
         let latest =
             self.get_header(self.lab(), key).await?.ok_or_else(|| create_error(MissingState::Absent, 0))?;
         let restoration = self.restore_header(latest, options, &Semaphore::new(MAX_COPY_BYTES)).await?;
@@ -126,7 +126,7 @@ impl Client {
                         buffer_permits.acquire_many(info.size.min(MAX_COPY_BYTES as u64) as u32).await;
                     saved = match Box::pin(self.copy_version(info, condition)).await {
                         // Retention or a purge has removed the value since the history was read.
-                        Err(ObjectError::Missing { .. }) => {
+                        Err(ObjectError::Missing { .. } | ObjectError::VersionRemoved { .. }) => {
                             return Ok(Restoration {
                                 key,
                                 outcome: RestoreOutcome::Purged { version },
@@ -191,11 +191,7 @@ impl Client {
         if object.info.upload_id.is_none() {
             return self.put_with(object.info.key(), object.read_all().await?, options).await;
         }
-        let reader = StreamReader::new(object.stream_all().map_err(io::Error::other));
-        self.put_stream(object.info.key(), reader, options).await.map_err(|error| match error {
-            ObjectError::Io(error) => error.downcast().unwrap_or_else(ObjectError::Io),
-            error => error,
-        })
+        object.stage_copy(object.info.key(), &options).await?.commit(options).await
     }
 }
 

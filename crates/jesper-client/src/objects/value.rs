@@ -8,19 +8,20 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use jesper_types::Key;
+use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk_windows::Direction;
 use super::cipher::Purpose;
 use super::manifest::{ChunkKeys, ChunkReference, ManifestCursor, ManifestStep};
-use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult};
-use crate::{Consistency, ReadOptions, Verified};
+use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, ObjectError, ObjectInfo, ObjectResult};
+use crate::{Consistency, PutOptions, ReadOptions, StagedValue};
 
 /// One proved version of an object. A large value's chunks are fetched when it is read.
 #[derive(Clone)]
 pub struct Object {
     pub info: ObjectInfo,
-    /// No quorum confirmed that this version is current.
+    /// No quorum confirmed that this version is current, or that a selected old version is not removed.
     pub is_stale: bool,
     pub(super) client: Client,
     /// The record's value: the inline bytes as stored, or the manifest.
@@ -60,6 +61,15 @@ impl Object {
             Ok(object.info.decrypt(Purpose::Chunk, chunk, size)?.slice(bytes))
         };
         object.stream_chunks(range, false, convert)
+    }
+
+    /// Uploads the value for `key` in the client's own lab. The copy shares no chunk and no data key with it.
+    pub async fn stage_copy(&self, key: &Key, options: &PutOptions) -> ObjectResult<StagedValue> {
+        let reader = StreamReader::new(self.stream_all().map_err(io::Error::other));
+        self.client.stage_stream(key, reader, options).await.map_err(|error| match error {
+            ObjectError::Io(error) => error.downcast().unwrap_or_else(ObjectError::Io),
+            error => error,
+        })
     }
 
     /// Yields every index and data chunk as stored, in the order of a [`ManifestCursor`].
@@ -164,11 +174,12 @@ impl Object {
             .ok_or_else(|| info.create_malformed_error("a chunk is absent or does not match its manifest"))?;
         let is_purged = history.records[0].header.is_removed(link.header.version);
         let chunk = if is_purged { None } else { records.get_value_of(info.owner, &link.header).await? };
-        chunk.map(Verified::into_inner).ok_or_else(|| ObjectError::Missing {
-            key: info.key().clone(),
-            state: MissingState::Purged,
-            version: info.header.version,
-        })
+        if let Some(chunk) = chunk {
+            return Ok(chunk.into_inner());
+        }
+        let latest = self.client.get_header(info.owner, info.key()).await?;
+        let is_key_live = latest.is_some_and(|latest| latest.is_live);
+        Err(ObjectError::from_removed_version(info.key().clone(), info.header.version, is_key_live))
     }
 }
 

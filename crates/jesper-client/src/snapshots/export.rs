@@ -103,7 +103,9 @@ impl Snapshot {
                 let record_key = object.info.get_record_key().filter(|_| includes_keys);
                 Ok((Entry::Stored { value: object.stored.clone(), record_key }, Some(object)))
             }
-            Err(ObjectError::Missing { .. }) => Ok((Entry::Purged(self.prove_latest(&header).await?), None)),
+            Err(ObjectError::Missing { .. } | ObjectError::VersionRemoved { .. }) => {
+                Ok((Entry::Purged(self.prove_latest(&header).await?), None))
+            }
             Err(error) => Err(error),
         }
     }

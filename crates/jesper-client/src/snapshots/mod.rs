@@ -10,6 +10,7 @@ mod verify;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 pub use export::{EXPORT_FORMAT, ExportSummary};
@@ -55,6 +56,8 @@ struct OpenSnapshot {
     client: Client,
     info: SnapshotInfo,
     object: Object,
+    /// No quorum confirmed that the snapshot is not deleted.
+    is_stale: AtomicBool,
     index: SnapshotIndex,
     /// By block index, least recently used first.
     blocks: parking_lot::Mutex<VecDeque<(usize, CachedBlock)>>,
@@ -74,6 +77,7 @@ impl Client {
         Ok(Snapshot(Arc::new(OpenSnapshot {
             client: self.clone(),
             info,
+            is_stale: object.is_stale.into(),
             object,
             index,
             blocks: Default::default(),
@@ -105,10 +109,45 @@ impl Snapshot {
 
     /// Reads the version of `key` in this snapshot.
     pub async fn get(&self, key: &Key) -> ObjectResult<Object> {
-        match self.list(KeyRange::point(key.as_bytes())).try_next().await? {
-            Some(info) => self.0.client.open_object(info).await,
-            None => Err(ObjectError::Missing { key: key.clone(), state: MissingState::Absent, version: 0 }),
+        let Some(info) = self.list(KeyRange::point(key.as_bytes())).try_next().await? else {
+            return Err(ObjectError::from_missing_state(key.clone(), MissingState::Absent, 0));
+        };
+        let mut object = self.0.client.open_object(info).await.map_err(|error| match error {
+            // The key's later versions are not in the snapshot.
+            ObjectError::VersionRemoved { key, version } => {
+                ObjectError::from_missing_state(key, MissingState::Purged, version)
+            }
+            error => error,
+        })?;
+        object.is_stale |= self.0.is_stale.load(Ordering::Relaxed);
+        Ok(object)
+    }
+
+    /// Fails with [`ObjectError::SnapshotNotFound`] if the snapshot has been deleted since it was opened.
+    pub async fn confirm_existence(&self) -> ObjectResult<()> {
+        let OpenSnapshot { client, info, object, is_stale, .. } = &*self.0;
+        let version = object.info.header.version;
+        let page = Box::pin(client.read_version(info.owner, object.info.key(), version, true)).await?;
+        if page.get_latest().is_none_or(|latest| latest.header.is_removed(version)) {
+            return Err(ObjectError::SnapshotNotFound(info.name.clone()));
         }
+        is_stale.store(page.is_stale, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the namespaces that have a key in this snapshot, including those that were deleted later.
+    pub async fn list_namespaces(&self) -> ObjectResult<Vec<String>> {
+        let mut names = Vec::new();
+        for mut range in format::list_scope_ranges(self.info().namespace.as_deref()) {
+            while !range.is_empty()
+                && let Some(info) = self.list(range.clone()).try_next().await?
+            {
+                let name = info.key().namespace();
+                range.start = Key::get_namespace_range(name).end.expect("a namespace's range is bounded");
+                names.push(name.to_owned());
+            }
+        }
+        Ok(names)
     }
 
     /// Lists the objects of `range` in this snapshot, in key order. The snapshot must cover `range`.

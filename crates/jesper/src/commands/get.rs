@@ -46,10 +46,11 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on_io(async {
         let object = open_object(&arguments, context).await?;
-        let is_stale = arguments.allow_stale && object.is_stale;
-        if is_stale {
+        if object.is_stale {
+            let is_old_version = arguments.version.is_some() || arguments.snapshot.is_some();
+            let claim = if is_old_version { "the owner has not removed it" } else { "it is current" };
             eprintln!(
-                "warning: version {} may be stale: no quorum confirmed that it is current",
+                "warning: version {} may be stale: no quorum confirmed that {claim}",
                 object.info.header.version
             );
         }
@@ -67,7 +68,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             .await
             .with_context(|| format!("cannot write {}", path.display()))?;
         if context.json {
-            print_json(&ObjectRow { stale: Some(is_stale), ..ObjectRow::new(&object.info) })?;
+            print_json(&ObjectRow { stale: Some(object.is_stale), ..ObjectRow::new(&object.info) })?;
         }
         Ok(())
     })

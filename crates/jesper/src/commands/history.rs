@@ -22,7 +22,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Context) -> Result<()> {
-    let (versions, authors) = block_on_io(async {
+    let (is_stale, versions, authors) = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;
         let read_history =
@@ -45,10 +45,16 @@ pub fn run(Arguments { address, from_version, proof }: Arguments, context: &Cont
         }
         let authors =
             client.records().resolve_authors(owner, page.records.iter().map(|link| link.header.author)).await;
-        Ok((client.describe_history(page), authors))
+        Ok((page.is_stale, client.describe_history(page), authors))
     })?;
     if versions.is_empty() {
-        return Err(ObjectError::Missing { key: address.key, state: MissingState::Absent, version: 0 }.into());
+        return Err(ObjectError::Missing {
+            key: address.key,
+            state: MissingState::Absent,
+            version: 0,
+            is_stale,
+        }
+        .into());
     }
     let mut printer = RowPrinter::new(context);
     for version in versions.iter().rev().filter(|entry| entry.info.header.version >= from_version) {

@@ -78,7 +78,7 @@ async fn remove_key(arguments: &Arguments, client: &Client, key: &Key) -> Object
         (false, None) => client.delete_if(key, Condition::Live).await.map_err(|error| match error {
             ObjectError::Record(Error::Conflict { version }) => {
                 let state = if version == 0 { MissingState::Absent } else { MissingState::Deleted };
-                ObjectError::Missing { key: key.clone(), state, version }
+                ObjectError::from_missing_state(key.clone(), state, version)
             }
             error => error,
         }),

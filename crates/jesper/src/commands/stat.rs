@@ -15,7 +15,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { address }: Arguments, context: &Context) -> Result<()> {
-    let create_error = |state, version| ObjectError::Missing { key: address.key.clone(), state, version };
+    let create_error = |state, version| ObjectError::from_missing_state(address.key.clone(), state, version);
     let (info, authors) = block_on_io(async {
         let client = context.connect()?;
         let owner = client.records().resolve_lab(&address.owner).await?;

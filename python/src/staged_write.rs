@@ -1,0 +1,101 @@
+//! Uploads of local files and copies of objects, which an fsspec transaction can commit later.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use jesper_client::{Address, PutOptions, StagedValue};
+use jesper_local_files::input_file::InputFile;
+use pyo3::prelude::*;
+use tokio::sync::SemaphorePermit;
+use tokio::task::spawn_blocking;
+
+use crate::batch::ValueSize;
+use crate::connection::{Connection, Selection};
+use crate::error::{Failure, Result};
+use crate::operation::Operation;
+use crate::results::{Extended, Saved};
+use crate::runtime::{ProcessLocal, lock_mutex};
+use crate::transfer::create_committed_error;
+
+/// An uploaded value that takes effect only through `commit`.
+#[pyclass(frozen, module = "jesper._native")]
+pub struct StagedWrite {
+    connection: ProcessLocal<Arc<Connection>>,
+    value: Mutex<Option<(StagedValue, PutOptions)>>,
+}
+
+impl StagedWrite {
+    fn new(connection: Arc<Connection>, value: StagedValue, options: PutOptions) -> Self {
+        Self { connection: ProcessLocal::new(connection), value: Mutex::new(Some((value, options))) }
+    }
+}
+
+#[pymethods]
+impl StagedWrite {
+    fn commit(&self) -> Result<Operation> {
+        let connection = self.connection.get()?.clone();
+        let (value, options) = lock_mutex(&self.value).take().ok_or_else(create_committed_error)?;
+        Ok(Operation::new(async move {
+            let _permit = connection.limiter.admit_operation(ValueSize::Known(0)).await;
+            connection.finish_write(value.commit(options).await?.into_inner(), None).await
+        }))
+    }
+}
+
+impl Connection {
+    /// Saves the file at `path`, unless it changes while it is read.
+    pub async fn put_file(
+        &self,
+        address: Address,
+        path: &Path,
+        options: PutOptions,
+        receipt_path: Option<PathBuf>,
+    ) -> Result<Extended<Saved>> {
+        let (value, _permit) = self.upload_file(&address, path, &options).await?;
+        self.finish_write(value.commit(options).await?.into_inner(), receipt_path).await
+    }
+
+    pub async fn stage_file(
+        self: Arc<Self>,
+        address: Address,
+        path: PathBuf,
+        options: PutOptions,
+    ) -> Result<StagedWrite> {
+        let (value, _) = self.upload_file(&address, &path, &options).await?;
+        Ok(StagedWrite::new(self, value, options))
+    }
+
+    /// Returns the copy, which has the user and system metadata of `source`, and the version that it holds.
+    pub async fn stage_copy(
+        self: Arc<Self>,
+        source: Address,
+        selection: Selection,
+        destination: Address,
+    ) -> Result<(StagedWrite, u64)> {
+        self.require_writable(&destination)?;
+        let permit = self.limiter.admit_operation(ValueSize::Unknown).await;
+        let object = self.open_object(&source, &selection, None).await?;
+        drop(permit);
+        let options = PutOptions { metadata: object.info.metadata.clone(), ..PutOptions::default() };
+        let permit = self.limiter.admit_transfer(object.info.size).await;
+        let value = Box::pin(object.stage_copy(&destination.key, &options)).await?;
+        drop(permit);
+        Ok((StagedWrite::new(self, value, options), object.info.header.version))
+    }
+
+    async fn upload_file(
+        &self,
+        address: &Address,
+        path: &Path,
+        options: &PutOptions,
+    ) -> Result<(StagedValue, SemaphorePermit<'_>)> {
+        self.require_writable(address)?;
+        let stage_value = async {
+            let permit = self.limiter.admit_transfer(tokio::fs::metadata(path).await?.len()).await;
+            let path = path.to_owned();
+            let input = spawn_blocking(move || InputFile::open(&path)).await??;
+            Ok::<_, Failure>((input.stage_value(&self.client, &address.key, options, |_| {}).await?, permit))
+        };
+        stage_value.await.map_err(|failure| failure.with_path(path))
+    }
+}
