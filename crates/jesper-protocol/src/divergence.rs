@@ -77,10 +77,7 @@ impl Context {
     /// Stops this node's side or tells the other one, if `other` is a valid second seal of its shard.
     pub fn handle_second_seal(&mut self, other: &Arc<Succession>) {
         let id = other.parent();
-        let Some((known, parent)) = self.directory.get_succession(&id).zip(self.directory.get_shard(&id))
-        else {
-            return;
-        };
+        let Some((known, parent)) = self.find_sealed_shard(&id) else { return };
         if known.seal == other.seal
             || parent.verify_succession(other, &self.membership, &self.verifier).is_err()
         {
@@ -104,7 +101,17 @@ impl Context {
             let shards = successors
                 .flat_map(|successor| self.directory.list_shards(&successor.owner, &successor.range));
             self.send_to_members(&Vec::from_iter(shards.map(|shard| shard.descriptor.clone())), &other);
+            // Neither of two seals with equal precedence continues, so the other side must stop too.
+            if let Some((known, parent)) = self.find_sealed_shard(&other.parent())
+                && get_precedence(&known, &parent) == get_precedence(&other, &parent)
+            {
+                self.send_to_members(&other.seal.successors, &known);
+            }
         }
+    }
+
+    fn find_sealed_shard(&self, id: &ShardId) -> Option<(Arc<Succession>, Arc<Shard>)> {
+        self.directory.get_succession(id).zip(self.directory.get_shard(id))
     }
 
     fn send_to_members(&mut self, descriptors: &[Descriptor], succession: &Arc<Succession>) {
@@ -120,9 +127,11 @@ impl Context {
 }
 
 /// Of two seals, at most the one with the higher precedence continues. The witnesses' clocks only select which.
-fn get_precedence(succession: &Succession, parent: &Shard) -> Option<(Option<Timestamp>, Counter)> {
+/// The counter of a seal with witnesses is ignored, because the owner can sign a higher one with the same witnesses.
+fn get_precedence(succession: &Succession, parent: &Shard) -> Option<(Option<Timestamp>, Option<Counter>)> {
     let mut times = Vec::from_iter(succession.witnesses.iter().map(|witness| witness.signed_at));
     times.sort_unstable();
-    let precedence = (times.get(times.len() / 2).copied(), succession.certificate.head().counter);
+    let counter = times.is_empty().then(|| succession.certificate.head().counter);
+    let precedence = (times.get(times.len() / 2).copied(), counter);
     succession.may_lose_writes(parent.creation.as_deref()).then_some(precedence)
 }

@@ -28,7 +28,7 @@ pub fn find_second_seal_after_partition(
     let members = [&writers[..], &replicas].concat();
     let outsider =
         (0..simulation.nodes.len()).find(|index| !members.contains(index)).expect("the pool has 7 labs");
-    let second_seal = sign_forced_seal(simulation);
+    let second_seal = sign_forced_seal(simulation, 1000);
     simulation.send_peer_message(writers[0], outsider, PeerMessage::Lineage(vec![second_seal]));
     simulation.drop_messages_to(&members, |_| true);
     simulation.run_for(SECOND / 10)?;
@@ -47,6 +47,30 @@ pub fn find_second_seal_after_partition(
     simulation.connect_only(&members);
     restart_nodes(simulation, &members)?;
     require_refusals(simulation)
+}
+
+/// The owner signs a forced seal again in a later term, with the same witnesses. That must not supersede the first.
+pub fn reuse_witnesses_in_second_seal(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let [first_seal, second_seal] = [1000, 2000].map(|term_number| sign_forced_seal(simulation, term_number));
+    let nodes = Vec::from_iter(0..simulation.nodes.len());
+    for &index in nodes.iter().filter(|index| **index != writers[0]) {
+        let seal = if replicas.contains(&index) { &second_seal } else { &first_seal };
+        simulation.send_peer_message(writers[0], index, PeerMessage::Lineage(vec![seal.clone()]));
+    }
+    simulation.drop_messages_to(&nodes, |_| true);
+    simulation.run_for(SECOND / 10)?;
+    simulation.heal_faults()?;
+    simulation.run_for(20 * SECOND)?;
+    let shard = second_seal.seal.successors[0].compute_id();
+    for index in replicas {
+        let response = simulation.call_node(index, Request::Freshness { shard, range: KeyRange::full() })?;
+        let is_stopped = matches!(response, Some(Response::Refused(Refusal::Unavailable(_))));
+        ensure!(is_stopped, Durability, "a replica of the second seal's successor answered {response:?}");
+    }
+    Ok(())
 }
 
 /// After the restart, the members of one branch form a quorum and cannot reach the other branch.
@@ -83,14 +107,14 @@ fn require_refusals(simulation: &mut Simulation) -> CheckResult {
 }
 
 /// Returns a valid forced seal of lab 0's first shard, as if all its replicas had lost their disks.
-fn sign_forced_seal(simulation: &mut Simulation) -> Arc<Succession> {
+fn sign_forced_seal(simulation: &mut Simulation, term_number: u64) -> Arc<Succession> {
     let last_head = simulation.list_targets().swap_remove(0).last_head.payload;
     let (keys, pool_id) = (&simulation.pool, simulation.verifier.pool());
     let parent = &keys.membership.get_lab(&keys.labs[0].id).expect("lab 0 is a founder").first_descriptor;
     let replicas = parent.replicas.map(|replica| Member { incarnation: 1, ..replica });
     let incarnations =
         replicas.map(|member| keys.get_node_key(&member.node).sign(pool_id, Incarnation { member }));
-    let counter = Counter { term: Term { number: 1000, nonce: 0 }, sequence: 0 };
+    let counter = Counter { term: Term { number: term_number, nonce: 0 }, sequence: 0 };
     let origin = Some(Origin { parent: last_head.shard, counter, tree_root: [0; 32] });
     let seal = Seal {
         successors: vec![Descriptor { replicas, origin, ..parent.clone() }],
