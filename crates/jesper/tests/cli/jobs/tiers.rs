@@ -116,6 +116,7 @@ fn tier_claim_verifies_offline_unless_it_is_altered() {
         accept_tasks(&pool, requester_index, 0, 5);
     }
     pool.run_line("tier --export claim").assert_success();
+    assert_eq!(pool.run_line("verify claim --json").parse_json()["has_fork_penalty"], false);
     pool.kill_all().unwrap();
     let verify = "verify claim --pool pool/pool.toml --json";
     let verified = pool.run_line(verify).parse_json();
@@ -139,4 +140,17 @@ fn tier_claim_verifies_offline_unless_it_is_altered() {
     assert_rejected(&|claim| claim.0 = pool.clients[5].lab(), "credits another lab");
     assert_rejected(&|claim| claim.2.push(claim.2[0].clone()), "repeated");
     assert_rejected(&|claim| claim.2[0].1.receipts.truncate(2), "receipts");
+
+    assert_eq!(verified.get("has_fork_penalty"), Some(&serde_json::Value::Null));
+    let membership = jesper_types::Membership::load(&pool.get_pool_path()).unwrap();
+    let verifier = jesper_client::ProofVerifier::for_file(membership, &original).unwrap();
+    let ProofClaim::Extension { payload, .. } = &original.claim else { unreachable!() };
+    let expected = jesper_jobs::verify_tier_claim(&verifier, payload).unwrap();
+    // The fields of the first receipts are those of all later ones.
+    for index in 0..payload.len().min(2500) {
+        let mut mutated = payload.clone();
+        mutated[index] ^= 1;
+        let result = jesper_jobs::verify_tier_claim(&verifier, &mutated);
+        assert!(result.ok().is_none_or(|claim| claim == expected), "byte {index}");
+    }
 }
