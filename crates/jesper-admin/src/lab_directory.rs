@@ -294,6 +294,7 @@ impl LabDirectory {
 
     fn write_lab_file(&mut self) -> Result<(), AdminError> {
         self.list.validate()?;
+        self.get_root_key()?;
         let key_ring = self.build_key_ring()?;
         let identify_list = |list: &NodeList| (list.version, compute_list_hash(list));
         let mut ancestors = match (&self.adopted_list, &self.file) {

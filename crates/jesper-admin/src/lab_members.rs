@@ -81,6 +81,7 @@ impl LabDirectory {
 
     /// Retires a node and returns its key. It can be repeated until the retirement is published.
     pub fn retire_node(&mut self, name: &str) -> Result<PublicKey, AdminError> {
+        self.add_omitted_node(name);
         let index = self.find_node_index(name)?;
         let key = self.list.nodes[index].key;
         let published = self.find_published_lab().and_then(|lab| lab.get_node(&key));
@@ -136,9 +137,21 @@ impl LabDirectory {
         !has_user(&self.list) && self.find_published_lab().is_some_and(|lab| has_user(lab.get_current_list()))
     }
 
+    /// Adds the node `name` if only an earlier published list has it. The pool trusts it until a list retires it.
+    fn add_omitted_node(&mut self, name: &str) {
+        let name = self.strip_lab_prefix(name);
+        let published =
+            self.find_published_lab().and_then(|lab| lab.nodes.iter().find(|node| node.name == name));
+        let omitted = published.filter(|_| self.find_node_index(name).is_err()).cloned();
+        self.list.nodes.extend(omitted);
+    }
+
+    fn strip_lab_prefix<'a>(&self, name: &'a str) -> &'a str {
+        name.strip_prefix(&format!("{}.", self.list.name)).unwrap_or(name)
+    }
+
     fn find_node_index(&self, name: &str) -> Result<usize, AdminError> {
-        let lab = self.list.name.clone();
-        let name = name.strip_prefix(&format!("{lab}.")).unwrap_or(name);
+        let (lab, name) = (self.list.name.clone(), self.strip_lab_prefix(name));
         let index = self.list.nodes.iter().position(|node| node.name == name);
         index.ok_or_else(|| AdminError::NotFound { lab, kind: "node", name: name.into() })
     }

@@ -9,6 +9,8 @@ use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, compute_lab_quorum};
 use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate};
 
+use crate::exit::ExitCode;
+
 /// Suffices for a change to nodes, so that a pool can recover from the loss of most of its labs.
 const MIN_LAB_COUNT_FOR_NODE_CHANGE: usize = 2;
 
@@ -118,6 +120,9 @@ pub async fn publish_lab_file(client: &RecordClient, file: &LabFile) -> Result<(
 }
 
 pub fn require_lab_count(actual: usize, required: usize, predicate: &str) -> Result<()> {
-    ensure!(actual >= required, "{actual} labs {predicate}, but {required} are required");
+    if actual < required {
+        return Err(ExitCode::Unavailable
+            .with_message(format!("{actual} labs {predicate}, but {required} are required")));
+    }
     Ok(())
 }

@@ -229,7 +229,7 @@ fn a_change_of_users_or_the_root_key_needs_a_quorum_of_labs() {
         "user revoke eve --lab-dir pool/lab-00",
         "lab publish --lab-dir pool/lab-00",
     ] {
-        pool.run_line(0, command).assert_failure(1, "but 4 are required");
+        pool.run_line(0, command).assert_failure(4, "but 4 are required");
     }
     pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
 }
@@ -278,4 +278,18 @@ fn a_damaged_data_key_in_root_toml_reaches_no_config() {
     fs::write(&root_path, format!("{start}[data_keys]\nlab = \"{}\"\n", "0".repeat(64))).unwrap();
     pool.add_user("alice", "");
     assert_eq!(pool.run_as_user("alice", "get lab-00:notes/a").into_text(), "saved");
+}
+
+#[tokio::test]
+async fn a_node_that_the_newest_list_omits_can_be_retired() {
+    let pool = TestPool::start();
+    pool.add_user("alice", "");
+    copy_lab_directory(&pool, "backup");
+    pool.run_line(0, "node add omitted --address 127.0.0.1:1 --lab-dir pool/lab-00").assert_success();
+    for name in ["first", "second"] {
+        pool.run_line(0, &format!("user add {name} --offline --lab-dir backup")).assert_success();
+    }
+    publish_unchecked(&pool, LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()).await;
+    pool.run_line(0, "node retire omitted --force --lab-dir backup").assert_success();
+    assert_eq!(pool.list_field("node list", "state")[1], "retired");
 }
