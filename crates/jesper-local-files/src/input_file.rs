@@ -17,6 +17,8 @@ use tokio_util::io::InspectReader;
 const KERNEL_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(10);
 /// Applies to a file system whose timestamps have no fraction of a second.
 const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+/// How long a direct or remote write, for which a reader cannot wait, can continue after it has set the timestamps.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(600);
 
 pub struct InputFile {
     pub file: File,
@@ -31,8 +33,8 @@ impl InputFile {
         Self::new(File::open(path)?)
     }
 
-    /// Blocks until the clock tick of the last change of `file` has ended, so that every later write
-    /// changes its timestamps.
+    /// Blocks until the clock tick of the last change of `file` and a write in progress have ended, so that
+    /// every later write changes its timestamps.
     pub fn new(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let changed_at = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
@@ -40,12 +42,16 @@ impl InputFile {
             0 => COARSE_TIMESTAMP_RESOLUTION,
             _ => KERNEL_TIMESTAMP_RESOLUTION,
         };
-        if metadata.is_file()
-            && let Some(age) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().checked_sub(changed_at)
-        {
+        let age = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().checked_sub(changed_at);
+        if let Some(age) = age.filter(|_| metadata.is_file()) {
             std::thread::sleep(resolution.saturating_sub(age));
         }
-        let needs_checksum = metadata.is_file() && !mappings::ensure_timestamp_updates(&file)?;
+        let mut needs_checksum = false;
+        if metadata.is_file() && mappings::may_have_writer(&file) {
+            wait_for_current_write(&file)?;
+            needs_checksum =
+                age.is_none_or(|age| age < MAX_WRITE_DURATION) || !mappings::ensure_timestamp_updates(&file)?;
+        }
         let checksum = needs_checksum.then(|| compute_checksum(&file)).transpose()?;
         Ok(Self { file, metadata, checksum })
     }
@@ -96,6 +102,18 @@ impl InputFile {
     }
 }
 
+/// A write sets the timestamps when it starts, and holds the inode's lock until it ends. A read does not take
+/// that lock on most file systems, but `SEEK_DATA` does.
+fn wait_for_current_write(mut file: &File) -> io::Result<()> {
+    // It fails without a seek for a file without data, and in file systems such as /proc.
+    if let Ok(position) = file.stream_position()
+        && rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0)).is_ok()
+    {
+        file.seek(io::SeekFrom::Start(position))?;
+    }
+    Ok(())
+}
+
 /// Hashes the whole `file` and restores its position.
 fn compute_checksum(mut file: &File) -> io::Result<blake3::Hash> {
     let position = file.stream_position()?;
@@ -107,6 +125,7 @@ fn compute_checksum(mut file: &File) -> io::Result<blake3::Hash> {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::os::unix::fs::FileExt;
 
     use super::*;
 
@@ -159,6 +178,27 @@ mod tests {
                 assert_eq!(input.require_unmodified().is_err(), is_modified, "{directory:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_write_in_progress_is_never_accepted_in_part() {
+        const FILE_BYTES: usize = 32 << 20;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(FILE_BYTES as u64).unwrap();
+        let read_byte = |offset: usize| {
+            let mut byte = [0];
+            file.as_file().read_exact_at(&mut byte, offset as u64).unwrap();
+            byte[0]
+        };
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| file.as_file().write_all_at(&vec![1; FILE_BYTES], 0).unwrap());
+            while read_byte(0) == 0 && !writer.is_finished() {
+                std::thread::yield_now();
+            }
+            wait_for_current_write(file.as_file()).unwrap();
+            assert_eq!(read_byte(FILE_BYTES - 1), 1);
+        });
+        assert!(!InputFile::open(file.path()).unwrap().has_reliable_timestamps());
     }
 
     #[test]

@@ -9,9 +9,6 @@ const F_SETSIG: libc::c_int = 10;
 
 /// Makes the next write through each mapping of `file` update its timestamps. Returns false if that is impossible.
 pub fn ensure_timestamp_updates(file: &File) -> io::Result<bool> {
-    if !may_have_writer(file) {
-        return Ok(true);
-    }
     if matches!(
         rustix::fs::fstatfs(file)?.f_type,
         libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | libc::OVERLAYFS_SUPER_MAGIC
@@ -26,7 +23,7 @@ pub fn ensure_timestamp_updates(file: &File) -> io::Result<bool> {
 }
 
 /// The kernel grants a read lease only to the owner of a file that nobody has open for writing.
-fn may_have_writer(file: &File) -> bool {
+pub fn may_have_writer(file: &File) -> bool {
     // SAFETY: the descriptor is open, and these commands take an integer.
     let call_fcntl =
         |command, argument: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) == 0 };

@@ -6,13 +6,18 @@ use std::time::{Duration, SystemTime};
 
 use jesper_client::{Metadata, ObjectInfo};
 
+use crate::input_file::InputFile;
+
 const CHECKSUM_NAME: &str = "blake3";
 const MODIFIED_NAME: &str = "mtime-ns";
 const EXECUTABLE_NAME: &str = "executable";
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
-const MAX_TIME_NS: i128 = u64::MAX as i128;
+/// The range of a `SystemTime`.
+const MAX_TIME_NS: i128 = i64::MAX as i128 * NANOSECONDS_PER_SECOND;
 /// The resolutions to which file systems such as NTFS, exFAT and Lustre truncate a modification time.
 const TIME_RESOLUTIONS_NS: [i128; 5] = [1, 100, 1000, 10_000_000, NANOSECONDS_PER_SECOND];
+/// Replaces the ctime of a file that can change without a new one, so that the next run reads it again.
+pub const UNRELIABLE_CTIME: i128 = i128::MIN;
 
 /// The part of a local file's metadata that `sync` compares.
 #[derive(Clone, Copy)]
@@ -50,12 +55,23 @@ impl From<&fs::Metadata> for FileStatus {
     }
 }
 
+impl From<&InputFile> for FileStatus {
+    fn from(input: &InputFile) -> Self {
+        let status = Self::from(&input.metadata);
+        if input.has_reliable_timestamps() { status } else { Self { changed_ns: UNRELIABLE_CTIME, ..status } }
+    }
+}
+
 impl FileStatus {
-    pub fn to_metadata(self, checksum: blake3::Hash) -> Metadata {
+    /// Returns `metadata` with the attributes of this file.
+    pub fn to_metadata(self, checksum: blake3::Hash, mut metadata: Metadata) -> Metadata {
         let entries = [(CHECKSUM_NAME, checksum.to_string()), (MODIFIED_NAME, self.modified_ns.to_string())];
         let executable = self.is_executable.then(|| (EXECUTABLE_NAME, "true".to_owned()));
-        let system = entries.into_iter().chain(executable).map(|(name, value)| (name.to_owned(), value));
-        Metadata { system: system.collect(), ..Metadata::default() }
+        metadata.system.remove(EXECUTABLE_NAME);
+        metadata
+            .system
+            .extend(entries.into_iter().chain(executable).map(|(name, value)| (name.into(), value)));
+        metadata
     }
 }
 
@@ -80,7 +96,10 @@ impl From<&ObjectInfo> for ObjectAttributes {
 
 impl ObjectAttributes {
     pub fn get_modified_time(&self) -> SystemTime {
-        let offset = Duration::from_nanos(self.modified_ns.unsigned_abs() as u64);
+        let offset = Duration::new(
+            (self.modified_ns.abs() / NANOSECONDS_PER_SECOND) as u64,
+            (self.modified_ns.abs() % NANOSECONDS_PER_SECOND) as u32,
+        );
         if self.modified_ns < 0 { SystemTime::UNIX_EPOCH - offset } else { SystemTime::UNIX_EPOCH + offset }
     }
 

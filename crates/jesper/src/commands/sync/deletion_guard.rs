@@ -1,21 +1,18 @@
 //! Decides which keys an upload with `--delete` deletes: only those whose source it has read and found absent.
 
-use std::collections::{HashMap, HashSet};
-use std::ffi::OsString;
-use std::fs::{self, Metadata};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use jesper_types::{Hash, hash_object};
-
-use super::paths::{Scan, parse_directory_marker};
-use super::state::{MountPoints, SyncState, compute_directory_fingerprint};
+use super::mount_points::MountPoint;
+use super::paths::{Scan, build_source_path, parse_directory_marker};
+use super::state::{MountPoints, SourceRecord, SyncState};
 
 const EMPTY_REASON: &str =
     "the directory has no file, as if its disk were not mounted; pass --force to delete them";
 const UNMOUNTED_REASON: &str = "it was a mount point and is not mounted; pass --force to delete them";
 const REPLACED_REASON: &str = "it is another file system than in earlier runs; pass --force to delete them";
+const UNCONFIRMED_REASON: &str =
+    "it may not be their source, because none of its files equaled its key; pass --force to delete them";
 
 pub struct DeletionGuard {
     root: PathBuf,
@@ -24,8 +21,10 @@ pub struct DeletionGuard {
     ignored: HashMap<PathBuf, &'static str>,
     /// The directories whose contents may be on an unmounted disk, with the reason.
     unavailable: HashMap<PathBuf, &'static str>,
-    /// The current mount points in and above the source directory.
-    mount_points: MountPoints,
+    /// The source of this run.
+    current_source: SourceRecord,
+    /// Also covers the keys of earlier sources.
+    merged_source: SourceRecord,
 }
 
 /// What the scan shows about the source of a key that has no file.
@@ -41,8 +40,14 @@ pub enum SourceState<'a> {
 }
 
 impl DeletionGuard {
-    /// With `is_forced`, an empty, unmounted or replaced directory counts as read.
-    pub fn new(scan: &Scan, state: &SyncState, is_forced: bool) -> Self {
+    /// With `is_forced`, an empty, unmounted, replaced or unconfirmed directory counts as read.
+    pub fn new(
+        scan: &Scan,
+        state: &SyncState,
+        mounts: &[MountPoint],
+        mut unconfirmed_directories: BTreeSet<PathBuf>,
+        is_forced: bool,
+    ) -> Self {
         let mut non_empty = HashSet::new();
         for file in &scan.files {
             for ancestor in file.path.ancestors().skip(1) {
@@ -60,49 +65,67 @@ impl DeletionGuard {
                 unavailable.insert(path.clone(), EMPTY_REASON);
             }
         }
-        let ancestors = scan.root.ancestors().filter_map(|path| Some((path.into(), path.metadata().ok()?)));
-        let mount_points: MountPoints = (scan.directories.iter().cloned().chain(ancestors))
-            .filter(|(path, metadata)| is_mount_point(path, metadata))
-            .map(|(path, metadata)| (path.clone(), Some(identify_file_system(&path, &metadata))))
-            .collect();
-        if let Some(previous) = &state.previous_mount_points {
-            let unmounted = previous.keys().filter(|path| !mount_points.contains_key(*path));
-            unavailable.extend(unmounted.map(|path| (path.clone(), UNMOUNTED_REASON)));
-            // A higher file system holds no source file, and can be new after each boot, as /run is.
-            let root_mount_point = scan.root.ancestors().find(|path| mount_points.contains_key(*path));
-            let replaced = mount_points.iter().filter(|&(path, identity)| {
-                path.starts_with(root_mount_point.unwrap_or(&scan.root))
-                    && previous.get(path) != Some(identity)
-            });
-            unavailable.extend(replaced.map(|(path, _)| (path.clone(), REPLACED_REASON)));
+        let directories: HashSet<_> = scan.directories.iter().map(|(path, _)| path.clone()).collect();
+        let mount_points: MountPoints =
+            mounts.iter().map(|mount| (mount.path.clone(), Some(mount.identity))).collect();
+        let previous = migrate_mount_points(state, mounts);
+        let mut mark_unavailable = |mount_point: &Path, reason| {
+            unavailable.insert(mount_point.into(), reason);
+            for (link, target) in &scan.links {
+                if target.starts_with(mount_point) {
+                    unavailable.insert(link.clone(), reason);
+                } else if let Ok(suffix) = mount_point.strip_prefix(target) {
+                    unavailable.insert(link.join(suffix), reason);
+                }
+            }
+        };
+        for path in previous.keys().filter(|path| !mount_points.contains_key(*path)) {
+            mark_unavailable(path, UNMOUNTED_REASON);
         }
+        // A higher file system holds no source file, and can be new after each boot, as /run is.
+        let source_roots: HashSet<&Path> = (scan.links.iter().map(|(_, target)| target).chain([&scan.root]))
+            .map(|root| root.ancestors().find(|path| mount_points.contains_key(*path)).unwrap_or(root))
+            .collect();
+        for (path, identity) in &mount_points {
+            if path.ancestors().any(|path| source_roots.contains(path))
+                && previous.get(path) != Some(identity)
+            {
+                mark_unavailable(path, REPLACED_REASON);
+            }
+        }
+        // The record of the mount point protects these, and ends when its disk returns.
+        let is_missing_disk =
+            |path: &Path| unavailable.get(path).is_some_and(|reason| *reason != EMPTY_REASON);
+        unconfirmed_directories.retain(|path| !path.ancestors().any(is_missing_disk));
+        let previous_directories =
+            state.previous_source.iter().flat_map(|source| &source.unconfirmed_directories);
+        unconfirmed_directories.extend(previous_directories.cloned());
+        for path in unconfirmed_directories.iter().filter(|path| directories.contains(*path)) {
+            unavailable.entry(path.clone()).or_insert(UNCONFIRMED_REASON);
+        }
+        let new_mount_points = mount_points.keys().map(|path| (path.clone(), None));
+        let merged_source = SourceRecord {
+            mount_points: new_mount_points.chain(previous).collect(),
+            unconfirmed_directories,
+        };
         Self {
             root: scan.root.clone(),
-            directories: scan.directories.iter().map(|(path, _)| path.clone()).collect(),
+            directories,
             ignored: scan.ignored.iter().cloned().collect(),
             unavailable: if is_forced { HashMap::new() } else { unavailable },
-            mount_points,
+            current_source: SourceRecord { mount_points, ..SourceRecord::default() },
+            merged_source,
         }
     }
 
-    /// Returns the mount points for the next run. Until `has_deleted_keys`, the keys of the previous ones can remain.
-    pub fn into_mount_points(self, state: &SyncState, has_deleted_keys: bool) -> MountPoints {
-        match &state.previous_mount_points {
-            Some(previous) if !has_deleted_keys => {
-                let mut mount_points =
-                    MountPoints::from_iter(self.mount_points.into_keys().map(|path| (path, None)));
-                mount_points.extend(previous.clone());
-                mount_points
-            }
-            _ => self.mount_points,
-        }
+    /// Returns the record for the next run. Until `has_deleted_keys`, the keys of earlier sources can remain.
+    pub fn get_source(&self, has_deleted_keys: bool) -> &SourceRecord {
+        if has_deleted_keys { &self.current_source } else { &self.merged_source }
     }
 
     /// Classifies an object of `size` bytes for whose `key_suffix` the scan has no file.
     pub fn classify_key(&self, key_suffix: &[u8], size: u64) -> SourceState<'_> {
-        // `join` would discard the root if `key_suffix` starts with a slash.
-        let path =
-            PathBuf::from(OsString::from_vec([self.root.as_os_str().as_bytes(), b"/", key_suffix].concat()));
+        let path = build_source_path(&self.root, key_suffix);
         if parse_directory_marker(key_suffix, size).is_some() && self.directories.contains(&path) {
             return SourceState::Directory;
         }
@@ -114,17 +137,18 @@ impl DeletionGuard {
     }
 }
 
-/// A symbolic link is never one, because its removal is a deletion.
-fn is_mount_point(path: &Path, metadata: &Metadata) -> bool {
-    let parent = path.parent().and_then(|parent| parent.metadata().ok());
-    parent.is_some_and(|parent| parent.dev() != metadata.dev()) && !path.is_symlink()
-}
-
-/// The device number can change with each mount. The UUID distinguishes file systems whose root has no birth time.
-fn identify_file_system(mount_point: &Path, metadata: &Metadata) -> Hash {
-    let mut devices = fs::read_dir("/dev/disk/by-uuid").into_iter().flatten().flatten();
-    let device =
-        devices.find(|entry| entry.path().metadata().is_ok_and(|device| device.rdev() == metadata.dev()));
-    let uuid = device.map(|entry| entry.file_name().into_vec());
-    hash_object("jesper.sync-file-system", &(compute_directory_fingerprint(mount_point, metadata), uuid))
+/// Returns the mount points of earlier runs with current identities, and those of `mounts` that no run could record.
+fn migrate_mount_points(state: &SyncState, mounts: &[MountPoint]) -> MountPoints {
+    let stored = state.previous_source.as_ref().map(|source| &source.mount_points);
+    let mut previous = stored.cloned().unwrap_or_default();
+    for mount in mounts {
+        if stored.and_then(|stored| stored.get(&mount.scanned_path)) == Some(&Some(mount.version_2_identity))
+        {
+            previous.remove(&mount.scanned_path);
+            previous.insert(mount.path.clone(), Some(mount.identity));
+        } else if stored.is_none() || !(state.has_complete_source || mount.is_in_version_2) {
+            previous.entry(mount.path.clone()).or_insert(Some(mount.identity));
+        }
+    }
+    previous
 }

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
@@ -17,10 +17,11 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::attributes::{FileStatus, ObjectAttributes};
+use super::comparison::Comparator;
 use super::key_suffixes::KeySuffixes;
 use super::partial_file::PartialFile;
 use super::paths::{create_directory, find_existing_entry, parse_directory_marker, prepare_destination};
-use super::state::{MountPoints, SyncState};
+use super::state::{SourceRecord, SyncState};
 use super::{Options, Outcome, TransferQueue, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
@@ -52,12 +53,14 @@ pub async fn download_prefix(
     }
 
     let mut queue = TransferQueue::new(context, options, None);
+    let state = SyncState::load(context, options, "download", directory, &prefix)?;
     let downloader = Arc::new(Downloader {
-        client,
+        client: client.clone(),
         directory: directory.into(),
         options,
         progress: queue.progress.clone(),
-        state: SyncState::load(context, options, "download", directory, &prefix)?,
+        // A local file stays correct if its value loses chunks.
+        comparator: Arc::new(Comparator { client, state, chunk_loss_ids: Vec::new() }),
         open_file_permits: Semaphore::new(MAX_CONCURRENT_FSYNCS),
         changed_directories: Mutex::default(),
         deferred: Mutex::default(),
@@ -72,12 +75,13 @@ pub async fn download_prefix(
     }
     queue.join_all_transfers().await?;
     sync_directories(downloader.changed_directories.lock().drain())?;
-    let key_suffixes = KeySuffixes::new(directory.into(), key_suffixes);
     downloader.finish_deferred_downloads(&mut queue, &key_suffixes).await?;
     // Without a failure, every suffix is a validated path below `directory`.
-    if queue.first_error.is_none()
-        && let Some(names) = key_suffixes.find_collision()
-    {
+    if queue.first_error.is_some() {
+        key_suffixes.clear();
+    }
+    let key_suffixes = KeySuffixes::new(directory.into(), &key_suffixes);
+    if let Some(names) = key_suffixes.find_collision() {
         let [first, second] = names.map(String::from_utf8_lossy);
         queue.record_failure(anyhow::anyhow!(
             "the file system maps {first:?} and {second:?} to the same file"
@@ -88,7 +92,7 @@ pub async fn download_prefix(
         downloader
             .remove_empty_directories(parents.iter().flat_map(|parent| parent.ancestors()), &key_suffixes);
     }
-    downloader.state.save(&MountPoints::new())?;
+    downloader.comparator.state.save(&SourceRecord::default())?;
     Ok(queue)
 }
 
@@ -97,7 +101,7 @@ struct Downloader {
     directory: PathBuf,
     options: Options,
     progress: ProgressBar,
-    state: SyncState,
+    comparator: Arc<Comparator>,
     open_file_permits: Semaphore,
     /// The directories with renames that are not yet durable.
     changed_directories: Mutex<HashSet<PathBuf>>,
@@ -115,6 +119,8 @@ enum DestinationState {
     /// No transfer is needed.
     Current(Outcome),
     Outdated,
+    /// A file exists, and only its contents can show whether it is current.
+    Unverified(PathBuf, Box<fs::Metadata>),
     /// The path is a file where a directory is needed, or the reverse.
     Conflict(PathBuf),
 }
@@ -128,9 +134,13 @@ impl Downloader {
     async fn download_object(self: Arc<Self>, download: Download) -> Result<Outcome> {
         let attributes = ObjectAttributes::from(&download.info);
         let (downloader, key_suffix) = (self.clone(), download.key_suffix.clone());
-        match run_blocking(attributes.size, move || downloader.inspect_destination(&key_suffix, &attributes))
-            .await?
-        {
+        let mut destination =
+            run_blocking(attributes.size, move || downloader.inspect_destination(&key_suffix, &attributes))
+                .await?;
+        if let DestinationState::Unverified(path, metadata) = destination {
+            destination = Box::pin(self.verify_destination(path, metadata, &download.info)).await?;
+        }
+        match destination {
             DestinationState::Current(outcome) => Ok(outcome),
             DestinationState::Conflict(path) if !download.can_defer => {
                 anyhow::bail!("{} is needed both as a file and as a directory", path.display())
@@ -140,7 +150,9 @@ impl Downloader {
                 self.deferred.lock().push((path, Download { can_defer: false, ..download }));
                 Ok(Outcome::Deferred)
             }
-            DestinationState::Outdated => self.download_file(download, attributes).await,
+            DestinationState::Outdated | DestinationState::Unverified(..) => {
+                self.download_file(download, attributes).await
+            }
         }
     }
 
@@ -168,7 +180,7 @@ impl Downloader {
         .await?;
         self.changed_directories.lock().insert(get_parent_directory(&partial.destination).into());
         let status = tokio::task::spawn_blocking(|| partial.commit()).await??;
-        self.state.record_file(&status, attributes.content_hash);
+        self.comparator.record_copy(&status, attributes.content_hash);
         Ok(Outcome::Copied { byte_count: attributes.size - offset })
     }
 
@@ -185,18 +197,44 @@ impl Downloader {
         if metadata.is_dir() || self.get_key_suffix(&path) != key_suffix {
             return Ok(DestinationState::Conflict(path));
         }
-        let status = FileStatus::from(&metadata);
-        if !self.state.compare_contents(&path, &status, object)? {
+        Ok(match self.comparator.is_known_copy(&FileStatus::from(&metadata), object) {
+            true => self.reconcile_attributes(&path, &metadata, object),
+            false => DestinationState::Unverified(path, metadata.into()),
+        })
+    }
+
+    async fn verify_destination(
+        self: &Arc<Self>,
+        path: PathBuf,
+        metadata: Box<fs::Metadata>,
+        info: &ObjectInfo,
+    ) -> Result<DestinationState> {
+        if self.comparator.find_equal_file(path.clone(), FileStatus::from(&*metadata), info).await?.is_none()
+        {
             return Ok(DestinationState::Outdated);
         }
-        if object.matches_modified_time(&status) && object.adjust_mode(metadata.mode()) == metadata.mode() {
-            return Ok(DestinationState::Current(Outcome::Unchanged));
+        let (downloader, object) = (self.clone(), ObjectAttributes::from(info));
+        run_blocking(object.size, move || Ok(downloader.reconcile_attributes(&path, &metadata, &object)))
+            .await
+    }
+
+    /// Gives the attributes of `object` to the file at `path`, which has its contents.
+    fn reconcile_attributes(
+        &self,
+        path: &Path,
+        metadata: &fs::Metadata,
+        object: &ObjectAttributes,
+    ) -> DestinationState {
+        if object.matches_modified_time(&metadata.into())
+            && object.adjust_mode(metadata.mode()) == metadata.mode()
+        {
+            return DestinationState::Current(Outcome::Unchanged);
         }
         // Another hard link can be outside the directory, and only the file's owner can set attributes.
-        if metadata.nlink() == 1 && (self.options.dry_run || self.update_attributes(&path, object).is_ok()) {
-            return Ok(DestinationState::Current(Outcome::AttributesUpdated { byte_count: 0 }));
+        if metadata.nlink() == 1 && (self.options.dry_run || self.update_attributes(path, object).is_ok()) {
+            return DestinationState::Current(Outcome::AttributesUpdated { byte_count: 0 });
         }
-        Ok(DestinationState::Outdated)
+        DestinationState::Outdated
     }
 
     fn create_marked_directory(&self, name: &[u8]) -> Result<DestinationState> {
@@ -221,14 +259,15 @@ impl Downloader {
     async fn finish_deferred_downloads(
         self: &Arc<Self>,
         queue: &mut TransferQueue,
-        key_suffixes: &KeySuffixes,
+        key_suffixes: &[Arc<[u8]>],
     ) -> Result<()> {
         let (paths, downloads): (BTreeSet<_>, Vec<_>) = self.deferred.lock().drain(..).unzip();
+        let key_suffixes = LazyLock::new(|| KeySuffixes::new(self.directory.clone(), key_suffixes));
         for path in paths {
             if queue.should_delete() && path.exists() {
-                self.delete_extra_files(queue, &path, key_suffixes).await?;
+                self.delete_extra_files(queue, &path, &key_suffixes).await?;
                 let entries = walkdir::WalkDir::new(path).contents_first(true).into_iter().flatten();
-                self.remove_empty_directories(entries.map(walkdir::DirEntry::into_path), key_suffixes);
+                self.remove_empty_directories(entries.map(walkdir::DirEntry::into_path), &key_suffixes);
             }
         }
         for download in downloads {

@@ -3,11 +3,15 @@
 //! Each object carries its file's checksum, so a second run skips what the first one finished.
 
 mod attributes;
+mod comparison;
 mod deletion_guard;
 mod download;
 mod key_suffixes;
+mod mount_points;
 mod partial_file;
 mod paths;
+mod piece_log;
+mod source_check;
 mod state;
 mod upload;
 

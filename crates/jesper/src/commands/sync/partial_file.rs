@@ -1,7 +1,7 @@
 //! An unfinished download. Its name is derived from the object's version, so a later run continues it.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,8 @@ use anyhow::{Context as _, Result, bail};
 use jesper_types::sync_and_close;
 
 use super::attributes::{FileStatus, ObjectAttributes};
+use super::is_small_file;
+use super::piece_log::PieceLog;
 use crate::exit::ExitCode;
 use crate::output_file::{PARTIAL_FILE_PREFIX, inherit_permissions, select_initial_mode};
 
@@ -18,6 +20,8 @@ pub struct PartialFile {
     pub destination: PathBuf,
     attributes: ObjectAttributes,
     hasher: Box<blake3::Hasher>,
+    /// Set for a large object without a checksum.
+    log: Option<PieceLog>,
 }
 
 impl PartialFile {
@@ -26,7 +30,7 @@ impl PartialFile {
         let mut options = File::options();
         options.read(true).append(true).create(true).custom_flags(libc::O_NOFOLLOW);
         options.mode(select_initial_mode(&destination, attributes.adjust_mode(0o666)));
-        let mut file = match options.open(&path) {
+        let file = match options.open(&path) {
             // An interrupted commit can leave the mode of a read-only destination.
             Err(error)
                 if error.kind() == ErrorKind::PermissionDenied && remove_unlocked_file(&path).is_ok() =>
@@ -44,16 +48,18 @@ impl PartialFile {
             bail!("another process is downloading this file");
         }
         let mut hasher = Box::new(blake3::Hasher::new());
-        match metadata.len() {
-            0 => {}
-            // Only the checksum can show that the bytes from an earlier run are still intact.
-            length if length <= attributes.size && attributes.checksum.is_some() => {
-                file.rewind()?;
-                hasher.update_reader(&file)?;
-            }
-            _ => file.set_len(0)?,
+        let needs_log = attributes.checksum.is_none() && !is_small_file(attributes.size);
+        let log = needs_log.then(|| PieceLog::open(&path)).transpose()?;
+        // Only a checksum can show that the bytes from an earlier run are still intact.
+        if let Some(log) = &log {
+            *hasher = log.verify_prefix(&file)?;
+        } else if (1..=attributes.size).contains(&metadata.len()) && attributes.checksum.is_some() {
+            hasher.update_reader(&file)?;
         }
-        Ok(Self { file, path, destination, attributes, hasher })
+        if hasher.count() != metadata.len() {
+            file.set_len(hasher.count())?;
+        }
+        Ok(Self { file, path, destination, attributes, hasher, log })
     }
 
     pub fn get_size(&self) -> u64 {
@@ -62,7 +68,8 @@ impl PartialFile {
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hasher.update(bytes);
-        self.file.write_all(bytes)
+        self.file.write_all(bytes)?;
+        self.log.as_mut().map_or(Ok(()), |log| log.append_entry(&self.hasher))
     }
 
     /// Verifies the file, makes its contents durable and renames it. The caller syncs the directory.
@@ -82,6 +89,7 @@ impl PartialFile {
             return Err(ExitCode::VerificationFailed.with_message(message));
         }
         let replace_destination = || {
+            self.log.as_ref().map_or(Ok(()), PieceLog::remove_file)?;
             self.file.set_modified(self.attributes.get_modified_time())?;
             inherit_permissions(&self.file, &self.destination, |mode| self.attributes.adjust_mode(mode))?;
             // Closing a duplicate reports the same errors, and keeps the lock.

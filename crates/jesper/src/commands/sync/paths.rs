@@ -1,9 +1,9 @@
 //! Maps local files to key suffixes and back. Key names come from another lab and are not trusted.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -28,9 +28,18 @@ pub struct Scan {
     /// Sorted by `key_suffix`.
     pub files: Vec<SourceFile>,
     pub directories: Vec<(PathBuf, fs::Metadata)>,
+    /// Each followed link to a directory, with its canonical target.
+    pub links: Vec<(PathBuf, PathBuf)>,
     /// Each entry that is not copied, with the reason.
     pub ignored: Vec<(PathBuf, &'static str)>,
     pub errors: Vec<anyhow::Error>,
+}
+
+impl Scan {
+    pub fn find_file(&self, key_suffix: &[u8]) -> Option<&SourceFile> {
+        let index = self.files.binary_search_by_key(&key_suffix, |file| &file.key_suffix).ok()?;
+        Some(&self.files[index])
+    }
 }
 
 /// Lists the regular files below `root`. A symbolic link that leaves `root` could publish unrelated
@@ -55,22 +64,30 @@ pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan>
                 continue;
             }
         };
-        let is_external = entry.path_is_symlink() && !entry.path().canonicalize()?.starts_with(&root);
-        if is_external && !follows_external_links {
+        let target = entry.path_is_symlink().then(|| entry.path().canonicalize()).transpose()?;
+        let is_external = target.as_ref().is_some_and(|target| !target.starts_with(&root));
+        let ignored_reason = if is_external && !follows_external_links {
+            Some("the symbolic link leaves the source directory; pass --follow-symlinks to copy it")
+        } else if entry.depth() > 0
+            && entry.file_name().as_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes())
+        {
+            Some("it is an unfinished download")
+        } else {
+            None
+        };
+        if let Some(reason) = ignored_reason {
             if entry.file_type().is_dir() {
                 entries.skip_current_dir();
             }
-            let reason = "the symbolic link leaves the source directory; pass --follow-symlinks to copy it";
             scan.ignored.push((entry.into_path(), reason));
         } else if entry.file_type().is_dir() {
+            scan.links.extend(target.map(|target| (entry.path().into(), target)));
             match entry.metadata() {
                 Ok(metadata) => scan.directories.push((entry.into_path(), metadata)),
                 Err(error) => scan.errors.push(anyhow::anyhow!("{error}")),
             }
         } else if !entry.file_type().is_file() {
             scan.ignored.push((entry.into_path(), "it is not a regular file"));
-        } else if entry.file_name().as_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes()) {
-            scan.ignored.push((entry.into_path(), "it is an unfinished download"));
         } else {
             let key_suffix = entry.path().strip_prefix(&root)?.as_os_str().as_bytes().to_vec();
             match entry.metadata().as_ref().map(FileStatus::from) {
@@ -81,6 +98,12 @@ pub fn scan_directory(root: &Path, follows_external_links: bool) -> Result<Scan>
     }
     scan.files.sort_unstable_by(|left, right| left.key_suffix.cmp(&right.key_suffix));
     Ok(scan)
+}
+
+/// Returns the path below `root` from which `key_suffix` is uploaded.
+pub fn build_source_path(root: &Path, key_suffix: &[u8]) -> PathBuf {
+    // `join` would discard the root if `key_suffix` starts with a slash.
+    OsString::from_vec([root.as_os_str().as_bytes(), b"/", key_suffix].concat()).into()
 }
 
 /// Returns the path of `key_suffix` below `root` and creates its parent directories. Fails if the path
@@ -169,6 +192,17 @@ mod tests {
         symlink(outside.path(), root.path().join("link")).unwrap();
         assert!(prepare_destination(root.path(), b"link/a/b").is_err());
         assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn scan_ignores_every_path_that_a_download_refuses() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join(".jesper-partial-a")).unwrap();
+        for name in [".jesper-partial-a/0.out", ".jesper-partial-b", "0.out"] {
+            fs::write(root.path().join(name), "").unwrap();
+        }
+        let scan = scan_directory(root.path(), false).unwrap();
+        assert_eq!((scan.files.len(), scan.ignored.len()), (1, 2));
     }
 
     #[test]

@@ -1,15 +1,15 @@
 //! What the last run of the same `sync` saw of its local directory, in the client's state directory.
 //!
 //! A fingerprint records one verified fact, such as that an inode with certain timestamps has certain
-//! contents. Without the state, a run computes every checksum and deletes no key below an empty directory.
+//! contents. Without the state, a run reads every file, and confirms its source by comparing contents.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsString;
+use std::fs;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
-use std::{fs, io};
 
 use anyhow::Result;
 use jesper_client::Address;
@@ -17,19 +17,27 @@ use jesper_types::{ClientConfig, FileMode, decode, encode, hash_object, write_fi
 use parking_lot::Mutex;
 
 use super::Options;
-use super::attributes::{FileStatus, ObjectAttributes};
+use super::attributes::{FileStatus, UNRELIABLE_CTIME};
 use crate::context::Context;
-use crate::input_file::InputFile;
 
-const STATE_VERSION: u8 = 2;
-/// Replaces the ctime of a file that can change without a new one, so that the next run reads it again.
-pub const UNRELIABLE_CTIME: i128 = i128::MIN;
+const STATE_VERSION: u8 = 3;
 
 type Fingerprint = [u8; 16];
 /// Maps each mount point to the identity of its file system, or to `None` if that is not a confirmed source.
 pub type MountPoints = BTreeMap<PathBuf, Option<jesper_types::Hash>>;
-/// The version, the fingerprints and the mount points.
-type StateFile = (u8, Vec<Fingerprint>, Vec<(Vec<u8>, Option<jesper_types::Hash>)>);
+/// The version, the fingerprints and the mount points. It is a whole file of version 2.
+type StateHeader = (u8, Vec<Fingerprint>, Vec<(Vec<u8>, Option<jesper_types::Hash>)>);
+/// The header and the unconfirmed directories.
+type StateFile = (StateHeader, Vec<Vec<u8>>);
+
+/// What uploads have established about the origin of their keys.
+#[derive(Clone, Default, PartialEq)]
+pub struct SourceRecord {
+    /// The mount points in and above the source directory and the targets of its links.
+    pub mount_points: MountPoints,
+    /// The directories whose keys may come from another source.
+    pub unconfirmed_directories: BTreeSet<PathBuf>,
+}
 
 pub struct SyncState {
     /// `None` without a state directory.
@@ -37,8 +45,12 @@ pub struct SyncState {
     options: Options,
     previous_fingerprints: HashSet<Fingerprint>,
     fingerprints: Mutex<HashSet<Fingerprint>>,
-    /// The mount points in and above the source directory of earlier uploads; `None` in the first run.
-    pub previous_mount_points: Option<MountPoints>,
+    /// `None` in the first run.
+    pub previous_source: Option<SourceRecord>,
+    /// Whether `previous_source` has every mount point. Version 2 lacks bind mounts and those behind links.
+    pub has_complete_source: bool,
+    /// The source in the state file, if that has the current version.
+    stored_source: Mutex<Option<SourceRecord>>,
 }
 
 impl SyncState {
@@ -56,69 +68,61 @@ impl SyncState {
             format!("sync/{}.{direction}", hex::encode(&hash_object("jesper.sync-state", &endpoints)[..16]));
         let path =
             ClientConfig::load(context.get_config_path()?)?.state_directory.map(|path| path.join(name));
-        let stored = path.as_ref().and_then(|path| decode::<StateFile>(&fs::read(path).ok()?).ok());
-        let stored = stored.filter(|(version, ..)| *version == STATE_VERSION);
+        let stored = path.as_ref().and_then(|path| decode_state(&fs::read(path).ok()?));
         let has_previous_run = stored.is_some();
-        let (_, fingerprints, mount_points) = stored.unwrap_or_default();
-        let mount_points =
-            mount_points.into_iter().map(|(path, identity)| (OsString::from_vec(path).into(), identity));
+        let ((version, fingerprints, mount_points), directories) = stored.unwrap_or_default();
+        let decode_path = |bytes| PathBuf::from(OsString::from_vec(bytes));
+        let source = SourceRecord {
+            mount_points: mount_points.into_iter().map(|(path, id)| (decode_path(path), id)).collect(),
+            unconfirmed_directories: directories.into_iter().map(decode_path).collect(),
+        };
         Ok(Self {
             path,
             options,
             previous_fingerprints: fingerprints.into_iter().collect(),
             fingerprints: Mutex::default(),
-            previous_mount_points: has_previous_run.then(|| mount_points.collect()),
+            stored_source: Mutex::new((version == STATE_VERSION).then(|| source.clone())),
+            previous_source: has_previous_run.then_some(source),
+            has_complete_source: version == STATE_VERSION,
         })
     }
 
-    /// Replaces the stored state with the fingerprints of this run and `mount_points`.
-    pub fn save(&self, mount_points: &MountPoints) -> Result<()> {
+    /// Replaces the stored state with the fingerprints of this run and `source`.
+    pub fn save(&self, source: &SourceRecord) -> Result<()> {
+        self.write_state(&self.fingerprints.lock(), source)
+    }
+
+    /// Stores `source`, and keeps the fingerprints of the last run.
+    pub fn save_source(&self, source: &SourceRecord) -> Result<()> {
+        self.write_state(&self.previous_fingerprints, source)
+    }
+
+    fn write_state(&self, fingerprints: &HashSet<Fingerprint>, source: &SourceRecord) -> Result<()> {
         let Some(path) = self.path.as_ref().filter(|_| !self.options.dry_run) else { return Ok(()) };
-        let fingerprints = self.fingerprints.lock();
-        if *fingerprints == self.previous_fingerprints
-            && Some(mount_points) == self.previous_mount_points.as_ref()
-        {
+        let mut stored_source = self.stored_source.lock();
+        if *fingerprints == self.previous_fingerprints && stored_source.as_ref() == Some(source) {
             return Ok(());
         }
-        let mount_points = mount_points
-            .iter()
-            .map(|(path, identity)| (path.as_os_str().as_bytes().to_vec(), *identity))
-            .collect();
-        let contents: StateFile = (STATE_VERSION, fingerprints.iter().copied().collect(), mount_points);
-        Ok(write_file(path, &encode(&contents), FileMode::Secret)?)
+        let encode_path = |path: &PathBuf| path.as_os_str().as_bytes().to_vec();
+        let mount_points = source.mount_points.iter().map(|(path, id)| (encode_path(path), *id)).collect();
+        let contents: StateFile = (
+            (STATE_VERSION, fingerprints.iter().copied().collect(), mount_points),
+            source.unconfirmed_directories.iter().map(encode_path).collect(),
+        );
+        write_file(path, &encode(&contents), FileMode::Secret)?;
+        *stored_source = Some(source.clone());
+        Ok(())
     }
 
     pub fn record_file(&self, file: &FileStatus, content_hash: blake3::Hash) {
         self.fingerprints.lock().insert(compute_file_fingerprint(file, content_hash));
     }
 
-    /// Returns whether `file` had the contents of `object` in the last run and has not changed since.
-    pub fn is_known_copy(&self, file: &FileStatus, object: &ObjectAttributes) -> bool {
+    /// Returns whether `file` had the contents of `content_hash` in the last run and has not changed since.
+    pub fn is_known_copy(&self, file: &FileStatus, content_hash: blake3::Hash) -> bool {
         !self.options.checksum
             && file.changed_ns != UNRELIABLE_CTIME
-            && self.renew_fingerprint(compute_file_fingerprint(file, object.content_hash))
-    }
-
-    /// Returns whether the `file` at `path` has the contents of `object`. It reads the file if that is not known.
-    pub fn compare_contents(
-        &self,
-        path: &Path,
-        file: &FileStatus,
-        object: &ObjectAttributes,
-    ) -> io::Result<bool> {
-        let is_equal = match object.checksum {
-            _ if file.size != object.size => false,
-            _ if self.is_known_copy(file, object) => return Ok(true),
-            Some(checksum) => {
-                blake3::Hasher::new().update_reader(InputFile::open(path)?.file)?.finalize() == checksum
-            }
-            // Only a download gives a file the time of the object's commit.
-            None => !self.options.checksum && file.modified_ns == object.modified_ns,
-        };
-        if is_equal {
-            self.record_file(file, object.content_hash);
-        }
-        Ok(is_equal)
+            && self.renew_fingerprint(compute_file_fingerprint(file, content_hash))
     }
 
     pub fn record_directory(&self, path: &Path, metadata: &fs::Metadata) {
@@ -140,10 +144,19 @@ impl SyncState {
     }
 }
 
-/// It omits the device number, which can change with each mount.
+fn decode_state(bytes: &[u8]) -> Option<StateFile> {
+    match *bytes.first()? {
+        2 => Some((decode(bytes).ok()?, Vec::new())),
+        STATE_VERSION => decode(bytes).ok(),
+        _ => None,
+    }
+}
+
+/// It omits the device number, which can change with each mount. Version 2 stored fingerprints of unverified
+/// contents, so its domain `jesper.sync-file` must not be used again.
 fn compute_file_fingerprint(file: &FileStatus, content_hash: blake3::Hash) -> Fingerprint {
     let fields = (file.inode, file.size, file.modified_ns, file.changed_ns, content_hash.as_bytes());
-    truncate_hash(hash_object("jesper.sync-file", &fields))
+    truncate_hash(hash_object("jesper.sync-verified-file", &fields))
 }
 
 pub fn compute_directory_fingerprint(path: &Path, metadata: &fs::Metadata) -> Fingerprint {

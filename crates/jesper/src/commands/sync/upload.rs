@@ -8,13 +8,16 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, ensure};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use jesper_client::{Address, Client, PutOptions};
+use jesper_client::{Address, Client, Metadata, ObjectInfo, PutOptions};
 use jesper_types::{Key, KeyRange};
 
 use super::attributes::{FileStatus, ObjectAttributes};
+use super::comparison::{Comparator, list_chunk_losses};
 use super::deletion_guard::{DeletionGuard, SourceState};
+use super::mount_points::list_mount_points;
 use super::paths::{SourceFile, scan_directory};
-use super::state::{SyncState, UNRELIABLE_CTIME};
+use super::source_check::find_unconfirmed_directories;
+use super::state::SyncState;
 use super::{Options, Outcome, TransferQueue, is_small_file, run_blocking};
 use crate::connection::build_directory_prefix;
 use crate::context::Context;
@@ -33,7 +36,16 @@ pub async fn upload_directory(
     let scan = scan_directory(directory, options.follow_symlinks)?;
     let address = Address { key: prefix.clone(), ..address.clone() };
     let state = SyncState::load(context, options, "upload", directory, &address)?;
-    let guard = DeletionGuard::new(&scan, &state, options.force);
+    let has_large_file = scan.files.iter().any(|file| !is_small_file(file.status.size));
+    let chunk_loss_ids = if has_large_file { list_chunk_losses(&client).await? } else { Vec::new() };
+    let comparator = Arc::new(Comparator { client: client.clone(), state, chunk_loss_ids });
+    let state = &comparator.state;
+    let mount_points = list_mount_points(&scan)?;
+    let unconfirmed_directories =
+        find_unconfirmed_directories(&comparator, &scan, &mount_points, &prefix).await?;
+    let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed_directories, options.force);
+    // An interrupted run must not leave keys of an unrecorded mount point.
+    state.save_source(guard.get_source(false))?;
     let total_bytes = scan.files.iter().map(|file| file.status.size).sum();
     let mut queue = TransferQueue::new(context, options, Some(total_bytes));
     for (path, reason) in &scan.ignored {
@@ -42,8 +54,12 @@ pub async fn upload_directory(
     }
     scan.errors.into_iter().try_for_each(|error| queue.record_failure(error))?;
 
-    let uploader =
-        Arc::new(Uploader { client: client.clone(), options, progress: queue.progress.clone(), state });
+    let uploader = Arc::new(Uploader {
+        client: client.clone(),
+        options,
+        progress: queue.progress.clone(),
+        comparator: comparator.clone(),
+    });
     // Both sides are sorted by key, so one pass pairs them.
     let mut objects = client.list(client.lab(), KeyRange::prefix(prefix.as_bytes()), u64::MAX);
     let mut next_object = objects.try_next().await?;
@@ -53,21 +69,21 @@ pub async fn upload_directory(
         let mut existing = None;
         while let Some(object) = next_object.take_if(|object| *object.key().name() <= *name) {
             if object.key().name() == name {
-                existing = Some(ObjectAttributes::from(&object));
+                existing = Some(object);
             } else if options.delete {
                 extra_objects.push((object.header.key, object.size));
             }
             next_object = objects.try_next().await?;
         }
-        if existing.is_some_and(|object| {
-            has_attributes(&object, &status) && uploader.state.is_known_copy(&status, &object)
+        if existing.as_ref().map(ObjectAttributes::from).is_some_and(|object| {
+            has_attributes(&object, &status) && comparator.is_known_copy(&status, &object)
         }) {
             queue.progress.dec_length(status.size);
             queue.summary.unchanged_count += 1;
             continue;
         }
         let (uploader, key) = (uploader.clone(), Key::new(prefix.namespace(), name));
-        let transfer = async move { uploader.upload_file(path, status.size, key?, existing).await };
+        let transfer = async move { uploader.upload_file(path, status, key?, existing).await };
         queue.start_transfer(&key_suffix, status.size, transfer).await?;
     }
     queue.join_all_transfers().await?;
@@ -79,7 +95,7 @@ pub async fn upload_directory(
         }
         delete_extra_objects(&mut queue, &client, &guard, &prefix, extra_objects).await?;
     }
-    uploader.state.save(&guard.into_mount_points(&uploader.state, queue.should_delete()))?;
+    state.save(guard.get_source(queue.should_delete()))?;
     Ok(queue)
 }
 
@@ -120,15 +136,7 @@ struct Uploader {
     client: Client,
     options: Options,
     progress: ProgressBar,
-    state: SyncState,
-}
-
-/// A file that differs from its object.
-struct ChangedFile {
-    status: FileStatus,
-    contents: Contents,
-    /// Whether only the attributes differ. Versions share no chunks, so the contents are uploaded anyway.
-    has_equal_contents: bool,
+    comparator: Arc<Comparator>,
 }
 
 enum Contents {
@@ -141,19 +149,36 @@ impl Uploader {
     async fn upload_file(
         self: Arc<Self>,
         path: PathBuf,
-        size: u64,
+        scanned: FileStatus,
         key: Key,
-        existing: Option<ObjectAttributes>,
+        existing: Option<ObjectInfo>,
     ) -> Result<Outcome> {
-        let uploader = self.clone();
-        let opened = run_blocking(size, move || uploader.open_if_changed(&path, existing)).await?;
-        let Some(ChangedFile { status, contents, has_equal_contents }) = opened else {
-            self.progress.dec_length(size);
-            return Ok(Outcome::Unchanged);
-        };
+        let mut has_equal_contents = false;
+        if let Some(info) = &existing
+            && let Some(status) =
+                Box::pin(self.comparator.find_equal_file(path.clone(), scanned, info)).await?
+        {
+            if has_attributes(&info.into(), &status) {
+                self.progress.dec_length(scanned.size);
+                return Ok(Outcome::Unchanged);
+            }
+            // Versions share no chunks, so the contents are uploaded anyway.
+            has_equal_contents = true;
+        }
+        let (status, contents) = run_blocking(scanned.size, move || open_contents(&path)).await?;
         if !self.options.dry_run {
-            let checksum = self.save_contents(&key, status, contents).await?;
-            self.state.record_file(&status, checksum);
+            // Metadata such as an ETag describes the contents, which may have changed since the comparison.
+            let is_same_file = (status.inode, status.modified_ns) == (scanned.inode, scanned.modified_ns);
+            let select_metadata = |checksum| {
+                let is_equal = |info: &ObjectInfo| {
+                    ObjectAttributes::from(info)
+                        .checksum
+                        .map_or(has_equal_contents && is_same_file, |stored| stored == checksum)
+                };
+                existing.filter(is_equal).map(|info| info.metadata).unwrap_or_default()
+            };
+            let checksum = self.save_contents(&key, status, contents, select_metadata).await?;
+            self.comparator.record_copy(&status, checksum);
         }
         Ok(match has_equal_contents {
             true => Outcome::AttributesUpdated { byte_count: status.size },
@@ -161,10 +186,18 @@ impl Uploader {
         })
     }
 
-    /// Returns the checksum of the saved bytes.
-    async fn save_contents(&self, key: &Key, status: FileStatus, contents: Contents) -> Result<blake3::Hash> {
-        let build_options =
-            |checksum| PutOptions { metadata: status.to_metadata(checksum), ..PutOptions::default() };
+    /// Returns the checksum of the saved bytes. `select_metadata` maps it to the metadata that the new version keeps.
+    async fn save_contents(
+        &self,
+        key: &Key,
+        status: FileStatus,
+        contents: Contents,
+        select_metadata: impl FnOnce(blake3::Hash) -> Metadata,
+    ) -> Result<blake3::Hash> {
+        let build_options = |checksum| PutOptions {
+            metadata: status.to_metadata(checksum, select_metadata(checksum)),
+            ..PutOptions::default()
+        };
         match contents {
             Contents::Small(bytes) => {
                 let checksum = blake3::hash(&bytes);
@@ -185,40 +218,23 @@ impl Uploader {
             }
         }
     }
+}
 
-    /// Returns `None` if the file at `path` has the contents and attributes of the `existing` object.
-    fn open_if_changed(
-        &self,
-        path: &Path,
-        existing: Option<ObjectAttributes>,
-    ) -> Result<Option<ChangedFile>> {
-        let input = InputFile::open(path)?;
-        let mut status = FileStatus::from(&input.metadata);
-        if !input.has_reliable_timestamps() {
-            status.changed_ns = UNRELIABLE_CTIME;
-        }
-        let has_equal_contents =
-            existing.map_or(Ok(false), |object| self.state.compare_contents(path, &status, &object))?;
-        if has_equal_contents && existing.is_some_and(|object| has_attributes(&object, &status)) {
-            return Ok(None);
-        }
-        if !is_small_file(status.size) {
-            return Ok(Some(ChangedFile {
-                status,
-                contents: Contents::Large(input.into()),
-                has_equal_contents,
-            }));
-        }
-        let mut bytes = Vec::with_capacity(status.size as usize + 1);
-        let byte_count = (&input.file).take(status.size + 1).read_to_end(&mut bytes)?;
-        input.require_unmodified()?;
-        ensure!(
-            byte_count as u64 == status.size,
-            "the file does not have its reported size of {} bytes",
-            status.size
-        );
-        Ok(Some(ChangedFile { status, contents: Contents::Small(bytes), has_equal_contents }))
+fn open_contents(path: &Path) -> Result<(FileStatus, Contents)> {
+    let input = InputFile::open(path)?;
+    let status = FileStatus::from(&input);
+    if !is_small_file(status.size) {
+        return Ok((status, Contents::Large(input.into())));
     }
+    let mut bytes = Vec::with_capacity(status.size as usize + 1);
+    let byte_count = (&input.file).take(status.size + 1).read_to_end(&mut bytes)?;
+    input.require_unmodified()?;
+    ensure!(
+        byte_count as u64 == status.size,
+        "the file does not have its reported size of {} bytes",
+        status.size
+    );
+    Ok((status, Contents::Small(bytes)))
 }
 
 fn has_attributes(object: &ObjectAttributes, file: &FileStatus) -> bool {

@@ -6,6 +6,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use jesper_client::{Client, Metadata, PutOptions};
+use jesper_types::Key;
 use serde_json::json;
 
 use super::{read_tree, run_sync, write_file};
@@ -90,4 +92,48 @@ fn a_file_and_a_directory_replace_each_other() {
     pool.run_line(0, "rm lab-00:raw/a").assert_success();
     pool.run_line(0, "sync lab-00:raw copy").assert_failure(1, "as a file and as a directory");
     assert_eq!(read_tree(&pool.get_path("copy")), expected);
+}
+
+#[test]
+fn values_without_a_checksum_are_compared_by_their_contents() {
+    let pool = TestPool::start_with_namespaces();
+    for namespace in ["raw", "notes"] {
+        let sizes = [("small", 10), ("large", jesper_client::CHUNK_BYTES + 1)];
+        for (name, size) in sizes {
+            let address = format!("lab-00:{namespace}/{name}");
+            pool.run_with_stdin(0, &["put", "-", &address], &generate_bytes(1, size)).assert_success();
+        }
+        let (download, upload) =
+            (format!("lab-00:{namespace} {namespace}"), format!("{namespace} lab-00:{namespace}"));
+        assert_eq!(run_sync(&pool, 0, &download), [2, 0, 0]);
+        assert_eq!(run_sync(&pool, 0, &format!("{download} --checksum")), [0, 2, 0]);
+        assert_eq!(run_sync(&pool, 0, &upload), [0, 2, 0]);
+        for arguments in [download, upload] {
+            for (name, size) in sizes {
+                let path = pool.get_path(namespace).join(name);
+                let modified = path.metadata().unwrap().modified().unwrap();
+                write_file(path.clone(), generate_bytes(2, size));
+                set_modified_time(path, modified);
+            }
+            assert_eq!(run_sync(&pool, 0, &arguments), [2, 0, 0], "{arguments}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_upload_of_equal_contents_keeps_the_metadata() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let (key, path) = (Key::new("raw", "a").unwrap(), pool.get_path("source/a"));
+    let user = BTreeMap::from([("instrument".to_owned(), "nmr".to_owned())]);
+    let metadata = Metadata { user: user.clone(), system: [("etag".into(), "1".into())].into() };
+    client.put_with(&key, "first", PutOptions { metadata, ..PutOptions::default() }).await.unwrap();
+    for (contents, mode, is_kept) in [("first", 0o755, true), ("first", 0o644, true), ("other", 0o644, false)]
+    {
+        write_file(path.clone(), contents);
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        assert_converges(&pool);
+        let metadata = client.get_info(client.lab(), &key).await.unwrap().metadata;
+        assert_eq!([metadata.user == user, metadata.system.contains_key("etag")], [is_kept; 2]);
+    }
 }

@@ -1,13 +1,14 @@
 //! `sync --delete` deletes only what it has read the source to lack.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::process::Command;
 
+use jesper_types::{encode, hash_object};
 use serde_json::json;
 
 use super::{run_sync, write_file};
-use crate::harness::{EXECUTABLE, TestPool, run_command};
+use crate::harness::{EXECUTABLE, Output, TestPool, run_command};
 
 const UPLOAD: &str = "sync source lab-00:raw --delete";
 
@@ -128,4 +129,89 @@ fn a_download_deletes_nothing_if_an_object_is_unreadable() {
     pool.run_line(1, "sync lab-00:raw copy --delete --snapshot cited").assert_failure(3, "purged");
     pool.run_line(1, "sync lab-00:notes copy --delete").assert_exit_code(8);
     assert_eq!(fs::read(pool.get_path("copy/a")).unwrap(), b"local");
+}
+
+/// Runs `sync` with the directory `disk` bind-mounted at `mount_point`. Both are in the pool's file system.
+fn run_with_mount(pool: &TestPool, disk: &str, mount_point: &str, command_line: &str) -> Output {
+    let mut command = Command::new("bwrap");
+    command.current_dir(pool.get_path("")).env("JESPER_CONFIG", pool.get_client_config_path(0));
+    command
+        .args(["--dev-bind", "/", "/", "--bind"])
+        .args([disk, mount_point].map(|name| pool.get_path(name)));
+    run_command(command.arg(EXECUTABLE).args(command_line.split(' ')), &[])
+}
+
+#[test]
+fn a_bind_mount_keeps_its_keys_also_behind_a_link() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["a/run/a", "b/run/b", "source/disk/run/stray", "outside/run/stray"] {
+        write_file(pool.get_path(name), name);
+    }
+    symlink("disk/run", pool.get_path("source/internal")).unwrap();
+    symlink("../outside/run", pool.get_path("source/external")).unwrap();
+    for (mount_point, namespace, key_count) in [("source/disk", "raw", 2), ("outside", "notes", 1)] {
+        let upload = format!("sync source lab-00:{namespace} --delete -L");
+        let list_keys =
+            || pool.list_field(&format!("ls lab-00:{namespace}"), "key").as_array().unwrap().clone();
+        let count_disk_keys =
+            || list_keys().iter().filter(|key| key.as_str().unwrap().ends_with("/a")).count();
+        run_with_mount(&pool, "a", mount_point, &upload).assert_success();
+        pool.run_line(0, &upload).assert_failure(1, "is not mounted");
+        run_with_mount(&pool, "b", mount_point, &upload).assert_failure(1, "another file system");
+        assert_eq!(count_disk_keys(), key_count);
+        run_with_mount(&pool, "a", mount_point, &upload).assert_success();
+    }
+    fs::remove_file(pool.get_path("source/external")).unwrap();
+    assert_eq!(run_sync(&pool, 0, "source lab-00:notes --delete -L"), [0, 2, 1]);
+}
+
+#[test]
+fn without_state_only_an_equal_file_confirms_a_directory() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["disk/a", "disk/same-name", "kept", "removed/b"] {
+        write_file(pool.get_path("source").join(name), "first");
+    }
+    pool.run_line(0, UPLOAD).assert_success();
+    fs::remove_dir_all(pool.get_path("pool/lab-00/state/sync")).unwrap();
+    fs::remove_dir_all(pool.get_path("source/removed")).unwrap();
+    fs::remove_file(pool.get_path("source/disk/a")).unwrap();
+    write_file(pool.get_path("source/disk/same-name"), "other");
+    // The files that these runs upload confirm nothing.
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw"), [1, 1, 0]);
+    for _ in 0..2 {
+        pool.run_line(0, UPLOAD).assert_failure(1, "kept 1 keys");
+    }
+    assert_eq!(pool.list_field("ls lab-00:raw", "key"), json!(["disk/a", "disk/same-name", "kept"]));
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw --delete --force"), [0, 2, 1]);
+    fs::remove_file(pool.get_path("source/disk/same-name")).unwrap();
+    assert_eq!(run_sync(&pool, 0, "source lab-00:raw --delete"), [0, 1, 1]);
+}
+
+#[test]
+fn a_state_of_version_2_keeps_its_mount_points_and_no_file_fingerprint() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["disk/a", "file"] {
+        write_file(pool.get_path("source").join(name), "first");
+    }
+    pool.run_line(0, UPLOAD).assert_success();
+    fs::remove_dir_all(pool.get_path("source/disk")).unwrap();
+    let source = pool.get_path("source").canonicalize().unwrap();
+    let modified = source.join("file").metadata().unwrap().modified().unwrap();
+    write_file(source.join("file"), "other");
+    fs::File::open(source.join("file")).unwrap().set_modified(modified).unwrap();
+
+    let metadata = source.join("file").metadata().unwrap();
+    let [modified_ns, changed_ns] =
+        [(metadata.mtime(), metadata.mtime_nsec()), (metadata.ctime(), metadata.ctime_nsec())]
+            .map(|(seconds, fraction)| i128::from(seconds) * 1_000_000_000 + i128::from(fraction));
+    let fields =
+        (metadata.ino(), metadata.len(), modified_ns, changed_ns, *blake3::hash(b"first").as_bytes());
+    let wrong_fingerprint: [u8; 16] = hash_object("jesper.sync-file", &fields).as_chunks().0[0];
+    let mount_point = (source.join("disk").into_os_string().into_encoded_bytes(), Some([1u8; 32]));
+    let state_file = fs::read_dir(pool.get_path("pool/lab-00/state/sync")).unwrap().next().unwrap().unwrap();
+    fs::write(state_file.path(), encode(&(2u8, vec![wrong_fingerprint], vec![mount_point]))).unwrap();
+    for _ in 0..2 {
+        pool.run_line(0, UPLOAD).assert_failure(1, "is not mounted");
+        assert_eq!(pool.run_line(0, "get lab-00:raw/file").into_text(), "other");
+    }
 }
