@@ -19,6 +19,9 @@ use std::{
 /// Follows the last entry of every snapshot. All file systems accept positions of 31 bits.
 const END_POSITION: u64 = i32::MAX as u64 - 1;
 const MAX_SNAPSHOTS: usize = 1024;
+const MAX_CURSORS: usize = 1 << 16;
+/// `.` and `..` precede the sorted entries.
+const DOT_ENTRY_COUNT: usize = 2;
 /// The inode, next position, record length and type that precede the name in `linux_dirent64`.
 const RECORD_HEADER_BYTES: usize = 19;
 /// The memory of an [`Entry`] and of its allocation, without the name.
@@ -28,6 +31,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 64;
 pub(super) struct SortedListings {
     /// By the position of the first entry.
     snapshots: BTreeMap<u64, Snapshot>,
+    /// The unfinished listings whose snapshots were evicted, by their next position.
+    cursors: BTreeMap<u64, Cursor>,
     next_position: u64,
     byte_count: u64,
     max_bytes: u64,
@@ -37,8 +42,15 @@ struct Snapshot {
     directory_inode: u64,
     entries: Vec<Entry>,
     byte_count: u64,
-    /// Only `seekdir` still needs such a snapshot.
-    was_read_to_end: bool,
+    /// The index after the last entry that was read. At the end, only `seekdir` still needs the snapshot.
+    next_index: usize,
+}
+
+/// Continues a listing in a new snapshot.
+struct Cursor {
+    directory_inode: u64,
+    next_index: usize,
+    last_name: OsString,
 }
 
 struct Entry {
@@ -49,7 +61,13 @@ struct Entry {
 
 impl SortedListings {
     pub fn new(max_bytes: u64) -> Self {
-        Self { snapshots: BTreeMap::new(), next_position: 1, byte_count: 0, max_bytes }
+        Self {
+            snapshots: BTreeMap::new(),
+            cursors: BTreeMap::new(),
+            next_position: 1,
+            byte_count: 0,
+            max_bytes,
+        }
     }
 
     /// Returns the next records of `directory`, with at most `capacity` bytes, and advances its position.
@@ -58,8 +76,11 @@ impl SortedListings {
         let mut position = match directory.stream_position()? {
             END_POSITION => return Ok(Vec::new()),
             0 => self.insert_snapshot(take_snapshot(directory, directory_inode, self.max_bytes)?),
-            position => position,
+            position => self.restore_position(directory, directory_inode, position)?,
         };
+        if position == END_POSITION {
+            return Ok(Vec::new());
+        }
         let (&start, snapshot) = self
             .snapshots
             .range_mut(..=position)
@@ -76,6 +97,7 @@ impl SortedListings {
             if record_end > capacity {
                 break;
             }
+            snapshot.next_index = (position - start) as usize + 1;
             position = if position == last_position { END_POSITION } else { position + 1 };
             records.extend(entry.inode.to_ne_bytes());
             records.extend(position.to_ne_bytes());
@@ -87,23 +109,61 @@ impl SortedListings {
         if records.is_empty() {
             return Err(io::Error::from_raw_os_error(libc::EINVAL));
         }
-        snapshot.was_read_to_end = position == END_POSITION;
         directory.seek(SeekFrom::Start(position))?;
         Ok(records)
     }
 
+    /// Returns `position`, or its equivalent in a new snapshot if its own was evicted.
+    fn restore_position(
+        &mut self,
+        mut directory: &File,
+        directory_inode: u64,
+        position: u64,
+    ) -> io::Result<u64> {
+        let Some(cursor) =
+            self.cursors.get(&position).filter(|cursor| cursor.directory_inode == directory_inode)
+        else {
+            return Ok(position);
+        };
+        let snapshot = take_snapshot(directory, directory_inode, self.max_bytes)?;
+        let index = match cursor.next_index {
+            index @ ..=DOT_ENTRY_COUNT => index,
+            _ => {
+                DOT_ENTRY_COUNT
+                    + snapshot.entries[DOT_ENTRY_COUNT..]
+                        .partition_point(|entry| entry.name <= cursor.last_name)
+            }
+        };
+        let is_at_end = index == snapshot.entries.len();
+        directory.seek(SeekFrom::Start(if is_at_end {
+            END_POSITION
+        } else {
+            self.insert_snapshot(snapshot) + index as u64
+        }))
+    }
+
     /// Returns the position of the snapshot's first entry. The tracer does not see a directory being closed, so
-    /// snapshots stay until they are evicted. Continuing an evicted one fails with `ESTALE`.
+    /// snapshots stay until they are evicted. A position without a snapshot or a cursor fails with `ESTALE`.
     fn insert_snapshot(&mut self, snapshot: Snapshot) -> u64 {
         if self.next_position + snapshot.entries.len() as u64 >= END_POSITION {
             *self = Self::new(self.max_bytes);
         }
         self.byte_count += snapshot.byte_count;
         while (self.snapshots.len() >= MAX_SNAPSHOTS || self.byte_count > self.max_bytes)
-            && let finished = self.snapshots.iter().find(|(_, snapshot)| snapshot.was_read_to_end)
+            && let finished =
+                self.snapshots.iter().find(|(_, snapshot)| snapshot.next_index == snapshot.entries.len())
             && let Some((&start, evicted)) = finished.or(self.snapshots.first_key_value())
         {
             self.byte_count -= evicted.byte_count;
+            let Snapshot { directory_inode, next_index, .. } = *evicted;
+            if (1..evicted.entries.len()).contains(&next_index) {
+                let last_name = evicted.entries[next_index - 1].name.clone();
+                self.cursors
+                    .insert(start + next_index as u64, Cursor { directory_inode, next_index, last_name });
+            }
+            if self.cursors.len() > MAX_CURSORS {
+                self.cursors.pop_first();
+            }
             self.snapshots.remove(&start);
         }
         let start = self.next_position;
@@ -130,9 +190,9 @@ fn take_snapshot(directory: &File, directory_inode: u64, max_bytes: u64) -> io::
         }
         entries.push(Entry { name, inode: entry.ino(), file_type });
     }
-    entries[2..].sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    entries[DOT_ENTRY_COUNT..].sort_unstable_by(|left, right| left.name.cmp(&right.name));
     entries.shrink_to_fit();
-    Ok(Snapshot { directory_inode, entries, byte_count, was_read_to_end: false })
+    Ok(Snapshot { directory_inode, entries, byte_count, next_index: 0 })
 }
 
 fn encode_file_type(file_type: FileType) -> u8 {

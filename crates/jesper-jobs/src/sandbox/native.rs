@@ -19,6 +19,8 @@ use super::{
 };
 
 pub(super) const MAX_THREADS: usize = 128;
+/// Includes the shell that runs [`SUPERVISOR_SCRIPT`].
+const MAX_SANDBOX_THREADS: usize = MAX_THREADS + 1;
 const MAX_OPEN_FILES: usize = 256;
 const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT_MS: u64 = 30_000;
@@ -43,8 +45,13 @@ const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
     --add-seccomp-fd 3 --add-seccomp-fd 4";
 /// Waits for the tracer, and opens the filters. Passing descriptors from here would need a fork of the whole node.
-const LAUNCH_SCRIPT: &str =
-    r#"read -r _ || exit; unset PWD; umask 022; exec 3<"$0" 4<"$1"; shift; exec "$@""#;
+/// The output moves to descriptor 5, because bubblewrap's own processes keep descriptor 1 open.
+const LAUNCH_SCRIPT: &str = r#"read -r pipe || exit; unset PWD; umask 022
+    exec 3<"$0" 4<"$1" 5>&1 >/dev/null 6<"$pipe"; shift; exec "$@""#;
+/// The sandbox ends with this script. After the program succeeds, the script waits until the node has read the output
+/// to its end, because a child such as `tee` may still write. The traps keep it from ending at a task's `kill 0`.
+const SUPERVISOR_SCRIPT: &str = r#"signals='HUP INT QUIT TERM USR1 USR2'; trap : $signals
+    "$@" >&5 5>&- 6<&- || exit; trap '' $signals; exec 5>&-; read -r _ <&6; exit 0"#;
 
 pub(crate) const DEFAULT_PATH: &str = "/env/bin:/usr/bin:/bin";
 
@@ -105,18 +112,16 @@ impl NativeSandbox {
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
         let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
-        let TracedProcess { pid, mut stdin, stdout, stderr, exit_code, kill_guard: _kill_guard } =
+        let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
             process.map_err(|error| TaskError::Start(error.to_string()))?;
         let write_stdin = async move {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
+        let read_stdout =
+            async move { copy_pipe(stdout, capture, Capture::append_output).await.map(|()| drop(exit_pipe)) };
         let run = async {
-            tokio::try_join!(
-                write_stdin,
-                copy_pipe(stdout, capture, Capture::append_output),
-                copy_pipe(stderr, capture, Capture::append_log)
-            )?;
+            tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
             match exit_code.await.ok() {
                 Some(0) => Ok(()),
                 status => Err(TaskError::Exit(status.unwrap_or(-1))),
@@ -148,21 +153,12 @@ impl NativeSandbox {
         for path in ["/tmp", "/dev/shm"] {
             command.args(["--size", &memory_bytes, "--tmpfs", path]);
         }
-        command.args([
-            "--remount-ro",
-            "/dev",
-            "--remount-ro",
-            "/",
-            "--chdir",
-            "/tmp",
-            "--",
-            "/usr/bin/prlimit",
-            "--core=0",
-        ]);
+        command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", "/tmp"]);
+        command.args(["--", "/bin/sh", "-c", SUPERVISOR_SCRIPT, "sh", "/usr/bin/prlimit", "--core=0"]);
         command.args([
             format!("--data={memory_bytes}"),
             format!("--fsize={memory_bytes}"),
-            format!("--nproc={MAX_THREADS}"),
+            format!("--nproc={MAX_SANDBOX_THREADS}"),
             format!("--nofile={MAX_OPEN_FILES}"),
         ]);
         // The task's variables are set after the limits, or LD_PRELOAD would run code before them.
@@ -198,10 +194,10 @@ async fn copy_pipe(
 async fn wait_for_excess_usage(pid: u32, memory_limit: u64) -> TaskError {
     loop {
         tokio::time::sleep(USAGE_POLL_INTERVAL).await;
-        let usage = tokio::task::spawn_blocking(move || measure_process_tree(pid, MAX_THREADS))
+        let usage = tokio::task::spawn_blocking(move || measure_process_tree(pid, MAX_SANDBOX_THREADS))
             .await
             .unwrap_or_default();
-        if usage.thread_count > MAX_THREADS {
+        if usage.thread_count > MAX_SANDBOX_THREADS {
             return TaskError::ThreadLimit;
         }
         if usage.memory_bytes > memory_limit {

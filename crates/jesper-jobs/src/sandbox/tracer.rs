@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, PipeReader, PipeWriter, Write},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
     process::{Child, Command, Stdio},
     ptr, thread,
@@ -38,6 +38,8 @@ pub(super) struct TracedProcess {
     pub stdin: ChildStdin,
     pub stdout: ChildStdout,
     pub stderr: ChildStderr,
+    /// The process can wait for this pipe to be closed before it exits.
+    pub exit_pipe: PipeWriter,
     /// It is closed without a value if a signal ends the process.
     pub exit_code: oneshot::Receiver<i32>,
     pub kill_guard: KillGuard,
@@ -61,12 +63,15 @@ enum TraceRequest<'a> {
 }
 
 /// Starts `command`, which must read one line of its standard input before it forks or installs the seccomp filter.
+/// That line is the path of the read end of [`TracedProcess::exit_pipe`].
 pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -> io::Result<TracedProcess> {
     if !IS_X86_64 && !cfg!(target_arch = "aarch64") {
         return Err(io::Error::other("native tasks need x86-64 or AArch64"));
     }
     let (process_sender, process_receiver) = oneshot::channel();
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    // The thread owns the reader, so its descriptor is not reused while the process can open it.
+    let (exit_reader, exit_writer) = io::pipe()?;
     let runtime = tokio::runtime::Handle::current();
     thread::Builder::new().name("task-tracer".into()).spawn(move || {
         let _context = runtime.enter();
@@ -75,7 +80,8 @@ pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -
             Err(error) => return drop(process_sender.send(Err(error))),
         };
         let (exit_code_sender, exit_code) = oneshot::channel();
-        let process = attach_child(&mut child, exit_code).inspect_err(|_| drop(child.kill()));
+        let process = attach_child(&mut child, (&exit_reader, exit_writer), exit_code)
+            .inspect_err(|_| drop(child.kill()));
         // Without a receiver this drops the kill guard. The loop then reaps the child.
         drop(process_sender.send(process));
         if let Some(code) = trace_until_exit(child.id() as pid_t, SortedListings::new(max_listing_bytes)) {
@@ -85,7 +91,11 @@ pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -
     process_receiver.await.map_err(io::Error::other)?
 }
 
-fn attach_child(child: &mut Child, exit_code: oneshot::Receiver<i32>) -> io::Result<TracedProcess> {
+fn attach_child(
+    child: &mut Child,
+    (exit_reader, exit_pipe): (&PipeReader, PipeWriter),
+    exit_code: oneshot::Receiver<i32>,
+) -> io::Result<TracedProcess> {
     let pid = child.id();
     let attach = || {
         let pidfd = open_pidfd(pid as pid_t)?;
@@ -97,12 +107,13 @@ fn attach_child(child: &mut Child, exit_code: oneshot::Receiver<i32>) -> io::Res
         io::Error::other(format!("tracing a task needs Linux 5.6, ptrace and pidfd_getfd: {error}"))
     })?;
     let mut stdin = child.stdin.take().expect("stdin is piped");
-    stdin.write_all(b"\n")?;
+    writeln!(stdin, "/proc/{}/fd/{}", std::process::id(), exit_reader.as_raw_fd())?;
     Ok(TracedProcess {
         pid,
         stdin: ChildStdin::from_std(stdin)?,
         stdout: ChildStdout::from_std(child.stdout.take().expect("stdout is piped"))?,
         stderr: ChildStderr::from_std(child.stderr.take().expect("stderr is piped"))?,
+        exit_pipe,
         exit_code,
         kill_guard,
     })

@@ -149,3 +149,39 @@ signal.setitimer(signal.ITIMER_REAL, 0)";
     let execution = run_script("python3", |invocation| invocation.stdin = program.into()).await;
     assert_eq!(execution.output, Ok("1000\n".into()), "{:?}", execution.log);
 }
+
+#[tokio::test]
+async fn output_ends_when_its_last_writer_closes_it() {
+    // The subshell writes only after the program has exited.
+    let script = "(while kill -0 $$; do sleep 0.05; done; echo last) & echo first";
+    assert_eq!(run_script(script, |_| {}).await.output, Ok("first\nlast\n".into()));
+    // Neither a process without the output nor any process of a failed program delays the end.
+    assert_eq!(run_script("sleep 600 >/dev/null & echo a", |_| {}).await.output, Ok("a\n".into()));
+    assert_eq!(run_script("sleep 600 & exit 3", |_| {}).await.output, Err(TaskError::Exit(3)));
+    assert_eq!(run_script("trap '' TERM; kill 0; echo a", |_| {}).await.output, Ok("a\n".into()));
+    let execution = run_script("sleep 600 & echo a", |run| run.limits.time_ms = 500).await;
+    assert_eq!(execution.output, Err(TaskError::TimeLimit));
+}
+
+#[tokio::test]
+async fn listing_continues_after_many_unfinished_listings() {
+    let program = "
+import os
+expected = [f'{index:0200}' for index in range(400)]
+for name in expected:
+    open(name, 'w').close()
+names = []
+for entry in os.scandir():
+    names.append(entry.name)
+    os.remove(entry)
+    for _ in range(1100 if len(names) == 1 else 0):
+        with os.scandir() as entries:
+            next(entries)
+print(names == expected)";
+    let execution = run_script("python3", |invocation| {
+        invocation.stdin = program.into();
+        invocation.limits.time_ms = 300_000;
+    })
+    .await;
+    assert_eq!(execution.output, Ok("True\n".into()), "{:?}", execution.log);
+}
