@@ -5,13 +5,14 @@ use std::{
     io,
     path::PathBuf,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::{Context, Poll},
     time::Instant,
 };
 
 use bytes::Bytes;
 use tokio::{io::AsyncWrite, runtime::Handle, sync::oneshot};
+use tracing::{Dispatch, instrument::WithSubscriber, subscriber::NoSubscriber};
 use wasmtime::{Engine, Linker, ResourceLimiter, Store, Trap};
 use wasmtime_wasi::{
     FsPerms, I32Exit, WasiCtxBuilder, WasiView,
@@ -33,6 +34,9 @@ const MAX_OPEN_RESOURCES: usize = 64;
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// The timeout and cancellation are checked after this much fuel.
 const FUEL_PER_YIELD: u64 = 1_000_000;
+
+/// Discards the events of host calls, with which a task could fill the node's log.
+static NULL_DISPATCH: LazyLock<Dispatch> = LazyLock::new(|| Dispatch::new(NoSubscriber::new()));
 
 /// Runs WASI commands and caches their compiled code.
 #[derive(Clone)]
@@ -87,6 +91,7 @@ async fn run_command(
         let instance = compiled.instantiate_async(&mut store).await?;
         instance.get_typed_func::<(), ()>(&mut store, "_start")?.call_async(&mut store, ()).await
     };
+    let run = run.with_subscriber(NULL_DISPATCH.clone());
     let Err(error) = tokio::time::timeout(timeout, run).await.map_err(|_| TaskError::TimeLimit)? else {
         return Ok(());
     };

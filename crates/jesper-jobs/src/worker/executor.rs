@@ -1,6 +1,6 @@
 //! Runs one task on this node: it prepares the mounts and variables and selects the sandbox.
 
-use std::path::PathBuf;
+use std::{collections::HashSet, path::PathBuf};
 
 use bytes::Bytes;
 use jesper_client::Client;
@@ -83,7 +83,12 @@ impl Executor {
 
     async fn run_in_sandbox(&self, lease: &Lease, stdin: Bytes) -> Result<Execution> {
         let TaskDefinition { program, variables, inputs, environment, limits } = &lease.definition;
-        let variables = variables.iter().cloned().chain(list_task_variables(lease)).collect();
+        // The last value of a name applies. A WASI module would find the first.
+        let (mut variables, mut names) =
+            ([variables.clone(), list_task_variables(lease)].concat(), HashSet::new());
+        variables.reverse();
+        variables.retain(|(name, _)| names.insert(name.clone()));
+        variables.reverse();
         let mut invocation = Invocation {
             arguments: program.arguments.clone(),
             variables,
