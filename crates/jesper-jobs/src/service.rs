@@ -1,7 +1,13 @@
 //! The entry point for a node process: it starts the worker, scheduler and tally, and authorizes
 //! and routes their requests.
 
-use std::{fs, io, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use jesper_client::Client;
@@ -59,8 +65,11 @@ impl JobService {
             scan_runtime,
         } = context;
         let scratch_directory = std::path::absolute(state_directory.join("scratch"))?;
-        if scratch_directory.exists() {
-            fs::remove_dir_all(&scratch_directory)?;
+        // Other labs chose the contents, so they must not stop the node. New files get random names.
+        if scratch_directory.exists()
+            && let Err(error) = remove_scratch_directory(&scratch_directory)
+        {
+            tracing::warn!("cannot remove {}: {error}", scratch_directory.display());
         }
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory)?;
         let node = NodeId { lab: client.lab(), key: key.public_key() };
@@ -165,4 +174,18 @@ impl JobService {
             ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
         })
     }
+}
+
+/// Version 0.2.0 could unpack directories without write permission.
+fn remove_scratch_directory(path: &Path) -> io::Result<()> {
+    let mut pending = vec![path.to_owned()];
+    while let Some(path) = pending.pop() {
+        if path.symlink_metadata()?.is_dir() {
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o700))?;
+            for entry in fs::read_dir(path)? {
+                pending.push(entry?.path());
+            }
+        }
+    }
+    fs::remove_dir_all(path)
 }

@@ -248,7 +248,7 @@ impl SpecBuilder<'_> {
         }
         let directory_length =
             address.key.name().iter().rposition(|&byte| byte == b'/').map_or(0, |index| index + 1);
-        let path = String::from_utf8_lossy(&info.key().name()[directory_length..]).into_owned();
+        let path = decode_file_name(&info.key().name()[directory_length..])?;
         Ok(create_pinned_file(path, info))
     }
 
@@ -305,7 +305,7 @@ impl SpecBuilder<'_> {
             copy.write_all(&script).map(|()| Some(copy))
         };
         let copy = run_blocking(convert_file).await.map_err(|error| describe_file_error(path, error))?;
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let name = decode_file_name(path.file_name().unwrap_or_default().as_encoded_bytes())?;
         self.upload_file(copy.as_ref().map_or(path, |copy| copy.path()), &name).await
     }
 
@@ -337,6 +337,16 @@ impl SpecBuilder<'_> {
             run_blocking(move || Ok(hasher.update_reader(open_regular_file(&source)?)?.finalize())).await;
         hash.map_err(|error| describe_file_error(path, error))
     }
+}
+
+/// A specification stores the names of mounted files as UTF-8.
+fn decode_file_name(name: &[u8]) -> Result<String> {
+    String::from_utf8(name.into()).map_err(|_| {
+        JobError::Invalid(format!(
+            "the input or file name \"{}\" is not UTF-8; rename it",
+            name.escape_ascii()
+        ))
+    })
 }
 
 fn create_pinned_file(path: String, info: ObjectInfo) -> PinnedFile {

@@ -15,7 +15,7 @@ use tempfile::NamedTempFile;
 
 use crate::{
     JobError, Result,
-    archive::{measure_archive, open_archive, pack_directory},
+    archive::{get_relative_path, is_directory, measure_archive, pack_directory, visit_entries},
     sandbox::is_system_path,
 };
 
@@ -34,6 +34,10 @@ pub(crate) struct PreparedEnvironment {
 /// The entries of an archive by relative path, without its directories.
 type Index = BTreeMap<PathBuf, Entry>;
 
+/// The target of each hard link of an archive, by the link's path.
+type HardLinks = BTreeMap<PathBuf, PathBuf>;
+
+#[derive(Clone)]
 enum Entry {
     Link(PathBuf),
     /// A file that may hold a path of the submitter's machine.
@@ -47,7 +51,7 @@ pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironme
     archive.iter().try_for_each(|archive| pack_directory(source, archive.as_file()))?;
     let get_path =
         |archive: &Option<NamedTempFile>| archive.as_ref().map_or(source, |file| file.path()).to_owned();
-    let index = read_index(&get_path(&archive))?;
+    let (index, hard_links) = read_index(&get_path(&archive))?;
     let mut replacements = Index::new();
     let variables = python::relocate_python(&index, &mut replacements)?;
     for (path, entry) in &index {
@@ -55,6 +59,17 @@ pub(crate) fn prepare_environment(source: &Path) -> io::Result<PreparedEnvironme
             && !replacements.contains_key(path)
         {
             replacements.extend(relocate_link(source, path, target)?.map(|link| (path.clone(), link)));
+        }
+    }
+    // A hard link to a replaced entry becomes a copy of the original, as it would be in a directory.
+    for (path, target) in hard_links {
+        if let Some(replacement) = replacements.get(&target) {
+            let copy = index
+                .get(&path)
+                .filter(|entry| !matches!(entry, Entry::Other))
+                .unwrap_or(replacement)
+                .clone();
+            replacements.entry(path).or_insert(copy);
         }
     }
     if !replacements.is_empty() {
@@ -92,24 +107,49 @@ pub(crate) fn check_linked_programs(host_path: &Path, variables: &[(String, Stri
     Ok(())
 }
 
-fn read_index(archive_path: &Path) -> io::Result<Index> {
-    let mut index = Index::new();
-    for entry in open_archive(archive_path, u64::MAX)?.entries()? {
-        let mut entry = entry?;
-        let (path, entry_type) = (get_relative_path(&entry)?, entry.header().entry_type());
+/// A hard link has the entry of its target.
+fn read_index(archive_path: &Path) -> io::Result<(Index, HardLinks)> {
+    let (mut index, mut hard_links) = (Index::new(), HardLinks::new());
+    visit_entries(archive_path, u64::MAX, |path, entry| {
+        let entry_type = entry.header().entry_type();
         let value = match entry.link_name()? {
-            _ if entry_type.is_dir() => continue,
+            _ if is_directory(entry) => return Ok(()),
             Some(target) if entry_type.is_symlink() => Entry::Link(target.into_owned()),
-            _ if entry_type.is_file() && python::may_hold_local_path(&path, entry.size()) => {
-                let mut contents = Vec::new();
-                entry.read_to_end(&mut contents)?;
-                String::from_utf8(contents).map_or(Entry::Other, Entry::Text)
+            Some(target) if entry_type.is_hard_link() => {
+                hard_links.insert(path.clone(), get_relative_path(&target)?);
+                Entry::Other
             }
+            _ if python::may_hold_local_path(&path, entry.size()) => read_text(entry)?,
             _ => Entry::Other,
         };
         index.insert(path, value);
+        Ok(())
+    })?;
+    // Only the path of a later link shows that these targets can be scripts.
+    let script_links = hard_links.iter().filter(|(path, _)| python::may_hold_local_path(path, 0));
+    let links_by_target = BTreeMap::from_iter(script_links.map(|(path, target)| (target, path)));
+    if !links_by_target.is_empty() {
+        visit_entries(archive_path, u64::MAX, |path, entry| {
+            if entry.header().entry_type().is_file()
+                && links_by_target
+                    .get(&path)
+                    .is_some_and(|link| python::may_hold_local_path(link, entry.size()))
+            {
+                index.insert(path, read_text(entry)?);
+            }
+            Ok(())
+        })?;
     }
-    Ok(index)
+    for (path, target) in &hard_links {
+        index.extend(index.get(target).cloned().map(|entry| (path.clone(), entry)));
+    }
+    Ok((index, hard_links))
+}
+
+fn read_text(mut file: impl Read) -> io::Result<Entry> {
+    let mut contents = Vec::new();
+    file.read_to_end(&mut contents)?;
+    Ok(String::from_utf8(contents).map_or(Entry::Other, Entry::Text))
 }
 
 /// Returns a relative replacement for the link at `path` if a task could not follow it to `target`.
@@ -138,21 +178,21 @@ fn relocate_link(source: &Path, path: &Path, target: &Path) -> io::Result<Option
 fn rewrite_archive(archive_path: &Path, replacements: &Index) -> io::Result<NamedTempFile> {
     let rewritten = NamedTempFile::new()?;
     let mut builder = tar::Builder::new(BufWriter::new(rewritten.as_file()));
-    for entry in open_archive(archive_path, u64::MAX)?.entries()? {
-        let entry = entry?;
-        let (path, entry_type) = (get_relative_path(&entry)?, entry.header().entry_type());
-        if entry_type.is_dir() || entry_type.is_pax_global_extensions() || replacements.contains_key(&path) {
-            continue;
+    visit_entries(archive_path, u64::MAX, |path, entry| {
+        if path == Path::new("") || replacements.contains_key(&path) {
+            return Ok(());
+        }
+        if is_directory(entry) {
+            return builder.append_data(&mut create_header(EntryType::Directory, 0), path, io::empty());
         }
         if let Some(target) = entry.link_name()? {
-            builder.append_link(&mut create_header(entry_type, 0), path, target)?;
-            continue;
+            return builder.append_link(&mut create_header(entry.header().entry_type(), 0), path, target);
         }
         let mut header = create_header(EntryType::Regular, entry.size());
         header.set_mode(entry.header().mode()?);
         header.set_mtime(entry.header().mtime()?);
-        builder.append_data(&mut header, path, entry)?;
-    }
+        builder.append_data(&mut header, path, entry)
+    })?;
     for (path, entry) in replacements {
         match entry {
             Entry::Link(target) => {
@@ -176,14 +216,6 @@ fn create_header(entry_type: EntryType, size: u64) -> tar::Header {
     header.set_size(size);
     header.set_mode(0o755);
     header
-}
-
-fn get_relative_path(entry: &tar::Entry<impl Read>) -> io::Result<PathBuf> {
-    let path = entry.path()?;
-    if path.components().any(|part| part == Component::ParentDir) {
-        return Err(io::Error::other(format!("the path {} has a `..` component", path.display())));
-    }
-    Ok(path.components().filter(|part| matches!(part, Component::Normal(_))).collect())
 }
 
 /// Resolves `..` components without following links.

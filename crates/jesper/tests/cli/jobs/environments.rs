@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::JobPool;
-use crate::harness::{run_command, wait_until};
+use crate::harness::{EXECUTABLE, run_command, wait_until};
 
 /// Creates a virtualenv whose base interpreter lies where no task can see it, as with pyenv or uv.
 const CREATE_VIRTUALENV: &str = r#"
@@ -58,4 +58,52 @@ fn symbolic_links_resolve_in_the_task_or_are_refused() {
     run_shell(&pool, "ln -s ../../outside tools/bin/uniq");
     pool.run_line("job submit --wrap uniq --environment tools")
         .assert_failure(2, "bin/uniq is a symbolic link");
+}
+
+#[test]
+fn incomplete_archives_and_special_files_are_refused() {
+    let pool = JobPool::start(|_| {});
+    run_shell(
+        &pool,
+        "mkdir files; echo a > files/a; echo b > files/b; tar cf whole.tar -C files a b
+        head -c 1024 whole.tar > truncated.tar; gzip < whole.tar | head -c -8 > truncated.tar.gz
+        cp whole.tar zeroed.tar; dd if=/dev/zero of=zeroed.tar seek=2 count=1 conv=notrunc; mkfifo files/pipe",
+    );
+    for environment in ["truncated.tar", "truncated.tar.gz", "zeroed.tar", "files"] {
+        pool.run_line(&format!("job submit --wrap true --environment {environment}"))
+            .assert_failure(2, "cannot use environment");
+    }
+}
+
+#[test]
+fn tasks_see_empty_directories_and_files_after_large_headers() {
+    let pool = JobPool::start(|_| {});
+    pool.write_file("list.sh", "cd /env; echo *");
+    // The headers take more space than the unpacked files. bsdtar pads a compressed stream with zeros.
+    run_shell(
+        &pool,
+        "mkdir -p files/empty; touch files/a files/b; tar cf whole.tar -C files a b empty
+        tar cf headers.tar --format=posix --pax-option=comment:=$(printf %020000d 0) -C files a b empty
+        (head -c 512 whole.tar | gzip; tail -c +513 whole.tar | gzip; head -c 99 /dev/zero) > padded.tar.gz",
+    );
+    for environment in ["headers.tar", "padded.tar.gz", "files"] {
+        assert_eq!(pool.run_job(&format!("list.sh --environment {environment}")), "a b empty\n");
+    }
+}
+
+#[test]
+fn hard_link_in_bin_to_a_script_elsewhere_is_relocated() {
+    let pool = JobPool::start(|_| {});
+    run_shell(&pool, CREATE_VIRTUALENV);
+    run_shell(&pool, "ln venv/bin/tool venv/a; ln venv/bin/tool venv/z; tar cf venv.tar --sort=name venv");
+    assert_eq!(pool.run_job("--wrap tool --environment venv.tar"), "pinned\n");
+}
+
+#[test]
+fn file_whose_name_is_not_utf8_is_refused() {
+    let pool = JobPool::start(|_| {});
+    let script = r#"name=$(printf 'caf\351'); touch "$name"; "$0" job submit --wrap true --file "$name""#;
+    let mut command = Command::new("sh");
+    command.env("JESPER_CONFIG", pool.get_client_config_path(0)).current_dir(pool.get_path(""));
+    run_command(command.args(["-ec", script, EXECUTABLE]), &[]).assert_failure(2, "is not UTF-8");
 }
