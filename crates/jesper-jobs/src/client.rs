@@ -95,14 +95,23 @@ impl JobClient {
         let header = spec.create_header(&self.store.get_namespace_key()?);
         let id = header.compute_job_id();
         match self.get_status(id).await {
-            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, submitted_at, .. }) => {
+            Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {
                 // An empty log is not saved, so a task that now succeeds would keep the log of its failure.
-                let failures = JobRecord::Failure { job: id, submitted_at, index: 0 };
+                // A job can end between a task's log and its failure record.
+                let accepted_indexes: HashSet<u32> = self
+                    .list_receipts(id)
+                    .map_ok(|receipt| receipt.result().task.index)
+                    .try_collect()
+                    .await?;
+                let mut indexes = self.list_logs(id).await?;
+                indexes.retain(|index| !accepted_indexes.contains(index));
                 let clear_log = |index| async move {
                     self.client().put(&JobRecord::Log(id, index).to_key(), Bytes::new()).await.map(drop)
                 };
-                let indexes = stream::iter(self.store.list_indexes(failures).await?).map(Ok);
-                indexes.try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log).await?;
+                stream::iter(indexes)
+                    .map(Ok)
+                    .try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log)
+                    .await?;
             }
             Ok(JobStatus { state: JobState::Deleted, .. }) => {
                 return Err(JobError::Invalid(
@@ -123,6 +132,9 @@ impl JobClient {
             outcome: None,
             is_deleted: false,
         };
+        // A summary without an outcome or a queue record means `cancelled`, so the queue record comes first. Its
+        // second version restarts a scheduler that has read the previous summary.
+        self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
         self.store.write_record(JobRecord::Summary(id), &summary, Condition::Always).await?;
         self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
         self.notify_schedulers().await;
@@ -269,7 +281,19 @@ impl JobClient {
         Ok(summaries)
     }
 
-    async fn describe_job(&self, summary: JobSummary, is_queued: bool) -> Result<JobStatus> {
+    /// `is_queued` was read before `summary`.
+    async fn describe_job(&self, mut summary: JobSummary, mut is_queued: bool) -> Result<JobStatus> {
+        // The job is cancelled only if its queue record was absent between two reads of the same submission.
+        let mut previous_submission = None;
+        while !is_queued
+            && summary.outcome.is_none()
+            && !summary.is_deleted
+            && previous_submission.replace(summary.submitted_at) != Some(summary.submitted_at)
+        {
+            let id = summary.header.compute_job_id();
+            is_queued = self.is_queued(id).await?;
+            summary = self.read_summary(id).await?;
+        }
         let JobSummary { name, header, submitted_at, outcome, is_deleted, .. } = summary;
         let (id, task_count) = (header.compute_job_id(), header.array.count_tasks());
         let state = if is_queued { JobState::Queued } else { JobState::Cancelled };

@@ -1,20 +1,27 @@
 //! Runs one job to its outcome. It starts from the saved receipts and failures, so any directory
 //! node can take over at any time.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::TryStreamExt;
-use jesper_types::{JobId, wire::Condition};
+use jesper_types::{JobId, LabId, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::{Scheduler, workers::WorkerPool};
 use crate::{
-    JobProgress, Result,
+    JobError, JobProgress, Result,
     backoff::compute_backoff,
     spec::JobSpec,
     store::{JobOutcome, JobRecord, JobSummary},
 };
+
+/// A queue record is kept this long for the summary of its submission, which is written after it.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The state that a job's tasks share.
 pub(super) struct JobRun {
@@ -23,6 +30,8 @@ pub(super) struct JobRun {
     pub summary: JobSummary,
     pub spec: JobSpec,
     pub workers: WorkerPool,
+    /// The outvoted result of each excluded lab that has no record yet.
+    pub unsaved_exclusions: Mutex<HashMap<LabId, Signed<WorkResult>>>,
     pub progress: Arc<Mutex<JobProgress>>,
 }
 
@@ -36,6 +45,11 @@ pub(super) async fn run_job(
     queue_version: u64,
     progress: Arc<Mutex<JobProgress>>,
 ) {
+    let require_open_summary = || async {
+        let summary = read_open_summary(&scheduler, id).await?;
+        summary.map(drop).ok_or_else(|| JobError::Unavailable("the submission is in progress".into()))
+    };
+    let _ = tokio::time::timeout(SUMMARY_TIMEOUT, retry_until_success(&progress, require_open_summary)).await;
     retry_until_success(&progress, || async {
         complete_job(&scheduler, id, &progress).await?;
         Ok(scheduler
@@ -64,14 +78,19 @@ pub(super) async fn retry_until_success<T, F: Future<Output = Result<T>>>(
     }
 }
 
+/// Returns the job's summary and its version, unless it has an outcome.
+async fn read_open_summary(scheduler: &Scheduler, id: JobId) -> Result<Option<(JobSummary, u64)>> {
+    let summary = scheduler.store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
+    Ok(summary.filter(|(summary, _)| summary.outcome.is_none()))
+}
+
 async fn complete_job(
     scheduler: &Arc<Scheduler>,
     id: JobId,
     progress: &Arc<Mutex<JobProgress>>,
 ) -> Result<()> {
     let store = &scheduler.store;
-    let summary = store.read_record::<JobSummary>(JobRecord::Summary(id)).await?;
-    let Some((summary, summary_version)) = summary.filter(|(summary, _)| summary.outcome.is_none()) else {
+    let Some((summary, summary_version)) = read_open_summary(scheduler, id).await? else {
         return Ok(());
     };
     let Some((spec, _)) = store.read_record(JobRecord::Spec(id)).await? else { return Ok(()) };
@@ -100,9 +119,12 @@ async fn complete_job(
         summary,
         spec,
         workers,
+        unsaved_exclusions: Mutex::default(),
         progress: progress.clone(),
     });
     let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
+    // An abort stops the tasks that were saving them.
+    run.save_exclusions().await;
     let final_progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };
     let summary =
         JobSummary { outcome: Some(JobOutcome { progress: final_progress, error }), ..run.summary.clone() };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use jesper_types::{NodeId, wire::Condition};
+use jesper_types::{NodeId, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
@@ -60,6 +60,15 @@ enum Verdict {
     Reject(FailedRun),
 }
 
+/// The results of one task that no second lab has confirmed.
+#[derive(Default)]
+struct UnconfirmedResults {
+    /// Those of the current attempt, from different labs.
+    candidates: Vec<VerifiedResult>,
+    /// Those of the attempts in which all labs disagreed.
+    disputed: Vec<Signed<WorkResult>>,
+}
+
 /// Counts one task in `running_count` while it exists.
 struct RunningTask<'a>(&'a Mutex<JobProgress>);
 
@@ -79,11 +88,13 @@ impl Drop for RunningTask<'_> {
 
 impl JobRun {
     pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
-        let (mut candidates, mut failed_labs) = (Vec::<VerifiedResult>::new(), Vec::new());
+        // An earlier scheduler or submission may have exceeded the limit.
+        self.check_exclusion_limit()?;
+        let (mut unconfirmed, mut failed_labs) = (UnconfirmedResults::default(), Vec::new());
         let (mut attempt_count, mut uncounted_failure_count) = (0, 0);
         loop {
             let candidate_labs: Vec<_> =
-                candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
+                unconfirmed.candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
             let placement = Placement { forbidden_labs: &candidate_labs, avoided_labs: &failed_labs };
             let (run, start) = self.lease_task(index, placement).await;
             let verdict = match (run, &self.spec.policy) {
@@ -93,7 +104,7 @@ impl JobRun {
                     Verdict::Reject(failure)
                 }
                 (Run::Succeeded(run), AcceptancePolicy::Rerun { percent }) => {
-                    self.compare_outputs(run, &mut candidates, *percent).await?
+                    self.compare_outputs(run, &mut unconfirmed, *percent).await?
                 }
                 (Run::Succeeded(run), AcceptancePolicy::Validator(validator)) => {
                     self.validate_output(run, validator).await?
@@ -210,18 +221,18 @@ impl JobRun {
         }
     }
 
-    /// Accepts the first of two equal outputs. `candidates` holds the unconfirmed results of other labs.
+    /// Accepts the first of two equal outputs. A task that has had a candidate is never accepted from one lab.
     async fn compare_outputs(
         &self,
         run: Box<VerifiedResult>,
-        candidates: &mut Vec<VerifiedResult>,
+        UnconfirmedResults { candidates, disputed }: &mut UnconfirmedResults,
         percent: u8,
     ) -> Result<Verdict, JobAbort> {
         let worker = run.result.worker;
         self.workers.record_run(worker, false);
         let is_sampled =
             percent > 0 && (!self.workers.is_confirmed(worker) || rand::random_range(0..100) < percent);
-        if candidates.is_empty() && !is_sampled {
+        if candidates.is_empty() && disputed.is_empty() && !is_sampled {
             return Ok(Verdict::Accept { run, is_confirmed: false });
         }
         let Some(position) =
@@ -231,7 +242,8 @@ impl JobRun {
                 candidates.push(*run);
                 return Ok(Verdict::NeedsAnotherLab);
             }
-            candidates.clear();
+            disputed
+                .extend(candidates.drain(..).map(|other| other.result.clone()).chain([run.result.clone()]));
             let cause = format!("{MAX_DISAGREEING_LABS} labs returned different outputs");
             return Ok(Verdict::Reject(FailedRun {
                 worker,
@@ -249,17 +261,40 @@ impl JobRun {
             store.write_record(record, &(), Condition::Always)
         })
         .await;
-        if let Some(outvoted) = candidates.pop() {
-            let lab = outvoted.result.worker.lab;
-            if !self.workers.exclude_lab(lab) {
-                return Err(JobAbort(NONDETERMINISM_ADVICE.into()));
+        disputed.extend(candidates.drain(..).map(|other| other.result.clone()));
+        disputed.retain(|other| other.output_digest != first.result.output_digest);
+        if !disputed.is_empty() {
+            for result in disputed.drain(..) {
+                self.workers.exclude_lab(result.worker.lab);
+                self.unsaved_exclusions.lock().insert(result.worker.lab, result);
             }
-            retry_until_success(&self.progress, || {
-                store.write_record(JobRecord::Exclusion(self.id, lab), &outvoted.result, Condition::Always)
-            })
-            .await;
+            self.check_exclusion_limit()?;
+            self.save_exclusions().await;
         }
         Ok(Verdict::Accept { run: Box::new(first), is_confirmed: true })
+    }
+
+    fn check_exclusion_limit(&self) -> Result<(), JobAbort> {
+        if self.workers.exceeds_exclusion_limit() {
+            Err(JobAbort(NONDETERMINISM_ADVICE.into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) async fn save_exclusions(&self) {
+        let exclusions = self.unsaved_exclusions.lock().clone();
+        for (lab, result) in exclusions {
+            retry_until_success(&self.progress, || {
+                self.scheduler.store.write_record(
+                    JobRecord::Exclusion(self.id, lab),
+                    &result,
+                    Condition::Always,
+                )
+            })
+            .await;
+            self.unsaved_exclusions.lock().remove(&lab);
+        }
     }
 
     /// Runs `validator` on this node, with the task's mounts and with the output as its standard input.
@@ -270,7 +305,13 @@ impl JobRun {
     ) -> Result<Verdict, JobAbort> {
         let executor = &self.scheduler.executor;
         let mut lease = self.create_lease(run.result.task.index);
-        lease.definition.program = validator.clone();
+        let program = std::mem::replace(&mut lease.definition.program, validator.clone());
+        let is_replaced = |path: &String| validator.files.iter().any(|file| file.path == *path);
+        lease
+            .definition
+            .program
+            .files
+            .extend(program.files.into_iter().filter(|file| !is_replaced(&file.path)));
         let support = executor.check_support(&lease.definition).await;
         support.map_err(|error| {
             JobAbort(format!("the requester's own node cannot run the validator: {error}"))

@@ -142,11 +142,14 @@ impl WorkerPool {
         nodes.into_iter().for_each(|node| state.nodes.entry(node).or_default().is_confirmed = true);
     }
 
-    /// Gives `lab` no more tasks. Returns false if more than a third of the labs would then be excluded.
-    pub fn exclude_lab(&self, lab: LabId) -> bool {
-        let mut state = self.state.lock();
-        state.excluded_labs.insert(lab);
-        state.excluded_labs.len() <= self.client.get_membership().list_labs().count() / 3
+    /// Gives `lab` no more tasks.
+    pub fn exclude_lab(&self, lab: LabId) {
+        self.state.lock().excluded_labs.insert(lab);
+    }
+
+    /// Returns whether more than a third of the labs are excluded.
+    pub fn exceeds_exclusion_limit(&self) -> bool {
+        self.state.lock().excluded_labs.len() > self.client.get_membership().list_labs().count() / 3
     }
 
     fn lock_current_state(&self) -> MutexGuard<'_, PoolState> {

@@ -163,3 +163,20 @@ fn a_repeated_job_deletion_removes_the_chunks_of_a_purged_output() {
     pool.run_line("job delete large").assert_success();
     assert_eq!(count_chunks(), 0);
 }
+
+#[test]
+fn resubmission_clears_a_log_without_a_failure_record() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.allow_native = false);
+    // No node runs the task, so the test writes the log that an interrupted scheduler leaves.
+    let id = pool.run_line("job submit --wrap true").into_text();
+    pool.run_line("job cancel wrap").assert_success();
+    pool.runtime.block_on(async {
+        let client = jesper_client::Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        let key =
+            jesper_types::Key::new(jesper_types::JOBS_NAMESPACE, format!("log/{}/{:010}", id.trim(), 0));
+        client.put(&key.unwrap(), "error").await.unwrap();
+    });
+    assert_eq!(pool.run_line("job logs wrap").into_text(), "0: error\n");
+    pool.run_line("job submit --wrap true").assert_success();
+    assert_eq!(pool.run_line("job logs wrap").into_text(), "");
+}

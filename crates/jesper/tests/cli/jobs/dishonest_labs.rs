@@ -91,6 +91,18 @@ fn results_omit_the_unconfirmed_outputs_of_a_worker_that_was_caught_late() {
 }
 
 #[test]
+fn lab_that_exceeds_the_exclusion_limit_is_named_too() {
+    let pool = JobPool::start(|_| {});
+    // One run in five has a unique output, so labs are outvoted until more than a third are.
+    pool.write_file("flaky.sh", "[ $(shuf -i 1-5 -n 1) != 1 ] || head -c 16 /dev/urandom");
+    for _ in 0..2 {
+        pool.run_line("job submit flaky.sh -a 0-9999%4 --verify all --attempts 100 --wait")
+            .assert_failure(1, "not deterministic");
+        assert!(pool.get_job_status("flaky.sh")["excluded_labs"].as_array().unwrap().len() > 2);
+    }
+}
+
+#[test]
 fn result_with_a_wrong_signature_does_not_occupy_the_receipt_key() {
     let pool = JobPool::start(|_| {});
     let _endpoint = replace_with_garbage_worker(&pool, 3, SecretKey::generate(), 0);
