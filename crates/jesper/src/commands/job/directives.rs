@@ -47,9 +47,8 @@ pub struct Directives {
 pub fn parse_directives(script: &str) -> Result<Directives, String> {
     let (mut directives, mut has_seen_command) = (Directives::default(), false);
     for (line, line_number) in script.lines().zip(1..) {
-        let trimmed_line = line.trim();
-        let options =
-            trimmed_line.strip_prefix(DIRECTIVE_PREFIX).filter(|rest| rest.starts_with([' ', '\t', '-']));
+        let trimmed_line = line.trim_matches(is_invisible);
+        let options = trimmed_line.strip_prefix(DIRECTIVE_PREFIX).filter(|rest| !rest.is_empty());
         let Some(options) = options else {
             has_seen_command |= !trimmed_line.is_empty() && !trimmed_line.starts_with('#');
             continue;
@@ -58,6 +57,10 @@ pub fn parse_directives(script: &str) -> Result<Directives, String> {
             directives.warnings.push(format!(
                 "#SBATCH on line {line_number} is ignored, as in Slurm, because it is indented or follows a command"
             ));
+        } else if options.starts_with(|character: char| character.is_ascii_graphic() && character != '-') {
+            directives
+                .warnings
+                .push(format!("#SBATCH on line {line_number} is ignored, because no space follows it"));
         } else {
             directives
                 .parse_options(options)
@@ -69,7 +72,13 @@ pub fn parse_directives(script: &str) -> Result<Directives, String> {
 
 impl Directives {
     fn parse_options(&mut self, text: &str) -> Result<(), String> {
-        let mut words = shlex::split(text).ok_or("a quotation is not closed")?.into_iter().peekable();
+        let words = shlex::split(text).ok_or("a quotation is not closed")?;
+        if let Some(character) =
+            words.concat().chars().find(|&character| !character.is_ascii() && is_invisible(character))
+        {
+            return Err(format!("replace the character U+{:04X} with a space", u32::from(character)));
+        }
+        let mut words = words.into_iter().peekable();
         while let Some(word) = words.next() {
             let (name, attached_value) = split_option(&word).ok_or_else(|| describe_unsupported(&word))?;
             let value =
@@ -112,6 +121,12 @@ fn split_option(word: &str) -> Option<(&str, Option<&str>)> {
     let (name, value) =
         SHORT_OPTIONS.iter().find_map(|(short, name)| Some((name, word.strip_prefix(short)?)))?;
     Some((name, Some(value).filter(|value| !value.is_empty())))
+}
+
+/// Text that is copied from a web page can hold no-break and zero-width spaces.
+fn is_invisible(character: char) -> bool {
+    character.is_whitespace()
+        || matches!(character, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}')
 }
 
 fn describe_unsupported(option: &str) -> String {

@@ -9,7 +9,10 @@ mod status;
 use anyhow::Result;
 use jesper_jobs::{JobClient, JobState};
 
-use crate::context::{Context, block_on};
+use crate::{
+    context::{Context, block_on},
+    rows::ignore_closed_stdout,
+};
 
 #[derive(clap::Args, Debug)]
 pub struct Arguments {
@@ -63,7 +66,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             Command::Submit { definition, wait } => {
                 let id = jobs.submit_job(&definition.into_request()?).await?;
                 if !(wait && context.json) {
-                    context.print_result(&serde_json::json!({ "job_id": id.to_string() }), id)?;
+                    context
+                        .print_result(&serde_json::json!({ "job_id": id.to_string() }), id)
+                        .or_else(ignore_closed_stdout)?;
                 }
                 if wait { status::wait_for_job(&jobs, id, context).await } else { Ok(()) }
             }

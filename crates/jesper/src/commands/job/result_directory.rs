@@ -26,6 +26,8 @@ const MAX_SMALL_OUTPUT_BYTES: u64 = 4 << 20;
 pub struct ResultDirectory {
     path: PathBuf,
     staging_directory: TempDir,
+    /// The files that an earlier command downloaded before their lab was excluded.
+    suspect_indexes: BTreeSet<u32>,
     /// Held during the download of a large output, which prefetches its own chunks.
     large_download_lock: Mutex<()>,
 }
@@ -37,11 +39,13 @@ impl ResultDirectory {
         jobs: &JobClient,
         id: JobId,
         is_selected: impl Fn(&WorkReceipt) -> bool,
+        is_suspect: impl Fn(&WorkReceipt) -> bool,
     ) -> Result<Self> {
         create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
         let mut foreign_indexes =
             list_indexes(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let (header, mut receipts) = (jobs.get_header(id).await?, jobs.list_receipts(id));
+        let mut suspect_indexes = BTreeSet::new();
         while !foreign_indexes.is_empty()
             && let Some(receipt) = receipts.try_next().await?
         {
@@ -54,6 +58,7 @@ impl ResultDirectory {
             };
             if is_selected(&receipt) || has_output() {
                 foreign_indexes.remove(&index);
+                suspect_indexes.extend(is_suspect(&receipt).then_some(index));
             }
         }
         if let Some(&index) = foreign_indexes.first() {
@@ -68,7 +73,7 @@ impl ResultDirectory {
             .permissions(fs::Permissions::from_mode(0o700))
             .tempdir_in(&path)
             .with_context(|| format!("cannot write to {}", path.display()))?;
-        Ok(Self { path, staging_directory, large_download_lock: Mutex::default() })
+        Ok(Self { path, staging_directory, suspect_indexes, large_download_lock: Mutex::default() })
     }
 
     pub async fn stage_output(&self, jobs: &JobClient, receipt: &WorkReceipt) -> Result<()> {
@@ -89,11 +94,11 @@ impl ResultDirectory {
         tokio::task::spawn_blocking(|| sync_and_close(file)).await?.with_context(describe_error)
     }
 
-    /// Removes all files that will be replaced before it adds the first new one.
+    /// Removes the suspect files and all that will be replaced before it adds the first new one.
     pub fn commit_outputs(&self) -> Result<()> {
         let move_files = || {
             let staged_indexes = list_indexes(self.staging_directory.path())?;
-            for &index in list_indexes(&self.path)?.intersection(&staged_indexes) {
+            for &index in list_indexes(&self.path)?.intersection(&(&staged_indexes | &self.suspect_indexes)) {
                 fs::remove_file(get_output_path(&self.path, index))?;
             }
             sync_directory(&self.path)?;

@@ -1,7 +1,7 @@
 //! `job results` and `job logs`.
 
 use std::{
-    collections::HashSet,
+    collections::BTreeSet,
     future::ready,
     io::{self, Write},
     path::PathBuf,
@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_jobs::{JobClient, JobState, JobStatus, TaskArray};
-use jesper_types::WorkReceipt;
+use jesper_types::{JobId, WorkReceipt};
 use serde_json::json;
 
 use super::{result_directory::ResultDirectory, status::list_exclusions};
@@ -18,6 +18,7 @@ use crate::{
     context::Context,
     exit::ExitCode,
     output::{convert_stdout_error, escape_control_characters, print_json, print_line},
+    rows::ignore_closed_stdout,
 };
 
 const MAX_CONCURRENT_READS: usize = 64;
@@ -50,19 +51,25 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
     if status.state == JobState::Deleted {
         return Err(ExitCode::Absent.with_message("the job was deleted"));
     }
+    // A result that arrives between the two reads must not be counted without being checked.
+    let accepted_count = if partial { None } else { Some(count_results(jobs, id, &selection).await?) };
     for exclusion in list_exclusions(jobs, id).await? {
         eprintln!("{exclusion}");
     }
-    let suspect_indexes = HashSet::from_iter(jobs.list_suspect_tasks(id).await?.into_values().flatten());
-    if !partial {
-        require_all_results(jobs, &status, &selection, &suspect_indexes).await?;
+    let suspect_tasks = jobs.list_suspect_tasks(id).await?;
+    let suspect_indexes = BTreeSet::from_iter(suspect_tasks.values().flatten().copied());
+    if let Some(accepted_count) = accepted_count {
+        require_all_results(&status, &selection, accepted_count, &suspect_indexes)?;
     }
-    let is_selected = |receipt: &WorkReceipt| {
-        selection.contains(receipt.result().task.index)
-            && !suspect_indexes.contains(&receipt.result().task.index)
+    // An excluded lab's receipt can be saved after `suspect_tasks` was read.
+    let is_suspect = |receipt: &WorkReceipt| {
+        suspect_indexes.contains(&receipt.result().task.index)
+            || (!receipt.acceptance.is_confirmed && suspect_tasks.contains_key(&receipt.result().worker.lab))
     };
+    let is_selected =
+        |receipt: &WorkReceipt| selection.contains(receipt.result().task.index) && !is_suspect(receipt);
     let directory = match output_directory {
-        Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected).await?),
+        Some(path) => Some(ResultDirectory::open(path, jobs, id, is_selected, is_suspect).await?),
         None => None,
     };
     // Returns the pieces that go to standard output.
@@ -90,7 +97,8 @@ pub async fn write_results(jobs: &JobClient, arguments: ResultArguments, context
                 "is_confirmed": receipt.acceptance.is_confirmed,
                 "size": result.output_size,
                 "address": jobs.get_output_address(&receipt).map(|address| address.to_string()),
-            }))?;
+            }))
+            .or_else(|error| if directory.is_some() { ignore_closed_stdout(error) } else { Err(error) })?;
         }
     }
     directory.iter().try_for_each(ResultDirectory::commit_outputs)?;
@@ -122,27 +130,25 @@ impl TaskSelection {
     }
 }
 
+async fn count_results(jobs: &JobClient, id: JobId, selection: &TaskSelection) -> Result<u64> {
+    let receipts =
+        jobs.list_receipts(id).try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
+    Ok(receipts.try_fold(0, |count, _| ready(Ok(count + 1))).await?)
+}
+
 /// Fails before any output is written, so that a pipeline never takes a part for the whole.
-async fn require_all_results(
-    jobs: &JobClient,
+fn require_all_results(
     status: &JobStatus,
     selection: &TaskSelection,
-    suspect_indexes: &HashSet<u32>,
+    accepted_count: u64,
+    suspect_indexes: &BTreeSet<u32>,
 ) -> Result<()> {
-    let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
-    let mut receipts = jobs
-        .list_receipts(status.id)
-        .try_filter(|receipt| ready(selection.contains(receipt.result().task.index)));
-    let mut accepted_count = 0;
-    while let Some(receipt) = receipts.try_next().await? {
-        if suspect_indexes.contains(&receipt.result().task.index) {
-            return Err(ExitCode::VerificationFailed.with_message(format!(
-                "task {} has an unconfirmed result from an excluded lab; pass --partial to skip all such results",
-                receipt.result().task.index
-            )));
-        }
-        accepted_count += 1;
+    if let Some(index) = suspect_indexes.iter().find(|&&index| selection.contains(index)) {
+        return Err(ExitCode::VerificationFailed.with_message(format!(
+            "task {index} has an unconfirmed result from an excluded lab; pass --partial to skip all such results"
+        )));
     }
+    let expected_count = selection.task.as_ref().map_or(status.task_count, TaskArray::count_tasks);
     if accepted_count == expected_count {
         return Ok(());
     }

@@ -14,6 +14,7 @@ use serde::Serialize;
 use crate::{
     context::Context,
     output::{escape_control_characters, print_json},
+    rows::ignore_closed_stdout,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,7 +50,7 @@ pub async fn wait_for_job(jobs: &JobClient, id: JobId, context: &Context) -> Res
     let is_completed = status.state == JobState::Completed;
     let report = create_detailed_report(jobs, status).await?;
     if context.json {
-        print_json(&report)?;
+        print_json(&report).or_else(ignore_closed_stdout)?;
     } else if is_completed {
         eprintln!("{report}");
     }

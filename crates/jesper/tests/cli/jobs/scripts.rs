@@ -58,3 +58,15 @@ fn sbatch_lines_are_applied_reported_or_refused() {
         pool.run_line("job submit sweep.sh").assert_failure(2, expected_error);
     }
 }
+
+#[test]
+fn sbatch_lines_with_invisible_characters_are_reported() {
+    let pool = JobPool::start(|_| {});
+    for line in ["#SBATCH\u{200b} --array=1-3", "#SBATCH -J sweep\u{a0}--array=1-3"] {
+        pool.write_file("sweep.sh", format!("#!/bin/sh\n{line}\ntrue"));
+        pool.run_line("job submit sweep.sh").assert_failure(2, "#SBATCH on line 2");
+    }
+    pool.write_file("sweep.sh", "#!/bin/sh\n\u{feff}#SBATCH --array=1-3\ntrue");
+    let stderr = pool.run_line("job submit sweep.sh").assert_success().stderr;
+    assert!(stderr.contains("#SBATCH on line 2 is ignored"), "{stderr}");
+}
