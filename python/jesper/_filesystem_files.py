@@ -5,13 +5,15 @@ import errno
 import io
 import os
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, BinaryIO
 
 from fsspec.compression import compr, register_compression
+from fsspec.transaction import Transaction
 
-from jesper._native import Writer
+from jesper._native import StagedWrite, Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
 from jesper.files import ObjectWriter
@@ -44,9 +46,34 @@ class DeferredWrite:
     """An entry of an fsspec transaction."""
 
     commit: Callable[[], None]
+    staged_write: StagedWrite | None
 
     def discard(self) -> None:
-        """The write takes effect only through `commit`."""
+        if self.staged_write is not None:
+            self.staged_write.discard().wait()
+
+
+class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
+    """After Ctrl-C, a blocking call continues on the I/O thread, with a copy of its caller's context."""
+
+    aborted_filesystem: object = None
+
+    def start(self) -> None:
+        super().start()
+        _entered_transactions.set((*_entered_transactions.get(), self))
+
+    def complete(self, commit: bool = True) -> None:
+        self.aborted_filesystem = None if commit else self.fs
+        _entered_transactions.set(tuple(entry for entry in _entered_transactions.get() if entry is not self))
+        super().complete(commit)
+
+
+_entered_transactions: ContextVar[tuple[FileTransaction, ...]] = ContextVar("entered_transactions", default=())
+
+
+def require_no_aborted_transaction(filesystem: object) -> None:
+    if any(transaction.aborted_filesystem is filesystem for transaction in _entered_transactions.get()):
+        raise JesperError("the write is not saved, because the transaction in which it started has failed")
 
 
 class CompressedWriter(io.BufferedIOBase):
@@ -76,24 +103,27 @@ class CompressedWriter(io.BufferedIOBase):
         return memoryview(data).nbytes
 
     def close(self) -> None:
-        if not self.closed and not self._writer._is_wrapper_finalizing:
-            with self._record_failure():
-                self._compressor.close()
+        if not self._writer._is_wrapper_finalizing:
+            self._close_compressor()
         self._writer.close()
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if error_type is None:
-            self.close()
-        else:
-            self._writer.discard()
+            self._close_compressor()
+        self._writer.__exit__(error_type, error, traceback)
 
     def __del__(self) -> None:
         """The base class would close the file, and so save it."""
 
     def _dealloc_warn(self, wrapper: object) -> None:
         self._writer._dealloc_warn(wrapper)
+
+    def _close_compressor(self) -> None:
+        if not self.closed:
+            with self._record_failure():
+                self._compressor.close()
 
     @contextlib.contextmanager
     def _record_failure(self) -> Iterator[None]:
@@ -147,10 +177,9 @@ class TextFile(io.TextIOWrapper):
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        if error_type is None:
-            self.close()
-        else:
-            self.buffer.__exit__(error_type, error, traceback)  # type: ignore[attr-defined]  # It is an `IOBase`.
+        if error_type is None and not self.closed:
+            self.flush()
+        self.buffer.__exit__(error_type, error, traceback)  # type: ignore[attr-defined]  # It is an `IOBase`.
 
     def _read_text(self, read: Callable[[Any], str], size: int | None) -> str:
         if self._read_failure is not None:

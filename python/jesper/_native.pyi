@@ -120,6 +120,7 @@ class Writer:
 
 @final
 class StagedWrite:
+    def discard(self) -> Operation[None]: ...
     def commit(self) -> Operation[Saved]: ...
 
 @final

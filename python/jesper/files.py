@@ -119,8 +119,8 @@ class ObjectWriter(io.BufferedIOBase):
             # Wrappers such as `TextIOWrapper`, fsspec's `OpenFile` and pandas call `close` after an exception too.
             error = sys.exception()
             if self._writer is not None and error is not None and error is not self._outer_exception:
-                error.add_note("jesper did not save the file that was open for writing when this was raised")
                 self._record_failure(error)
+                report_unsaved_file(error)
             self._save_contents()
 
     def discard(self) -> None:
@@ -134,7 +134,10 @@ class ObjectWriter(io.BufferedIOBase):
         if error_type is None:
             self._save_contents()
         else:
+            is_unsaved = self._writer is not None
             self.discard()
+            if is_unsaved and error is not None:
+                report_unsaved_file(error)
 
     def __del__(self) -> None:
         has_unsaved_bytes = self._writer is not None and self._position > 0
@@ -232,6 +235,15 @@ class _RawReader(io.RawIOBase):
     def close(self) -> None:
         self._cache = memoryview(b"")
         super().close()
+
+
+def report_unsaved_file(error: BaseException) -> None:
+    message = f"a jesper file is not saved, because {type(error).__name__} was raised while it was open for writing"
+    if isinstance(error, SystemExit | GeneratorExit):
+        # Python prints no traceback for these.
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
+    else:
+        error.add_note(message)
 
 
 def iterate_pieces(source: Readable | Iterable[BytesLike]) -> Iterator[BytesLike]:

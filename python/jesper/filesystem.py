@@ -20,13 +20,15 @@ from jesper._event_loop import run_operation
 from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
 from jesper._filesystem_files import (
     DeferredWrite,
+    FileTransaction,
     TextFile,
     TransactionalWriter,
     convert_conflict,
     create_exists_error,
     register_closing_codecs,
+    require_no_aborted_transaction,
 )
-from jesper._native import Object, ObjectInfo, Operation, Reader, ReadInfo, Saved
+from jesper._native import Object, ObjectInfo, Operation, Reader, ReadInfo, Saved, StagedWrite
 from jesper._types import BytesLike, FilePath
 from jesper.async_client import AsyncClient
 from jesper.errors import ConflictError, InvalidArgumentError, JesperError, NotFoundError, PermissionDeniedError
@@ -62,6 +64,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
 
     protocol = "jesper"
     root_marker = ""
+    transaction_type = FileTransaction
     _extra_tokenize_attributes = ("_cache_context",)
 
     def __init__(
@@ -237,6 +240,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             await run_operation(writer.write(value))
             await self._commit_write(writer.commit, lambda: convert_conflict(path))
             return
+        require_no_aborted_transaction(self)
         with convert_conflict(path):
             await self.client.put(address, value, if_absent=if_absent)
 
@@ -244,7 +248,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if not os.path.isdir(lpath):
             address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
-            await self._commit_write(write.commit, lambda: convert_conflict(rpath))
+            await self._commit_write(write.commit, lambda: convert_conflict(rpath), write)
 
     async def _copy(self, path1: Paths, path2: Paths, *arguments: Any, **options: Any) -> None:
         if isinstance(path1, str) and isinstance(path2, str) and await self._has_literal_magic(path1):
@@ -352,6 +356,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self,
         create_operation: Callable[[], "Operation[Saved]"],
         convert_errors: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
+        staged_write: StagedWrite | None = None,
     ) -> None:
         """Runs the operation now, or at the end of the current transaction."""
 
@@ -359,8 +364,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             with convert_errors():
                 create_operation().wait()
 
-        if self._intrans:
-            self.transaction.files.append(DeferredWrite(commit))
+        # In this order, because another thread marks a transaction as aborted before it ends it.
+        transaction = self._transaction if self._intrans else None
+        require_no_aborted_transaction(self)
+        if transaction is not None:
+            transaction.files.append(DeferredWrite(commit, staged_write))
             return
         with convert_errors():
             await run_operation(create_operation())
@@ -370,7 +378,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         try:
             operation = self.client._session.stage_copy(source, (version, None, False), destination)
             write, copied_version = await run_operation(operation)
-            await self._commit_write(write.commit)
+            await self._commit_write(write.commit, staged_write=write)
         except NotFoundError as error:
             if error.state == "no_namespace":
                 # A recursive copy would take a `FileNotFoundError` for a deleted source, and ignore it.

@@ -40,6 +40,19 @@ impl StagedWrite {
             connection.finish_write(value.commit(options).await?.into_inner(), None).await
         }))
     }
+
+    /// Removes the uploaded chunks.
+    fn discard(&self) -> Result<Operation> {
+        self.connection.get()?;
+        let staged = lock_mutex(&self.value).take();
+        Ok(Operation::new(async move {
+            if let Some((value, _)) = staged {
+                // The collector removes what remains after a failure.
+                _ = value.discard().await;
+            }
+            Ok(())
+        }))
+    }
 }
 
 impl Connection {

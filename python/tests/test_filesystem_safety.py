@@ -1,9 +1,11 @@
 """An fsspec call that returns has saved its data, a failed one saves nothing, and neither changes another path."""
 
+import asyncio
 import contextlib
 import io
 import os
 import pickle
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -197,3 +199,43 @@ def test_every_stale_result_has_a_label(client, root, tmp_path):
         (error,) = client.get_many([f"{root}/absent"], allow_stale=allow_stale)
         results = [pieces, *pickle.loads(pickle.dumps([info, error]))]
         assert [result.is_stale for result in results] == [allow_stale] * 3
+
+
+def test_an_upload_that_outlives_its_failed_transaction_is_not_saved(filesystem, client, root):
+    """After Ctrl-C, a blocking call of fsspec continues on the I/O thread."""
+    has_aborted = threading.Event()
+
+    async def write_later():
+        await asyncio.to_thread(has_aborted.wait)
+        await filesystem._pipe_file(f"{root}/late", b"1")
+
+    with contextlib.suppress(KeyboardInterrupt), filesystem.transaction:
+        future = asyncio.run_coroutine_threadsafe(write_later(), filesystem.loop)
+        raise KeyboardInterrupt
+    has_aborted.set()
+    with pytest.raises(jesper.JesperError, match="transaction"):
+        future.result()
+    filesystem.pipe(f"{root}/next", b"2")
+    assert read_values(client, root) == {"next": b"2"}
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_a_finished_with_block_saves_its_file_during_another_exception(filesystem, root, compression):
+    file = filesystem.open(f"{root}/a", "w", compression=compression)
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        with file:
+            file.write("report")
+    assert filesystem.read_text(f"{root}/a", compression=compression) == "report"
+
+
+def test_an_exit_reports_its_unsaved_file(client, root):
+    def write_and_exit():
+        with fsspec.open(f"jesper://{root}/a", "w", timeout=60) as file:
+            file.write("partial")
+            raise SystemExit
+
+    with pytest.warns(RuntimeWarning, match="SystemExit"), pytest.raises(SystemExit):
+        write_and_exit()
+    assert read_values(client, root) == {}
