@@ -6,4 +6,4 @@
 - **Fix:** Only `lab.toml` holds an unpublished change. For existing files, a verifier skips a correctly signed list with conflicting root
   keys, so it trusts no further signer.
 - **Cost:** None.
-- **Tests:** `tests/regressions/keys/test_abandoned_rotation_breaks_snapshot.py`, `crates/jesper-client/tests/records/root_keys.rs`.
+- **Tests:** `tests/regressions/key_rings/test_abandoned_rotation_breaks_snapshot.py`, `crates/jesper-client/tests/records/root_keys.rs`.

@@ -8,4 +8,4 @@
   have stopped labs that rotated under 0.1.0, which have no ring.
 - **Cost:** A rotation takes two more rounds. A ring that only an unreachable node of the lab holds can still be dropped: its command fails,
   and `lab publish` restores its values.
-- **Tests:** `tests/regressions/keys/test_concurrent_root_rotation_drops_generation.py`, `crates/jesper/tests/cli/key_rotation.rs`.
+- **Tests:** `tests/regressions/key_rings/test_concurrent_root_rotation_drops_generation.py`, `crates/jesper/tests/cli/key_rotation.rs`.

@@ -6,5 +6,5 @@
 - **Fix:** `client.toml` and `node.toml` store a checksum. A lab directory derives the key from its first root key again. An older config
   has no reference to compare with; any revocation or rotation ends the use of its keys for new values.
 - **Cost:** Both configs have format version 2.
-- **Tests:** `tests/regressions/leads/test_damaged_data_key_saves_values.py`, `crates/jesper-types/src/data_keys.rs` and
+- **Tests:** `tests/regressions/key_rings/test_damaged_data_key_saves_values.py`, `crates/jesper-types/src/data_keys.rs` and
   `crates/jesper/tests/cli/key_rotation.rs`.

@@ -6,4 +6,4 @@
   outdated copy drop a merged generation.
 - **Fix:** Loading verifies the ring. `supersedes` compares all generations and revoked keys.
 - **Cost:** None.
-- **Tests:** `tests/regressions/keys/test_damaged_lab_file_drops_generation.py`, `crates/jesper-types/src/pool/key_ring/tests.rs`.
+- **Tests:** `tests/regressions/key_rings/test_damaged_lab_file_drops_generation.py`, `crates/jesper-types/src/pool/key_ring/tests.rs`.

@@ -6,4 +6,4 @@
 - **Fix:** A command reads back what the nodes hold, and publishes a merge while the rings diverge. It fails if the other copy's list has
   replaced its own addition.
 - **Cost:** One more round per command.
-- **Tests:** `tests/regressions/known/test_diverging_key_rings_refuse_writes.py`.
+- **Tests:** `tests/regressions/key_rings/test_diverging_key_rings_refuse_writes.py`.

@@ -7,5 +7,5 @@
   and a recovery from `root.toml` read all headers, and restore each lost generation from its salt and key commitment.
 - **Cost:** `lab publish` takes as long as a listing of the lab, plus one history read per rewritten key. It publishes first, and releases
   its lock meanwhile.
-- **Tests:** `tests/regressions/keys/test_dropped_generation_keeps_saving.py`, `crates/jesper-types/src/pool/key_ring/tests.rs` and
+- **Tests:** `tests/regressions/key_rings/test_dropped_generation_keeps_saving.py`, `crates/jesper-types/src/pool/key_ring/tests.rs` and
   `crates/jesper/tests/cli/key_rotation.rs`.

@@ -6,4 +6,4 @@
 - **Fix:** A publication sends only the signed change. An admitted lab takes all lists from the pool. My first version failed its own
   confirmation after a rotation, because a client repeats a rejection of the new key until it dials again; it now retries.
 - **Cost:** An admitted lab needs the pool or `--offline` to join.
-- **Tests:** `tests/regressions/leads/test_join_publishes_sponsor_rotation.py`.
+- **Tests:** `tests/regressions/key_rings/test_join_publishes_sponsor_rotation.py`.

@@ -6,4 +6,4 @@
 - **Fix:** A retirement or revocation can be repeated until it is published. Listings show the published state, and commands warn of an
   unpublished change.
 - **Cost:** None.
-- **Tests:** `tests/regressions/operator/test_killed_retire_reported_as_done.py`, `crates/jesper/tests/cli/key_rotation.rs`.
+- **Tests:** `tests/regressions/key_rings/test_killed_retire_reported_as_done.py`, `crates/jesper/tests/cli/key_rotation.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** No caller continued a truncated response.
 - **Fix:** A refresh repeats its request while two responses are truncated and it makes progress. It also retries an overloaded node.
 - **Cost:** None.
-- **Tests:** `tests/regressions/leads/test_large_membership_blocks_revocation.py`.
+- **Tests:** `tests/regressions/key_rings/test_large_membership_blocks_revocation.py`.

@@ -6,4 +6,4 @@
 - **Fix:** Those files get only what the pool has confirmed. A new node also gets the list that names it, without the ring; peers reject it
   until the publication.
 - **Cost:** A restart no longer publishes an offline change.
-- **Tests:** `tests/regressions/keys/test_restart_publishes_refused_rotation.py`, `crates/jesper/tests/cli/key_rotation.rs`.
+- **Tests:** `tests/regressions/key_rings/test_restart_publishes_refused_rotation.py`, `crates/jesper/tests/cli/key_rotation.rs`.

@@ -6,4 +6,4 @@
 - **Fix:** After a start or 3 s of silence, it fetches the membership from three replicas before it saves a new private value. It authorizes
   queued writes again after any membership change. Waiting for equal checksums was rejected, because memberships can differ for good.
 - **Cost:** One round trip for the first private write after a start or a silence. No message changed.
-- **Tests:** `tests/regressions/keys/test_restarted_writer_accepts_replaced_key.py`, the scenario `restart_owner_after_revocation`.
+- **Tests:** `tests/regressions/key_rings/test_restarted_writer_accepts_replaced_key.py`, `crates/jesper-sim/src/scenarios/revocations.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** A `lab.toml` from before `lab join` made the session offline.
 - **Fix:** With a `pool.toml` beside it, the command continues from the published list. Without one, it says that nothing was published.
 - **Cost:** With that `pool.toml`, changes before the pool runs need `--offline`.
-- **Tests:** `tests/regressions/leads/test_revocation_in_early_backup.py`.
+- **Tests:** `tests/regressions/key_rings/test_revocation_in_early_backup.py`.

@@ -6,4 +6,4 @@
 - **Fix:** Only `lab.toml` holds an unpublished change. That also keeps a refused `node add` out of a client's state directory. Each
   publication replaces the files that 0.2.0 left in the lab directory.
 - **Cost:** None.
-- **Tests:** `tests/regressions/keys/test_unpublished_rotation_hides_keys.py`, `crates/jesper/tests/cli/key_rotation.rs`.
+- **Tests:** `tests/regressions/key_rings/test_unpublished_rotation_hides_keys.py`, `crates/jesper/tests/cli/key_rotation.rs`.

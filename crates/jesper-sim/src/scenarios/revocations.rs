@@ -1,5 +1,6 @@
 //! Scenarios in which the owner's writer misses the publication of a revocation.
 
+use jesper_protocol::PeerMessage;
 use jesper_types::{wire::Request, *};
 
 use super::Roles;
@@ -15,12 +16,21 @@ use crate::{
 const OUTAGE_DURATION: u64 = 5 * SECOND;
 
 pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    miss_revocation(simulation, roles, true)
+}
+
+pub fn isolate_owner_during_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    miss_revocation(simulation, roles, false)
+}
+
+fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool) -> CheckResult {
     ensure!(
         put_private_value(simulation, None)?,
         Convergence,
         "a value under the first data keys is refused"
     );
-    for index in roles.writers {
+    simulation.drop_messages_to(&roles.writers, |_| true);
+    for index in roles.writers.into_iter().filter(|_| is_restarted) {
         simulation.inject_fault(Fault::Crash, index, OUTAGE_DURATION)?;
     }
     let lab = &simulation.pool.labs[0];
@@ -31,7 +41,14 @@ pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles)
     let update = MembershipUpdate::KeyRing(lab.root_key.sign(simulation.verifier.pool(), ring).into());
     simulation.submit_request(roles.replicas[0], Request::PublishMembership(vec![update]));
     simulation.run_for(OUTAGE_DURATION)?;
-    ensure!(!put_private_value(simulation, None)?, Convergence, "a value under a replaced data key is saved");
+    // Replication can resume before any gossip arrives.
+    simulation.drop_messages_to(&roles.writers, |message| matches!(message, PeerMessage::Gossip(_)));
+    simulation.require_put()?;
+    for _ in 0..2 {
+        let is_saved = put_private_value(simulation, None)?;
+        ensure!(!is_saved, Convergence, "a value under a replaced data key is saved");
+        simulation.network.filter = None;
+    }
     simulation.require_put()?;
     ensure!(
         put_private_value(simulation, Some(generation))?,
