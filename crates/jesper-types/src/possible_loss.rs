@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use jesper_tree::{Forest, Root};
+
 use crate::{
     CitedPromise, Descriptor, ForcedStart, Head, HeadKind, QUORUM_SIZE, RecordHeader, ShardId, Succession,
     fault_injection::{Rule, is_enforced},
@@ -53,6 +55,11 @@ impl PossibleLoss {
     /// Returns the id of the loss, which is that of the sealed shard.
     pub fn get_id(&self) -> ShardId {
         self.succession.parent()
+    }
+
+    /// Returns whether the range continues without any record.
+    pub fn leaves_range_empty(&self) -> bool {
+        self.succession.certificate.head().tree_root == Forest::new().get_root_hash(Root::EMPTY)
     }
 
     /// Returns whether `header` holds a version that was written after the seal, so that no lost write replaced it.

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 use jesper_tree::log::MerkleLog;
-use jesper_tree::{KeyRange, MAX_DEPTH, Root};
+use jesper_tree::{KeyRange, Leaf, MAX_DEPTH, Root};
 use jesper_types::{
     CommitBody, Counter, Head, Member, Mutation, MutationError, Operation, RecordCounter, RecordHeader,
     ShardId, Term, Timestamp, hash_values,
@@ -83,12 +83,14 @@ impl Ledger {
                 None => CommitError::Tree(error),
             }
         })?;
-        drop(updates);
-        if let Some(index) = self.find_too_deep_key(root, &headers) {
+        if self.has_too_deep_namespace(root, &headers) {
             self.forest.release(root);
+            let index =
+                self.find_too_deep_key(self.state.shards[shard_id].get_last_root(), &updates, &headers);
             let reason = format!("its namespace would exceed the tree depth limit of {MAX_SCOPE_HEIGHT}");
             return Err(reject_mutation(index, reason));
         }
+        drop(updates);
         let log: MerkleLog = digests.into_iter().collect();
         let head = Head {
             shard: *shard_id,
@@ -108,13 +110,29 @@ impl Ledger {
         self.forest.release(staged.root);
     }
 
-    /// Returns the index of the last new key in a namespace that is too high in the tree `root`.
-    fn find_too_deep_key(&mut self, root: Root, headers: &[RecordHeader]) -> Option<usize> {
+    /// Returns the index of the first of `updates` after which a namespace of the tree `base` is too high.
+    fn find_too_deep_key(
+        &mut self,
+        base: Root,
+        updates: &[(&[u8], Leaf)],
+        headers: &[RecordHeader],
+    ) -> usize {
+        Vec::from_iter(1..updates.len()).partition_point(|&count| {
+            self.work_meter.add_mutations(count);
+            let Ok(root) = self.forest.update(base, &updates[..count]) else { return false };
+            let is_valid = !self.has_too_deep_namespace(root, &headers[..count]);
+            self.forest.release(root);
+            is_valid
+        })
+    }
+
+    /// Returns whether a new key among `headers` is in a namespace that is too high in the tree `root`.
+    fn has_too_deep_namespace(&mut self, root: Root, headers: &[RecordHeader]) -> bool {
         if self.forest.get_height(root) <= MAX_SCOPE_HEIGHT {
-            return None;
+            return false;
         }
         let mut checked_prefixes = HashSet::default();
-        headers.iter().rposition(|header| {
+        headers.iter().any(|header| {
             let prefix = header.key.get_scope_prefix();
             if header.previous.is_some() || !checked_prefixes.insert(prefix) {
                 return false;

@@ -83,6 +83,10 @@ pub enum AccessError {
         "the snapshot is outside the scope of user {0}, who can read only snapshots of a single namespace in that scope"
     )]
     SnapshotOutOfScope(String),
+    #[error(
+        "a shard spans namespaces, so it is outside the scope of user {0}, who is restricted to some of them"
+    )]
+    ShardOutOfScope(String),
     #[error("the value is encrypted with a data key that its lab has replaced")]
     ReplacedDataKey,
     #[error("the value is encrypted with a data key that is not in the key ring of its lab")]
@@ -214,8 +218,15 @@ impl Membership {
         })
     }
 
+    /// Checks that `principal` may split, resume or repair a shard. A shard spans namespaces, so the scope must have all.
     pub fn authorize_admin(&self, principal: &Principal) -> Result<(), AccessError> {
-        self.authorize_permission(principal, Permission::Admin)
+        self.authorize_permission(principal, Permission::Admin)?;
+        match self.find_restrictions(principal)? {
+            Some(user) if user.scope.namespaces.is_some() => {
+                Err(AccessError::ShardOutOfScope(user.name.clone()))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn authorize_permission(

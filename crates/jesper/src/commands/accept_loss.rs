@@ -32,19 +32,28 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     })
 }
 
-/// Resumes `shard` for a command with `--force`, and signs an acceptance if the resumption may have lost writes.
-pub(super) async fn resume_with_loss(client: &RecordClient, shard: &Shard) -> Result<()> {
+/// Resumes `shard` for a command with `--force`, and accepts each new possible loss for which `is_acceptable` holds.
+pub(super) async fn resume_with_loss(
+    client: &RecordClient,
+    shard: &Shard,
+    is_acceptable: fn(&PossibleLoss) -> bool,
+) -> Result<()> {
     client.force_resume_shard(shard).await?;
     let lineage = client.get_lineage(&shard.id);
-    for id in list_unaccepted_ids(client, &shard.descriptor.range).await? {
-        if lineage.iter().all(|earlier| earlier.parent() != id) {
-            client.accept_loss(id).await?;
+    for loss in list_unaccepted_losses(client, &shard.descriptor.range).await? {
+        if is_acceptable(&loss) && lineage.iter().all(|earlier| earlier.parent() != loss.get_id()) {
+            client.accept_loss(loss.get_id()).await?;
         }
     }
     Ok(())
 }
 
 async fn list_unaccepted_ids(client: &RecordClient, range: &KeyRange) -> Result<Vec<ShardId>> {
-    let losses = client.list_possible_losses(&client.list_shards(client.lab(), range).await?);
-    Ok(losses.iter().filter(|loss| !loss.is_accepted).map(PossibleLoss::get_id).collect())
+    Ok(list_unaccepted_losses(client, range).await?.iter().map(PossibleLoss::get_id).collect())
+}
+
+async fn list_unaccepted_losses(client: &RecordClient, range: &KeyRange) -> Result<Vec<PossibleLoss>> {
+    let mut losses = client.list_possible_losses(&client.list_shards(client.lab(), range).await?);
+    losses.retain(|loss| !loss.is_accepted);
+    Ok(losses)
 }

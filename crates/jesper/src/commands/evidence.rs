@@ -183,7 +183,7 @@ async fn resume_shards(client: &RecordClient, evidence: &Evidence, is_forced: bo
             match client.read_range(client.lab(), &shard.descriptor.range, 1, options).await {
                 Err(Error::Forked(_)) => {
                     match is_forced {
-                        true => resume_with_loss(client, &shard).await?,
+                        true => resume_with_loss(client, &shard, |_| true).await?,
                         false => client.resume_shard(&shard).await?,
                     }
                     resumed_ids.insert(shard.id)

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use jesper_client::{DEFAULT_UPLOAD_IDLE_TIMEOUT, ObjectError};
-use jesper_types::MAX_REMOVED_RANGES;
+use jesper_client::{DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, ObjectError, RecordClient};
+use jesper_types::{ClientConfig, MAX_REMOVED_RANGES, Permission};
 use serde_json::json;
 
 use crate::context::{Context, block_on_io};
@@ -20,6 +20,7 @@ pub struct Arguments {
 pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> Result<()> {
     block_on_io(async {
         let client = context.connect()?;
+        require_permissions(context, client.records()).await?;
         let upload_bytes =
             client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
         let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
@@ -56,4 +57,16 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
         context.print_result(&json!({ "expired_count": expired_count, "expired_bytes": expired_bytes, "upload_bytes": upload_bytes }), text)?;
         last_error.map_or(Ok(()), Err)
     })
+}
+
+/// The first writes of a pass need fewer permissions than its last ones, so the nodes would refuse it only halfway.
+async fn require_permissions(context: &Context, client: &RecordClient) -> Result<()> {
+    let key = ClientConfig::load(context.get_config_path()?)?.secret_key.public_key();
+    client.refresh_membership().await?;
+    let membership = client.get_membership();
+    let result = membership.authenticate(client.lab(), key).and_then(|principal| {
+        membership.authorize_permission(&principal, Permission::Admin)?;
+        membership.authorize_permission(&principal, Permission::Purge)
+    });
+    Ok(result.map_err(|error| Error::PermissionDenied(error.to_string()))?)
 }

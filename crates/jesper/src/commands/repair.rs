@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use jesper_client::{Error, ReadOptions};
-use jesper_types::KeyRange;
+use jesper_types::{KeyRange, PossibleLoss};
 use serde_json::json;
 
 use super::accept_loss::resume_with_loss;
@@ -24,8 +24,9 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
             if let Err(Error::Unavailable(_)) =
                 client.read_range(client.lab(), &shard.descriptor.range, 1, options).await
             {
-                // The owner's node changes nothing unless the shard's copies are provably lost.
-                resume_with_loss(&client, &shard).await?;
+                // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
+                // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
+                resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await?;
                 shard_count += 1;
             }
         }
