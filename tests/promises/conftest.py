@@ -9,9 +9,9 @@ from dev_pool import DevPool
 def start_pool(tmp_path):
     pools = []
 
-    def start(lab_count=8, **limits):
+    def start(lab_count=8, layout=(), **limits):
         pools.append(DevPool(tmp_path / f"pool-{len(pools)}", lab_count))
-        pools[-1].start_pool(**limits)
+        pools[-1].start_pool(*layout, **limits)
         return pools[-1]
 
     yield start

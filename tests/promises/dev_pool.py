@@ -39,9 +39,9 @@ class DevPool:
         self.history: list[Operation] = []
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def start_pool(self, **limits: int) -> None:
+    def start_pool(self, *layout: str, **limits: int) -> None:
         options = [f"--limit={name}={value}" for name, value in limits.items()]
-        self.run_dev_command("up", "--detach", "--labs", self.lab_count, *options)
+        self.run_dev_command("up", "--detach", "--labs", self.lab_count, *layout, *options)
         for lab in range(self.lab_count):
             self.get_client(lab).run_command("namespace", "create", NAMESPACE, "--shared")
 

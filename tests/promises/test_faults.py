@@ -244,7 +244,9 @@ def test_lying_replica_causes_no_wrong_answer(start_pool, lie):
 
 @pytest.mark.parametrize("lie", ["dropped-values", "denied-values"])
 def test_audits_replace_a_replica_that_drops_values(start_pool, lie):
-    pool = start_pool(audit_interval_ms=200, repair_grace_ms=30_000)
+    # A replica's lab with a second node may move the replica there for balance, before the liar has dropped a value.
+    layout = ["--nodes-per-lab=1", "--first-lab-nodes=2"]
+    pool = start_pool(layout=layout, audit_interval_ms=200, repair_grace_ms=30_000)
     liar = pool.locate_shard()["replicas"][0]
     pool.start_liar(liar, lie)
     put = {"op": "put", "lab": 0, "namespace": NAMESPACE, "size": 16}

@@ -37,6 +37,8 @@ const RETRY_INTERVAL: u64 = 2 * SECOND;
 const AUDIT_DEADLINE: u64 = 3 * SECOND;
 /// A challenge fails after this many unanswered attempts while the peer is reachable.
 const MAX_ATTEMPT_COUNT: u64 = 30;
+/// A node that inherits a challenge from another node of its lab gets at least this many attempts.
+const MIN_INHERITED_ATTEMPT_COUNT: u64 = 10;
 /// A node stays suspect for this long after its last failed audit.
 const FAILED_AUDIT_LIFETIME: u64 = 24 * 3600 * SECOND;
 
@@ -68,6 +70,28 @@ impl Challenge {
         let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
         self.attempt_count >= MAX_ATTEMPT_COUNT && context.has_elapsed(self.started_at, grace_period)
             || self.period_count >= MAX_ATTEMPT_COUNT + 2 * grace_period / RETRY_INTERVAL
+    }
+
+    /// Passes the challenge to the node of the same lab that has replaced `peer`, and returns that node. Its deadline
+    /// continues, because a lab could otherwise escape every audit by moving its replica.
+    fn transfer_to_successor(
+        &mut self,
+        context: &Context,
+        local: &LocalShard,
+        peer: NodeId,
+    ) -> Option<NodeId> {
+        let successor = local.descriptor().replicas.iter().find(|replica| replica.node.lab == peer.lab)?.node;
+        // The successor of a node that was down or retired may start without a copy.
+        if successor == peer
+            || self.attempt_count <= 1
+            || context.is_down(&peer)
+            || context.membership.is_retired(&peer)
+        {
+            return None;
+        }
+        self.attempt_count = self.attempt_count.min(MAX_ATTEMPT_COUNT - MIN_INHERITED_ATTEMPT_COUNT);
+        self.period_count = self.attempt_count;
+        Some(successor)
     }
 }
 
@@ -260,6 +284,7 @@ impl Auditor {
                 continue;
             };
             challenge.headers.retain(|header| may_be_retained(context, &local.shard.id, header));
+            let peer = challenge.transfer_to_successor(context, local, peer).unwrap_or(peer);
             let is_replaced = !local.descriptor().has_replica_node(&peer)
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
             let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };

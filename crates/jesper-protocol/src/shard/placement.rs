@@ -6,7 +6,7 @@ use jesper_types::{status::SuspicionReason, *};
 use super::{LocalShard, has_lost_replica_majority, validation::REPLICA_MAJORITY};
 use crate::{context::Context, message::ShardMessage};
 
-pub(super) const MAX_EXCLUDED_NODES: usize = 32;
+const MAX_EXCLUDED_NODES: usize = 32;
 
 impl LocalShard {
     /// Returns the other node of this replica's lab that placement allows to hold the shard.
@@ -94,6 +94,7 @@ impl LocalShard {
         for replica in self.descriptor().replicas {
             is_degraded |= is_permanently_removed(context, &replica)
                 || is_stopped && !context.membership.is_active(&replica.node);
+            self.probe_successors(context, replica.node);
             if let Some(reason) = context.get_suspicion(&replica.node) {
                 is_degraded = true;
                 excluded.push((replica.node, reason));
@@ -128,6 +129,37 @@ impl LocalShard {
                     .for_each(|learner| self.send_message(context, learner.node, ShardMessage::Learn));
             }
             excluded.extend(failed);
+        }
+    }
+
+    /// Probes the nodes that would replace `replica` within its lab while it is down, so that the grace periods of a
+    /// failed lab's nodes run together.
+    pub(super) fn probe_successors(&self, context: &mut Context, replica: NodeId) {
+        if !context.is_down(&replica) {
+            return;
+        }
+        let Descriptor { owner, slot, .. } = self.descriptor();
+        let is_skipped = |node: &NodeId| node.lab != replica.lab || *node == replica;
+        for node in context.membership.list_replica_candidates(owner, *slot, &is_skipped).concat() {
+            context.probe_node(node);
+        }
+    }
+
+    /// Shortens `excluded` to [`MAX_EXCLUDED_NODES`]. It first drops the entries that do not affect placement.
+    pub(super) fn limit_exclusions(&self, context: &Context, excluded: &mut Vec<(NodeId, SuspicionReason)>) {
+        let Descriptor { owner, slot, .. } = self.descriptor();
+        while excluded.len() > MAX_EXCLUDED_NODES {
+            let place_without = |omitted: Option<NodeId>| {
+                let is_excluded =
+                    |node: &NodeId| Some(*node) != omitted && excluded.iter().any(|(other, _)| other == node);
+                context.membership.place_replicas(owner, *slot, &is_excluded)
+            };
+            let placed = place_without(None);
+            let index = (0..excluded.len()).min_by_key(|&index| {
+                let node = excluded[index].0;
+                (self.descriptor().has_replica_node(&node), place_without(Some(node)) != placed)
+            });
+            excluded.remove(index.expect("the list is not empty"));
         }
     }
 
@@ -178,7 +210,7 @@ impl LocalShard {
     }
 
     /// Returns the replica set with each of `additions` in place of a replica that is not `placed`:
-    /// the one of its own lab, or else the least healthy one.
+    /// the one of its own lab, or else the least healthy one, or else one of its site.
     pub(super) fn substitute_replicas(
         &self,
         context: &Context,
@@ -192,7 +224,9 @@ impl LocalShard {
                 let is_unhealthy = is_permanently_removed(context, member)
                     || context.is_down(&member.node)
                     || !context.membership.is_active(&member.node);
-                (member.node.lab == addition.node.lab, !has_own_substitute, is_unhealthy)
+                let [site, added_site] =
+                    [member, addition].map(|member| context.membership.get_site(&member.node.lab));
+                (member.node.lab == addition.node.lab, !has_own_substitute, is_unhealthy, site == added_site)
             };
             if let Some(replaced) = replicas
                 .iter_mut()

@@ -7,7 +7,6 @@ use jesper_types::{status::SuspicionReason, wire::Refusal, *};
 
 use super::{
     LocalShard,
-    placement::MAX_EXCLUDED_NODES,
     reconfiguration::{ApprovedPlan, Reconfiguration, STANDBY_UPDATE_COUNT},
     validation::verify_approval,
 };
@@ -267,6 +266,7 @@ impl LocalShard {
         context: &mut Context,
         state: &mut Reconfiguration,
     ) -> Vec<(NodeId, SuspicionReason)> {
+        self.descriptor().replicas.iter().for_each(|replica| self.probe_successors(context, replica.node));
         for Member { node, .. } in self.descriptor().replicas.iter().chain(state.learners()) {
             if let Some(reason) = context.get_suspicion(node) {
                 self.send_to_peers(context, &ShardMessage::SuspicionReport { node: *node, reason });
@@ -280,7 +280,9 @@ impl LocalShard {
             let has_returned = *reason == SuspicionReason::Unreachable && context.liveness.has_answered(node);
             context.membership.is_active(node) && !has_returned
         });
-        excluded.into_iter().take(MAX_EXCLUDED_NODES).collect()
+        let mut excluded = Vec::from_iter(excluded);
+        self.limit_exclusions(context, &mut excluded);
+        excluded
     }
 
     fn refresh_standby(&self, context: &mut Context, state: &mut Reconfiguration, update_count: u64) {

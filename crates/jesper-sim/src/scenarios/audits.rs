@@ -1,9 +1,13 @@
 //! Scenarios in which a replica that stores no value tries to avoid a failed audit.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
 
 use jesper_protocol::{
-    PeerMessage,
+    PeerMessage, ShardMessage,
     message::{AuditAnswer, AuditMessage},
 };
 use jesper_types::*;
@@ -99,6 +103,42 @@ pub fn seal_before_audit_fails(simulation: &mut Simulation, Roles { replicas, ..
     capture_audit_messages(simulation, replicas[0]);
     require_failed_audit(simulation, replicas[0], get_grace_period(simulation) / 2, |simulation| {
         simulation.inject_fault(Fault::EmptyDisk, replicas[0], MILLISECOND)
+    })
+}
+
+/// It answers no challenge, and moves its replica to the lab's other node shortly before the audit would fail.
+pub fn move_before_audit_fails(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.require_put()?;
+    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    let (liar, successor) = (replicas[0], simulation.nodes.len() - 1);
+    let challenge_count = Rc::new(Cell::new(0));
+    let counter = challenge_count.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let is_challenge =
+            matches!(packet.payload, Payload::Peer(PeerMessage::Audit(_, AuditMessage::Challenge { .. })))
+                && [liar, successor].map(Endpoint::Node).contains(&packet.destination);
+        counter.set(counter.get() + usize::from(is_challenge));
+        is_challenge
+    }));
+    simulation.wait_until(SECOND, 600 * SECOND, |_| {
+        Ok((challenge_count.get() == 0).then_some("no audit has started"))
+    })?;
+    let audit_duration = get_grace_period(simulation).max(60 * SECOND);
+    simulation.run_for(audit_duration * 3 / 4)?;
+    let shard = simulation
+        .merge_directories()?
+        .find_shard(&simulation.pool.labs[0].id, &[])
+        .expect("lab 0 has a shard");
+    let message = ShardMessage::RequestMove(simulation.nodes[successor].id);
+    simulation.send_peer_message(liar, writers[0], PeerMessage::Shard(shard.id, message));
+    simulation.wait_until(SECOND, audit_duration * 3 / 4, |simulation| {
+        let has_failed =
+            simulation.list_cores().any(|(_, core)| core.get_status().counters.failed_audits > 0);
+        Ok((!has_failed).then_some("a lab has escaped an audit by moving its replica"))
     })
 }
 

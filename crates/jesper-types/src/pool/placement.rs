@@ -8,10 +8,14 @@ use crate::{Descriptor, Hash, LabId, NodeId, PoolId, REPLICA_COUNT, Slot, hash_o
 
 /// A lab may hold a replica on any of this many nodes, which lets it balance them.
 const CANDIDATES_PER_LAB: usize = 2;
+/// A lab counts as failed if its first this many nodes are excluded. Other excluded nodes do not count, because an
+/// owner could otherwise avoid any large lab by naming some of its nodes that are down.
+const FAILED_LAB_NODE_COUNT: usize = CANDIDATES_PER_LAB + 1;
 
 impl Membership {
     /// Returns one active node in each of the first five labs other than `owner` that have one for which
-    /// `is_excluded` is false. Labs beyond their site's cap come last. The result is shorter if there are fewer such labs.
+    /// `is_excluded` is false. Labs beyond their site's cap, and then failed labs, come last.
+    /// The result is shorter if there are fewer such labs.
     pub fn place_replicas(
         &self,
         owner: &LabId,
@@ -118,19 +122,22 @@ pub(super) fn select_replicas<'a>(
         (compute_score(&seed, &candidate.lab.0, candidate.weight), candidate.lab)
     });
     let select_nodes = |Candidate { lab, nodes, .. }| {
-        let eligible =
-            nodes.iter().filter(|node| node.is_active() && !is_excluded(&NodeId { lab, key: node.key }));
-        let mut scored = Vec::from_iter(eligible.map(|node| (score_node(&seed, node), node.key)));
+        let active = nodes.iter().filter(|node| node.is_active());
+        let mut scored = Vec::from_iter(active.map(|node| (score_node(&seed, node), node.key)));
         scored.sort_unstable();
-        let selected = scored.iter().take(CANDIDATES_PER_LAB).map(|&(_, key)| NodeId { lab, key });
-        (!scored.is_empty()).then(|| selected.collect())
+        let nodes = scored.iter().map(|&(_, key)| NodeId { lab, key });
+        let has_failed = nodes.clone().take(FAILED_LAB_NODE_COUNT).all(|node| is_excluded(&node));
+        let selected = Vec::from_iter(nodes.filter(|node| !is_excluded(node)).take(CANDIDATES_PER_LAB));
+        (!selected.is_empty()).then_some((selected, has_failed))
     };
     let mut site_counter = SiteCounter::new(site_caps);
     site_counter.try_add_member(owner_site);
-    let (mut selected, mut beyond_cap) = (Vec::new(), Vec::new());
+    let (mut selected, mut beyond_cap, mut failed) = (Vec::new(), Vec::new(), Vec::new());
     for candidate in ranked {
-        let Some(nodes) = select_nodes(candidate) else { continue };
-        if site_counter.try_add_member(candidate.site) {
+        let Some((nodes, has_failed)) = select_nodes(candidate) else { continue };
+        if has_failed {
+            failed.push(nodes);
+        } else if site_counter.try_add_member(candidate.site) {
             selected.push(nodes);
         } else {
             beyond_cap.push(nodes);
@@ -139,7 +146,7 @@ pub(super) fn select_replicas<'a>(
             break;
         }
     }
-    selected.into_iter().chain(beyond_cap).take(REPLICA_COUNT).collect()
+    selected.into_iter().chain(beyond_cap).chain(failed).take(REPLICA_COUNT).collect()
 }
 
 fn compute_seed(pool: &PoolId, owner: &LabId, slot_id: u64) -> Hash {

@@ -256,6 +256,29 @@ fn placement_uses_five_other_labs_and_balances_uneven_labs() {
 }
 
 #[test]
+fn placement_skips_a_lab_only_if_its_first_three_nodes_are_excluded_and_another_lab_is_free() {
+    for (lab_count, expects_skip) in [(7, true), (6, false)] {
+        let pool = GeneratedPool::new(3, &vec![20; lab_count], PoolSettings::default());
+        let place_replicas = |excluded: &[NodeId]| {
+            pool.membership
+                .place_replicas(&pool.labs[0].id, Slot::from_group(1), &|node| excluded.contains(node))
+        };
+        let (placed, mut excluded) = (place_replicas(&[]), Vec::new());
+        let find_replica =
+            |excluded: &[NodeId]| place_replicas(excluded).into_iter().find(|node| node.lab == placed[0].lab);
+        for _ in 0..3 {
+            excluded.push(find_replica(&excluded).unwrap());
+        }
+        assert_eq!(find_replica(&excluded).is_none(), expects_skip);
+        assert_eq!(place_replicas(&excluded).len(), REPLICA_COUNT);
+
+        let mut other_nodes = pool.membership.list_lab_nodes(&placed[0].lab);
+        other_nodes.retain(|node| *node != placed[0]);
+        assert_eq!(place_replicas(&other_nodes), placed);
+    }
+}
+
+#[test]
 fn admission_moves_shards_only_to_the_new_lab_and_its_weight_is_capped() {
     let (mut pool, verifier) = create_pool();
     let mut applicant = GeneratedLab::new(1, 7, 1);
