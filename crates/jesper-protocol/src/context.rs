@@ -80,6 +80,8 @@ pub(crate) struct Context {
     /// Successions whose shards the core has not yet activated.
     pub new_successions: Vec<Arc<Succession>>,
     pub failed_audits: BTreeMap<NodeId, Suspicion>,
+    /// The replicas that have left a challenge of this node unanswered.
+    pub unanswered_audits: Vec<(ShardId, NodeId)>,
     /// Labs under audit, which get no state transfer of a shard until the given time.
     pub withheld_transfers: BTreeMap<(ShardId, LabId), Timestamp>,
     /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
@@ -140,6 +142,7 @@ impl Context {
             statements: VecDeque::new(),
             new_successions: Vec::new(),
             failed_audits: BTreeMap::new(),
+            unanswered_audits: Vec::new(),
             withheld_transfers: BTreeMap::new(),
             move_request_times: BTreeMap::new(),
             penalized_labs: Default::default(),

@@ -73,7 +73,7 @@ impl Challenge {
     }
 
     /// Passes the challenge to the node of the same lab that has replaced `peer`, and returns that node. Its deadline
-    /// continues, because a lab could otherwise escape every audit by moving its replica.
+    /// continues, because a lab could otherwise escape every audit by draining its nodes in turn.
     fn transfer_to_successor(
         &mut self,
         context: &Context,
@@ -106,6 +106,8 @@ impl Auditor {
                 self.schedule_repair(context, shard, get_address(&header));
             }
             self.retry_challenges(context, shards);
+            let unanswered = self.challenges.iter().filter(|(_, challenge)| challenge.attempt_count > 1);
+            context.unanswered_audits = unanswered.map(|(key, _)| *key).collect();
             self.repairs.retain(|(shard, address)| {
                 shards.contains_key(shard) && matches!(read_value(context, shard, address), Some((_, None)))
             });
@@ -294,6 +296,11 @@ impl Auditor {
                     record_failure(context, local, peer, first);
                 }
             } else {
+                // Three replicas must withhold their approval to keep `peer` from moving away.
+                if challenge.attempt_count == 2 && !context.is_down(&peer) {
+                    let others = local.list_peers(context).into_iter().filter(|other| *other != peer);
+                    request_recheck(context, local, others, peer, first);
+                }
                 context.probe_node(peer);
                 self.send_challenge(context, local, peer, challenge);
             }
@@ -409,12 +416,20 @@ fn record_failure(context: &mut Context, local: &LocalShard, node: NodeId, heade
             "a replica failed a storage audit"
         );
         context.failed_audits.insert(node, suspicion);
-        for peer in local.list_peers(context) {
-            context.send_message(
-                peer,
-                PeerMessage::Audit(shard, AuditMessage::Recheck { node, record: get_address(header) }),
-            );
-        }
+        request_recheck(context, local, local.list_peers(context), node, header);
+    }
+}
+
+fn request_recheck(
+    context: &mut Context,
+    local: &LocalShard,
+    recipients: impl IntoIterator<Item = NodeId>,
+    node: NodeId,
+    header: &RecordHeader,
+) {
+    for recipient in recipients {
+        let message = AuditMessage::Recheck { node, record: get_address(header) };
+        context.send_message(recipient, PeerMessage::Audit(local.shard.id, message));
     }
 }
 

@@ -60,6 +60,7 @@ impl LocalShard {
                     .list_minimal_repairs(context, &plan.excluded)
                     .iter()
                     .any(|(_, replicas)| *replicas == plan.replicas);
+            is_supported &= !self.escapes_audit(context, plan);
             let mut additions = plan.replicas.iter().filter(|member| !current.contains(member));
             is_supported &= additions.any(|member| self.is_move_due(context, &member.node.lab));
         }
@@ -67,6 +68,21 @@ impl LocalShard {
             let signature = context.key.sign(context.verifier.pool(), plan.clone()).signature;
             self.send_message(context, from, ShardMessage::Approve(Receipt { member_index, signature }));
         }
+    }
+
+    /// Returns whether `plan` moves a replica within its lab while an audit of it is unanswered, and repairs nothing.
+    fn escapes_audit(&self, context: &Context, plan: &SealPlan) -> bool {
+        let mut replaced = self.descriptor().replicas.iter().filter(|member| !plan.replicas.contains(member));
+        let needs_repair = |member: &Member| {
+            is_permanently_removed(context, member)
+                || !context.membership.is_active(&member.node)
+                || plan.excluded.iter().any(|(node, _)| *node == member.node)
+        };
+        !replaced.clone().any(needs_repair)
+            && replaced.any(|Member { node, .. }| {
+                context.unanswered_audits.contains(&(self.shard.id, *node))
+                    && plan.replicas.iter().any(|member| member.node.lab == node.lab)
+            })
     }
 
     /// Returns whether an acceptance may end this shard. One never follows another.

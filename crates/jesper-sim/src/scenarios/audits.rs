@@ -106,36 +106,52 @@ pub fn seal_before_audit_fails(simulation: &mut Simulation, Roles { replicas, ..
     })
 }
 
-/// It answers no challenge, and moves its replica to the lab's other node shortly before the audit would fail.
+/// It answers no challenge, and asks to move its replica to the lab's other node shortly before the audit would fail.
 pub fn move_before_audit_fails(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
+    require_failure_after_escape(simulation, vec![replicas[0]], |simulation| {
+        simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+        (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+        let successor = simulation.nodes[simulation.nodes.len() - 1].id;
+        let directory = simulation.merge_directories()?;
+        let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+        let message = PeerMessage::Shard(shard, ShardMessage::RequestMove(successor));
+        simulation.send_peer_message(replicas[0], writers[0], message);
+        Ok(())
+    })
+}
+
+/// Its lab drains it shortly before the audit would fail. The new node answers no challenge either.
+pub fn drain_before_audit_fails(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    require_failure_after_escape(simulation, vec![replicas[0], simulation.nodes.len()], |simulation| {
+        simulation.inject_fault(Fault::DrainedNode, replicas[0], MILLISECOND)
+    })
+}
+
+/// Drops all challenges for the nodes `liars`, and calls `escape` after three quarters of the first audit's deadline.
+fn require_failure_after_escape(
+    simulation: &mut Simulation,
+    liars: Vec<usize>,
+    escape: impl FnOnce(&mut Simulation) -> CheckResult,
+) -> CheckResult {
     simulation.require_put()?;
-    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
-    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
-    let (liar, successor) = (replicas[0], simulation.nodes.len() - 1);
-    let challenge_count = Rc::new(Cell::new(0));
-    let counter = challenge_count.clone();
+    let has_challenge = Rc::new(Cell::new(false));
+    let is_dropped = has_challenge.clone();
     simulation.network.diversion = Some(Box::new(move |packet| {
         let is_challenge =
             matches!(packet.payload, Payload::Peer(PeerMessage::Audit(_, AuditMessage::Challenge { .. })))
-                && [liar, successor].map(Endpoint::Node).contains(&packet.destination);
-        counter.set(counter.get() + usize::from(is_challenge));
+                && liars.iter().any(|&liar| packet.destination == Endpoint::Node(liar));
+        is_dropped.set(is_dropped.get() || is_challenge);
         is_challenge
     }));
-    simulation.wait_until(SECOND, 600 * SECOND, |_| {
-        Ok((challenge_count.get() == 0).then_some("no audit has started"))
-    })?;
-    let audit_duration = get_grace_period(simulation).max(60 * SECOND);
-    simulation.run_for(audit_duration * 3 / 4)?;
-    let shard = simulation
-        .merge_directories()?
-        .find_shard(&simulation.pool.labs[0].id, &[])
-        .expect("lab 0 has a shard");
-    let message = ShardMessage::RequestMove(simulation.nodes[successor].id);
-    simulation.send_peer_message(liar, writers[0], PeerMessage::Shard(shard.id, message));
-    simulation.wait_until(SECOND, audit_duration * 3 / 4, |simulation| {
+    simulation
+        .wait_until(SECOND, 600 * SECOND, |_| Ok((!has_challenge.get()).then_some("no audit has started")))?;
+    let duration = get_grace_period(simulation).max(60 * SECOND) * 3 / 4;
+    simulation.run_for(duration)?;
+    escape(simulation)?;
+    simulation.wait_until(SECOND, duration, |simulation| {
         let has_failed =
             simulation.list_cores().any(|(_, core)| core.get_status().counters.failed_audits > 0);
         Ok((!has_failed).then_some("a lab has escaped an audit by moving its replica"))
