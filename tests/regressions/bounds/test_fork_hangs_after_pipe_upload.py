@@ -43,7 +43,7 @@ def check_fork(pool, is_control):
     jesper.Client(str(pool.get_config())).create_namespace("raw")
     program = subprocess.Popen(
         [sys.executable, "-c", PROGRAM_SOURCE, str(pool.get_config()), pool.root / "pipe", str(is_control)],
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # noqa: PLW1509
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     )
     try:
         assert program.wait(30) == 0

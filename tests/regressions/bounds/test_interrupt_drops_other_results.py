@@ -6,7 +6,6 @@ import signal
 import warnings
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -42,7 +41,6 @@ def check_interrupt(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_interrupt_drops_other_results(is_control):
     violation = check_interrupt(is_control)
     assert not violation, violation

@@ -7,7 +7,6 @@ import signal
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -33,7 +32,6 @@ def check_batch(pool, is_control):
     return []
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_snapshot_batch_repeats_timeout(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -11,7 +11,6 @@ import sys
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB
@@ -94,7 +93,6 @@ def check_iterators(pool, is_control):
     return failures + check_watch(pool, client, is_control)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_interrupted_iterator_skips_batch(is_control):
     with Pool() as pool:
         pool.start_all()

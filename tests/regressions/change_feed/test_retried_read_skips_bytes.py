@@ -8,7 +8,6 @@ import signal
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB
@@ -42,7 +41,6 @@ def check_readers(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_retried_read_skips_bytes(is_control):
     with Pool() as pool:
         pool.start_all()

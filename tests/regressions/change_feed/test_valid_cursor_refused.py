@@ -8,8 +8,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.network_faults import enable_firewall, heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
 
@@ -71,7 +69,6 @@ def check_scenario(is_control):
         return 0
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_valid_cursor_refused(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -4,7 +4,6 @@ The watch ends before its caller asks for the first change. `--control` asks for
 """
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -24,7 +23,6 @@ def check_watch(pool, is_control):
     return [] if keys == ["samples/1"] else [f"expected ['samples/1'] from the restarted watch; got {keys}"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_watch_from_now_saves_no_cursor(is_control):
     with Pool() as pool:
         pool.start_all()

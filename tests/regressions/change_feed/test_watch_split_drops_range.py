@@ -3,8 +3,6 @@
 import json
 import threading
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until, write_files
 
@@ -59,7 +57,6 @@ def check_watch(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_watch_split_drops_range(is_control):
     violation = check_watch(is_control)
     assert not violation, violation

@@ -7,7 +7,6 @@ import gc
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -42,7 +41,6 @@ def check_compressed_files(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_compressed_open_saves_nothing(is_control):
     with Pool() as pool:
         pool.start_all()

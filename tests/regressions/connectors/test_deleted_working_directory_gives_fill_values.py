@@ -10,7 +10,6 @@ import sys
 
 import jesper
 import numpy
-import pytest
 import zarr
 
 from regressions.harness.pool import Pool
@@ -55,7 +54,6 @@ def check_worker(pool, is_control):
     return [f"values and exists: expected {expected_output} or an error; got {output}"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_deleted_working_directory_gives_fill_values(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -10,7 +10,6 @@ import sys
 import time
 
 import jesper
-import pytest
 import zarr
 
 from regressions.harness.pool import Pool
@@ -60,7 +59,6 @@ def check_reads(pool, is_control):
     return []
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_expired_version_becomes_fill_value(is_control):
     with Pool() as pool:
         pool.start_all()

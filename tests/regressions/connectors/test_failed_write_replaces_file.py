@@ -10,7 +10,6 @@ import subprocess
 import fsspec
 import jesper
 import pandas
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -58,7 +57,6 @@ def check_writes(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_failed_write_replaces_file(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -5,7 +5,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from botocore.exceptions import ClientError
 
 from regressions.harness.pool import Pool
@@ -49,7 +48,6 @@ def check_copy(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_gateway_denies_live_key(is_control):
     violation = check_copy(is_control)
     assert not violation, violation

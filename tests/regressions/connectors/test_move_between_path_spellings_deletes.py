@@ -5,7 +5,6 @@
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -33,7 +32,6 @@ def check_moves(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_move_between_path_spellings_deletes(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -5,8 +5,6 @@ import re
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -71,7 +69,6 @@ def check_read(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purged_version_served_unlabelled(is_control):
     violation = check_read(is_control)
     assert not violation, violation

@@ -5,7 +5,6 @@
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -31,7 +30,6 @@ def check_copy(pool, is_control):
     return [] if file_count == 20 else [f"expected 20 copies or an error; got a normal return and {file_count} copies"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_recursive_copy_to_missing_namespace(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -9,7 +9,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -43,7 +42,6 @@ def check_writer(pool, is_control):
     return []
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_shared_writer_duplicates_bytes(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -5,7 +5,6 @@ One namespace is emptied and deleted after the snapshot. `--control` only emptie
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -32,7 +31,6 @@ def check_snapshot(pool, is_control):
     ]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_snapshot_view_omits_deleted_namespace(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -5,8 +5,6 @@ import re
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError, describe_result
 
@@ -61,7 +59,6 @@ def check_absence(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_stale_absence_has_no_label(is_control):
     violation = check_absence(is_control)
     assert not violation, violation

@@ -2,7 +2,6 @@
 
 import jesper
 import pandas
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -25,7 +24,6 @@ def check_record_array(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_structured_array_saves_pointers(is_control):
     violation = check_record_array(is_control)
     assert not violation, violation

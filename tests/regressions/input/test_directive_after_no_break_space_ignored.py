@@ -6,8 +6,6 @@ With --control the separator is U+0020.
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -28,7 +26,6 @@ def check_directive(directory, is_control):
             return f"expected tasks 1 to 3, a warning or a refusal; got a completed job with tasks {indexes} and no warning"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_directive_after_no_break_space_ignored(is_control):
     violation = check_directive(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import os
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -43,7 +41,6 @@ def check_input_name(directory, is_control):
             return f"expected /input to hold {name}, or a refusal; got {actual_name} and a completed job"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_job_input_name_replaced(is_control):
     violation = check_input_name(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -4,7 +4,6 @@ import gzip
 import os
 
 import fsspec
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import start_s3_client
@@ -46,7 +45,6 @@ def check_move(is_control):
         return None if actual == expected else f"expected {expected}; got {actual}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_move_drops_system_metadata(is_control):
     violation = check_move(is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -38,7 +36,6 @@ def check_modification_time(directory, is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_clamps_distant_time(is_control):
     violation = check_modification_time(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -7,8 +7,6 @@ import subprocess
 import tarfile
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
 
@@ -53,7 +51,6 @@ def check_system(is_control):
             return f"expected all 6 nodes to restart, got {len(stopped_nodes)} that exit with: {message}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_environment_blocks_node_restart(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -5,8 +5,6 @@ import re
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.jobs import set_job_setting, wait_for_job
 from regressions.harness.pool import Pool
 
@@ -67,7 +65,6 @@ def check_system(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_environment_header_exhausts_node_memory(is_control):
     violation = check_system(is_control)
     assert not violation, violation

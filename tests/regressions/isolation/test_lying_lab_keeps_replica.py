@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require
 from regressions.harness.traces import replay_trace
@@ -68,7 +66,6 @@ def check_replacement(is_control):
                 )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_lying_lab_keeps_replica(is_control):
     violation = check_replacement(is_control)
     assert not violation, violation

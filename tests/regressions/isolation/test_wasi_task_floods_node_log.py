@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 # Calls sock_shutdown(1, 1) of wasi_snapshot_preview1 200,000 times, and exits.
@@ -33,7 +31,6 @@ def check_system(is_control):
             return f"expected a node log below {MAX_LOG_GROWTH_BYTES} bytes, got {log_bytes} bytes from one task of {seconds:.1f} s"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_wasi_task_floods_node_log(is_control):
     violation = check_system(is_control)
     assert not violation, violation

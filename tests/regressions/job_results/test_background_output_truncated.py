@@ -1,7 +1,5 @@
 """A native task whose standard output passes through a process substitution must return all of it, or fail."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 LINE_COUNT = 200_000
@@ -38,7 +36,6 @@ def check_system(is_control):
         return failures and f"expected whole outputs or a failed job, got: {'; '.join(failures)}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_background_output_truncated(is_control):
     violation = check_system(is_control)
     assert not violation, violation

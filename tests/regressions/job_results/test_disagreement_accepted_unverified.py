@@ -1,7 +1,5 @@
 """A task on which three labs have disagreed must not be accepted without two equal results."""
 
-import pytest
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pool import Pool
 
@@ -38,7 +36,6 @@ def check_system(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_disagreement_accepted_unverified(is_control):
     violation = check_system(is_control)
     assert not violation, violation

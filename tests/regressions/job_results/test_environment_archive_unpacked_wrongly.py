@@ -4,8 +4,6 @@ import hashlib
 import os
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -51,7 +49,6 @@ def check_system(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_environment_archive_unpacked_wrongly(is_control):
     violation = check_system(is_control)
     assert not violation, violation

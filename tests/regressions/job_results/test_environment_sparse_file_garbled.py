@@ -8,8 +8,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -57,7 +55,6 @@ def check_archives(directory, is_control):
         return f"expected {expected!r} or a refusal; got completed, verified jobs with {' and '.join(failures)}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_environment_sparse_file_garbled(is_control):
     violation = check_archives(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

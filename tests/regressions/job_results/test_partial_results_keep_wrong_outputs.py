@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
@@ -45,7 +43,6 @@ def check_system(is_control):
             return f"expected no output of the excluded lab after `--partial -o`, got exit code 0 and {len(list_wrong_files())} wrong files"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_partial_results_keep_wrong_outputs(is_control):
     violation = check_system(is_control)
     assert not violation, violation

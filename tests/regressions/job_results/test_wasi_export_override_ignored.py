@@ -1,7 +1,5 @@
 """--export must override the same variable of a job file for a WASI task, as it does for a native one."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 # (module
@@ -46,7 +44,6 @@ def check_system(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_wasi_export_override_ignored(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -4,8 +4,6 @@ outdated and repeated online, as the refusal advises. With --control the offline
 
 import shutil
 
-import pytest
-
 from regressions.harness.membership import add_users, copy_lab_directory
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError, describe_result
@@ -43,7 +41,6 @@ def check_abandoned_rotation(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_abandoned_rotation_breaks_snapshot(is_control):
     violation = check_abandoned_rotation(is_control)
     assert not violation, violation

@@ -7,8 +7,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.membership import add_users, check_value_and_revocation, copy_lab_directory
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError
@@ -43,7 +41,6 @@ def check_concurrent_rotation(is_control):
         return check_value_and_revocation(pool, [first_copy, second_copy])
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_concurrent_root_rotation_drops_generation(is_control):
     violation = check_concurrent_rotation(is_control)
     assert not violation, violation

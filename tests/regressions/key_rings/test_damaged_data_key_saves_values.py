@@ -3,8 +3,6 @@
 import re
 import shutil
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
@@ -47,7 +45,6 @@ def check_damaged_config(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_damaged_data_key_saves_values(is_control):
     violation = check_damaged_config(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import re
 import shutil
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError, describe_result
@@ -52,7 +50,6 @@ def check_damaged_file(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_damaged_lab_file_drops_generation(is_control):
     violation = check_damaged_file(is_control)
     assert not violation, violation

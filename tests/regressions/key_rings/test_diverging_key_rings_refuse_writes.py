@@ -4,8 +4,6 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -49,7 +47,6 @@ def check_key_rings(is_control):
                 )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_diverging_key_rings_refuse_writes(is_control):
     violation = check_key_rings(is_control)
     assert not violation, violation

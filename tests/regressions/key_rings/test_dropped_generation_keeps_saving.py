@@ -9,8 +9,6 @@ import subprocess
 import threading
 import time
 
-import pytest
-
 from regressions.harness.membership import add_users, copy_lab_directory
 from regressions.harness.pool import Pool
 
@@ -78,7 +76,6 @@ def check_concurrent_commands(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_dropped_generation_keeps_saving(is_control):
     violation = check_concurrent_commands(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
@@ -60,7 +58,6 @@ def check_both_cases(is_control):
     return " | ".join(filter(None, violations))
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_join_publishes_sponsor_rotation(is_control):
     violation = check_both_cases(is_control)
     assert not violation, violation

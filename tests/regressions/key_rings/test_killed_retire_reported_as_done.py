@@ -6,8 +6,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, measure_wait
 
@@ -43,7 +41,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_killed_retire_reported_as_done(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

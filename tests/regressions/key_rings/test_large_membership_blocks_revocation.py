@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from regressions.harness.membership import enlarge_membership, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -38,7 +36,6 @@ def check_commands(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_large_membership_blocks_revocation(is_control):
     violation = check_commands(is_control)
     assert not violation, violation

@@ -6,8 +6,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.membership import add_users, check_value_and_revocation, copy_lab_directory
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -37,7 +35,6 @@ def check_refused_rotation(is_control):
         return check_value_and_revocation(pool, [directory, copy])
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restart_publishes_refused_rotation(is_control):
     violation = check_refused_rotation(is_control)
     assert not violation, violation

@@ -6,8 +6,6 @@ With --control the node starts 10 s before the put.
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.membership import add_users
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError
@@ -53,7 +51,6 @@ def check_data_key(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restarted_writer_accepts_replaced_key(is_control):
     violation = check_data_key(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
@@ -49,7 +47,6 @@ def check_revocation(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_revocation_in_early_backup(is_control):
     violation = check_revocation(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.membership import add_scoped_user, enlarge_membership, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -37,7 +35,6 @@ def check_rotation(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_truncated_membership_drops_generation(is_control):
     violation = check_rotation(is_control)
     assert not violation, violation

@@ -5,8 +5,6 @@
 
 import json
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
@@ -40,7 +38,6 @@ def check_unpublished_rotation(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_unpublished_rotation_hides_keys(is_control):
     violation = check_unpublished_rotation(is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.membership import retire_node
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, wait_until
@@ -45,7 +43,6 @@ def check_repair(is_control):
             return f"expected (0, 'value'), got {answer}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_forked_shard_never_repaired(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

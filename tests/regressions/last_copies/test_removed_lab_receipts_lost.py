@@ -6,8 +6,6 @@ The control leaves the requester in the pool. Native tasks need bubblewrap.
 import json
 import shutil
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status, measure_wait
 
@@ -71,7 +69,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_removed_lab_receipts_lost(is_control):
     with NativeTaskPool() as pool:
         violation = check_pool(pool, is_control)

@@ -11,7 +11,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import jesper
-import pytest
 
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status, measure_wait, wait_until
@@ -116,7 +115,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_retire_before_new_replicas_hold_data(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

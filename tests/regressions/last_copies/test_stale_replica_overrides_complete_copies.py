@@ -9,7 +9,6 @@ import signal
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -64,7 +63,6 @@ def check_repair(is_control):
         return f"expected {VALUE_COUNT} saved keys, which {other_replicas} all held; got {found_count} after the forced seal"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_stale_replica_overrides_complete_copies(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

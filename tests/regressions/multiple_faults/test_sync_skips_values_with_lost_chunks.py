@@ -4,8 +4,6 @@ import os
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, HarnessError, describe_result, require_within
 
@@ -71,7 +69,6 @@ def check_suitable_pool(is_control):
     raise HarnessError("no pool had a suitable placement")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_skips_values_with_lost_chunks(is_control):
     violation = check_suitable_pool(is_control)
     assert not violation, violation

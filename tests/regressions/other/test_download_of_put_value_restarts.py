@@ -5,8 +5,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, HarnessError, require_within
 
@@ -65,7 +63,6 @@ def check_resumption(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_download_of_put_value_restarts(is_control):
     violation = check_resumption(is_control)
     assert not violation, violation

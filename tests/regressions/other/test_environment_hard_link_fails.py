@@ -9,8 +9,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -36,7 +34,6 @@ def check_virtualenv(directory, is_control):
             raise RuntimeError(result.stderr)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_environment_hard_link_fails(is_control):
     violation = check_virtualenv(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

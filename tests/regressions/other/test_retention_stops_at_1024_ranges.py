@@ -1,7 +1,5 @@
 """Retention must remove the unpinned old versions of a key, also if over 1,024 snapshots pin other versions of it."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:raw/index"
@@ -25,7 +23,6 @@ def check_retention(is_control):
             return f"expected no expired version, or an error; got {retained_count} of {snapshot_count}, and exit code 0 with {result.stdout.decode().strip()}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_retention_stops_at_1024_ranges(is_control):
     violation = check_retention(is_control)
     assert not violation, violation

@@ -1,7 +1,5 @@
 """A validator gets the task's mounts, so /job must hold the job's program."""
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 
@@ -23,7 +21,6 @@ def check_system(is_control):
             raise RuntimeError(f"unexpected status {status}")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_validator_lacks_program(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -52,7 +50,6 @@ def check_refusal(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_denied_put_applies(is_control):
     violation = check_refusal(is_control)
     assert not violation, violation

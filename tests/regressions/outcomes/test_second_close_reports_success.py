@@ -1,7 +1,6 @@
 """Repeats a writer's `close` after `UnavailableError`, once the pool has a quorum again, and reads the key."""
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError, require_within
@@ -36,7 +35,6 @@ def check_repeated_close(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_second_close_reports_success(is_control):
     violation = check_repeated_close(is_control)
     assert not violation, violation

@@ -5,7 +5,6 @@
 
 import fsspec
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -40,7 +39,6 @@ def check_transactions(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_transaction_saves_files_early(is_control):
     with Pool() as pool:
         pool.start_all()

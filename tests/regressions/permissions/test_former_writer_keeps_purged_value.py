@@ -9,7 +9,6 @@ import signal
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
@@ -57,7 +56,6 @@ def check_scenario(is_control):
         return int(bool(holders))
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_former_writer_keeps_purged_value(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -4,8 +4,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError, describe_result, wait_until
 
@@ -43,7 +41,6 @@ def check_gc(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_gc_without_admin(is_control):
     violation = check_gc(is_control)
     assert not violation, violation

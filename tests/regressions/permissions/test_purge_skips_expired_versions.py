@@ -7,7 +7,6 @@ import os
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
@@ -51,7 +50,6 @@ def check_scenario(is_control):
         return int(any(holders.values()))
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purge_skips_expired_versions(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
@@ -57,7 +55,6 @@ def check_acceptance(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_scoped_admin_accepts_loss(is_control):
     violation = check_acceptance(is_control)
     assert not violation, violation

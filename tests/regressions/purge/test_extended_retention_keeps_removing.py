@@ -6,7 +6,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import start_s3_client
@@ -74,7 +73,6 @@ def check_extension(is_control):
     raise HarnessError("every pass had finished before the extension")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_extended_retention_keeps_removing(is_control):
     violation = check_extension(is_control)
     assert not violation, violation

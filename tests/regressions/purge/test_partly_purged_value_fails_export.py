@@ -4,8 +4,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, describe_result
 
@@ -50,7 +48,6 @@ def check_export(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_partly_purged_value_fails_export(is_control):
     violation = check_export(is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 ADDRESS, NEW_VALUE = "lab-00:raw/result", b"the corrected result"
@@ -39,7 +37,6 @@ def check_purge(is_control):
                 raise RuntimeError(f"get failed: {result.stderr}")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purge_applies_twice(is_control):
     violation = check_purge(is_control)
     assert not violation, violation

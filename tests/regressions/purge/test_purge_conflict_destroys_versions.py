@@ -5,8 +5,6 @@ import re
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -56,7 +54,6 @@ def check_purge(is_control):
             pool.query_checked("rm", "--purge", address)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purge_conflict_destroys_versions(is_control):
     violation = check_purge(is_control)
     assert not violation, violation

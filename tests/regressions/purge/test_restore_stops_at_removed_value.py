@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -47,7 +45,6 @@ def check_restore(is_control):
             return f"expected {FILE_COUNT} restored keys with exit code 3; got {live_count} with exit code {result.returncode}, after two runs"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restore_stops_at_removed_value(is_control):
     violation = check_restore(is_control)
     assert not violation, violation

@@ -5,8 +5,6 @@ Two labs are free to take its copy. With --control the lab that is down has 30 n
 
 import re
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -63,7 +61,6 @@ def check_repair(is_control):
     raise RuntimeError("no pool had a suitable placement")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_exclusion_list_blocks_later_repairs(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

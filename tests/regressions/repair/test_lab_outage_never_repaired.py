@@ -3,8 +3,6 @@
 The lab has 36 nodes, which is within the brief's 20 to 80. With --control it has one.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -35,7 +33,6 @@ def check_repair(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_lab_outage_never_repaired(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

@@ -7,8 +7,6 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 LABS_PER_SITE, KEY_COUNT, MAX_POOL_COUNT = 3, 2400, 2
@@ -73,7 +71,6 @@ def check_sites(is_control):
     return next(filter(None, (check_pool(is_control) for _ in range(MAX_POOL_COUNT))), None)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_partial_move_exceeds_site_cap(is_control):
     violation = check_sites(is_control)
     assert not violation, violation

@@ -7,7 +7,6 @@ import re
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status
@@ -55,7 +54,6 @@ def check_pool(pool, is_control):
     )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_deep_lineage_hides_shards(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until, write_files
 
@@ -45,7 +43,6 @@ def check_sync(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_delete_forgets_mount_point(is_control):
     violation = check_sync(is_control)
     assert not violation, violation

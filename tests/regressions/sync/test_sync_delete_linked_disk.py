@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -39,7 +37,6 @@ def check_sync(is_control):
             return f"expected the {FILE_COUNT} keys of the replaced disk to stay, and exit code 1; got {key_count} keys and exit code {result.returncode}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_delete_linked_disk(is_control):
     violation = check_sync(is_control)
     assert not violation, violation

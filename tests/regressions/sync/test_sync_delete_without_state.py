@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -30,7 +28,6 @@ def check_sync(is_control):
             return f"expected no deletion without --force, got the deleted keys {deleted}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_delete_without_state(is_control):
     violation = check_sync(is_control)
     assert not violation, violation

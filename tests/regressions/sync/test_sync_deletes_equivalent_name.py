@@ -53,7 +53,6 @@ def check_downloads(directory, is_control):
 
 
 @pytest.mark.requires_device("/dev/fuse")
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_deletes_equivalent_name(is_control):
     violation = check_downloads(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -50,9 +50,12 @@ def check_sync(is_control):
         # In the control, the write ends before the first run.
         if is_control:
             finish_write()
-        first_run = pool.run_command("sync", source, "lab-00:raw/data")
+        first_run = pool.start_command("sync", source, "lab-00:raw/data")
         if not is_control:
+            # A correct run waits for the write, which can take minutes at its priority on a busy machine.
+            wait_until(lambda: first_run.poll() is not None, 10, 0.05)
             finish_write()
+        first_run.wait(150)
         summary = pool.query_checked("sync", source, "lab-00:raw/data")[0]
         stored = pool.run_command("get", "lab-00:raw/data/array").stdout
         if stored != path.read_bytes():
@@ -64,7 +67,6 @@ def check_sync(is_control):
 
 
 @pytest.mark.requires_device("/dev/loop-control")
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_saves_torn_file(is_control):
     violation = check_sync(is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -62,7 +60,6 @@ def check_sync(is_control):
         return "; ".join(failures)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_sync_skips_different_contents(is_control):
     violation = check_sync(is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.nodes import BINARY
 from regressions.harness.support import HarnessError, describe_result
 
@@ -35,7 +33,6 @@ def check_sizes(is_control):
     )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_declared_size_verifies(is_control):
     violation = check_sizes(is_control)
     assert not violation, violation

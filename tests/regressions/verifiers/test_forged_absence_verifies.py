@@ -6,8 +6,6 @@
 import json
 import struct
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError
 
@@ -54,7 +52,6 @@ def check_forged_absence(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_forged_absence_verifies(is_control):
     violation = check_forged_absence(is_control)
     assert not violation, violation

@@ -4,8 +4,6 @@ import json
 import os
 import struct
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import HarnessError
 
@@ -53,7 +51,6 @@ def check_range_claim(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_history_passes_as_range(is_control):
     violation = check_range_claim(is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.nodes import BINARY
 from regressions.harness.support import HarnessError, describe_result
 
@@ -36,7 +34,6 @@ def check_proofs(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_reused_witnesses_forge_history(is_control):
     violation = check_proofs(is_control)
     assert not violation, violation

@@ -9,8 +9,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.nodes import BINARY
 from regressions.harness.support import HarnessError, describe_result
 
@@ -44,7 +42,6 @@ def check_exports(is_control):
     return f"expected a rejection, or {EXPECTED}; got: {'; '.join(violations)}" if violations else None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_snapshot_omits_key_and_verifies(is_control):
     violation = check_exports(is_control)
     assert not violation, violation

@@ -7,8 +7,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -77,7 +75,6 @@ def check_snapshots(is_control):
         print(f"{snapshot_count} snapshots are consistent")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_snapshot_two_states_of_one_shard(is_control):
     violation = check_snapshots(is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, wait_until
 from regressions.harness.traces import fork_shard, replay_trace
@@ -36,7 +34,6 @@ def check_claim(is_control):
             return f"expected tier 0, a refusal or a statement about penalties, got {output.stdout.strip()!r}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_tier_claim_omits_fork_penalty(is_control):
     violation = check_claim(is_control)
     assert not violation, violation
