@@ -98,3 +98,39 @@ fn list_denials(error: &ObjectError) -> Vec<&String> {
         _ => Vec::new(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::{
+        DataKeys, GeneratedPool, Key, Mutation, Operation, PoolSettings, PublicKey, RecordCounter, RequestId,
+        SecretKey,
+    };
+
+    use super::super::cipher::RecordCipher;
+    use super::super::envelope::{Envelope, derive_record_key};
+    use super::*;
+    use crate::RecordClient;
+
+    #[tokio::test]
+    async fn first_keys_decrypt_a_random_salt_with_the_generation_tag() {
+        let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
+        let (lab, data_keys) = (pool.labs[0].id, DataKeys::derive_from_root(&[1; 32]));
+        let records = RecordClient::new(pool.membership.clone(), lab, &SecretKey::from_seed([2; 32]));
+        let client = Client::new(records, data_keys.clone());
+        let (key, salt) = (Key::new("data", "a").unwrap(), *b"JKG\x02random bytes");
+        for (keys, is_readable) in [(data_keys, true), (DataKeys::derive_from_root(&[3; 32]), false)] {
+            let record_key = derive_record_key(&keys.get_namespace_key("data").unwrap(), &key, &salt);
+            let commitment = RecordCipher { record_key: Some(record_key.clone()) }.compute_key_commitment();
+            let envelope = Envelope { encryption: Some((salt, commitment.unwrap())), ..Envelope::default() };
+            let operation = Operation::Put { value: vec![0; 28].into(), metadata: envelope.encode() };
+            let (author, request_id) = (PublicKey::default(), RequestId::default());
+            let mutation = Mutation { key: key.clone(), operation, author, request_id };
+            let header = mutation.derive_header(None, RecordCounter::default(), 0).unwrap();
+            assert_eq!(
+                client.describe_header(lab, header).get_record_key(),
+                is_readable.then_some(record_key)
+            );
+        }
+        assert!(client.create_cipher(&key, Some(&salt)).is_err(), "a writer must not use the first keys");
+    }
+}

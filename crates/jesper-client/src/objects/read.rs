@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use jesper_types::{DataKey, Key, KeyRange, LabId, RecordHeader};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::envelope::derive_record_key;
 use super::{Client, MissingState, Object, ObjectError, ObjectInfo, ObjectResult};
 use crate::{Consistency, ProvedPage, ReadOptions, Verified};
 
@@ -206,8 +207,18 @@ impl Client {
 
     /// Returns the size and metadata in a `header` that the caller took from a verified page of `owner`.
     pub fn describe_header(&self, owner: LabId, header: RecordHeader) -> ObjectInfo {
-        ObjectInfo::from_header(owner, header, |key, salt| {
-            (owner == self.lab()).then(|| self.create_cipher(key, Some(salt)).ok()?.record_key)?
+        if owner != self.lab() {
+            return ObjectInfo::from_header(owner, header, |_, _| None);
+        }
+        let info = ObjectInfo::from_header(owner, header, |key, salt| {
+            self.create_cipher(key, Some(salt)).ok()?.record_key
+        });
+        if info.cipher.is_some() {
+            return info;
+        }
+        // A random salt of release 0.1.0 can start like one that names a generation. The key commitment decides.
+        ObjectInfo::from_header(owner, info.header, |key, salt| {
+            Some(derive_record_key(&self.data_keys.get_namespace_key(key.namespace())?, key, salt))
         })
     }
 
