@@ -19,12 +19,14 @@ use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
 use crate::statistics::Counters;
-use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes};
+use crate::stream::{
+    SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes, resolve_address,
+};
 use crate::{
     Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics, TransferClock,
 };
 
-/// The time allowed for name resolution and the TCP and TLS handshakes together.
+/// The time allowed for the TCP and TLS handshakes together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further connections wait in the listen backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
@@ -325,8 +327,9 @@ impl Drop for LinkGuard {
 }
 
 async fn run_dialer(mut guard: LinkGuard, address: String) {
+    let addresses = resolve_address(&address).await;
     let handshake = async {
-        let mut socket = connect_socket(&address).await?;
+        let mut socket = connect_socket(addresses?.into_iter()).await?;
         if guard.shared.handler.is_none() {
             limit_unsent_bytes(&socket);
         }

@@ -13,11 +13,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::NetError;
 use crate::background_send::{BackgroundSend, MAX_BACKGROUND_BYTES, acquire_thread_permit};
@@ -27,6 +29,9 @@ use crate::tls::TlsSession;
 
 /// The most bytes that a connection reads, or encrypts, before the thread's other tasks run.
 pub(crate) const IO_QUANTUM_BYTES: usize = 256 << 10;
+/// By default, glibc waits 5 s for each of up to three name servers, in two rounds.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(35);
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// A connection fails when sent data stays unacknowledged for this long, as in a partition.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -41,23 +46,33 @@ thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; IO_QUANTUM_BYTES]);
 }
 
-/// Connects to the first address of the `host:port` in `address` that accepts.
-pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+/// Connects to the first of `addresses` that accepts. An attempt stays open while the next ones start, because an
+/// address can drop packets.
+pub(crate) async fn connect_socket(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let connect = |address| async move {
+        let socket = create_socket(address)?;
+        // Delayed acknowledgements share packets with the flights of the TLS handshake.
+        #[cfg(target_os = "linux")]
+        SockRef::from(&socket).set_tcp_quickack(false)?;
+        socket.connect(address).await
+    };
+    let mut attempts = FuturesUnordered::new();
     let mut last_error = io::Error::other("the host name has no address");
-    for address in lookup_host(address).await? {
-        let connect = async {
-            let socket = create_socket(address)?;
-            // Delayed acknowledgements share packets with the flights of the TLS handshake.
-            #[cfg(target_os = "linux")]
-            SockRef::from(&socket).set_tcp_quickack(false)?;
-            socket.connect(address).await
-        };
-        match connect.await {
-            Ok(socket) => return configure_socket(&socket).map(|()| socket),
-            Err(error) => last_error = error,
+    loop {
+        attempts.extend(addresses.next().map(connect));
+        match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return configure_socket(&socket).map(|()| socket),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
         }
     }
-    Err(last_error)
+}
+
+/// Returns the addresses of the `host:port` in `address`.
+pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let result = timeout(RESOLUTION_TIMEOUT, lookup_host(address)).await;
+    Ok(result.map_err(|_| io::Error::new(ErrorKind::TimedOut, "the DNS lookup timed out"))??.collect())
 }
 
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
