@@ -82,6 +82,13 @@ impl LabDirectory {
 
     /// Opens and locks the directory. If `lab.toml` is lost, the node list comes from the pool.
     pub fn open(path: &Path) -> Result<Self, AdminError> {
+        let lab = Self::open_unchecked(path)?;
+        lab.require_list().map(|()| lab)
+    }
+
+    /// As [`Self::open`], but also if the lab's admission must still be fetched. Until [`Self::require_list`] succeeds,
+    /// the node list is an empty placeholder, which cannot be saved.
+    pub fn open_unchecked(path: &Path) -> Result<Self, AdminError> {
         // A mistyped path must not get a lock file.
         let root_path = path.join(ROOT_FILE_NAME);
         fs::metadata(&root_path).map_err(AdminError::wrap_io("read", &root_path))?;
@@ -96,13 +103,17 @@ impl LabDirectory {
         {
             return Err(AdminError::JoinedOtherPool(file.lab.name.clone()));
         }
-        let find_published_list =
-            || Some(membership.as_ref()?.get_lab(&secrets.lab)?.get_current_list().clone());
-        let list = file.as_ref().map(|file| file.lab.clone()).or_else(find_published_list);
-        let list = list.ok_or_else(|| AdminError::NotMember(secrets.lab.to_string()))?;
+        let create_placeholder = || NodeList::new(secrets.lab.to_string(), PublicKey::default());
+        let list = file.as_ref().map_or_else(create_placeholder, |file| file.lab.clone());
         let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
         lab.adopt_published_list();
         Ok(lab)
+    }
+
+    /// Fails if `lab.toml` is lost and the last known membership lacks the lab.
+    pub fn require_list(&self) -> Result<(), AdminError> {
+        let has_list = self.file.is_some() || self.find_published_lab().is_some();
+        has_list.then_some(()).ok_or_else(|| AdminError::NotMember(self.id().to_string()))
     }
 
     pub fn id(&self) -> LabId {

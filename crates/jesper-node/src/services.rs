@@ -84,6 +84,8 @@ impl Services {
             root_key_file: Arc::new(RootKeyFile::new(config)),
             call_permits: Arc::default(),
         };
+        // The data directory can hold changes that `pool.updates` lacks.
+        services.set_membership(core.membership().clone());
         Ok((services, [runtime, scan_runtime]))
     }
 
@@ -119,8 +121,8 @@ impl Services {
     pub fn set_membership(&self, membership: Arc<Membership>) {
         let (file, saved_membership) = (self.root_key_file.clone(), membership.clone());
         self.runtime.spawn_blocking(move || {
-            if let Err(error) = file.save_rotations(&saved_membership) {
-                tracing::warn!(%error, "cannot save the root key rotations");
+            if let Err(error) = file.save_changes(&saved_membership) {
+                tracing::warn!(%error, "cannot save the membership changes in pool.updates");
             }
         });
         let client = self.client.clone();

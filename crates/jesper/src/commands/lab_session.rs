@@ -45,6 +45,7 @@ impl LabArguments {
         let mut session = self.open_unrefreshed_session(context)?;
         let result = session.refresh_membership().await;
         result.context("cannot reach the pool, so nothing was changed; --offline works without it")?;
+        session.lab.require_list()?;
         if session.lab.has_outdated_file() {
             eprintln!(
                 "warning: lab.toml lacks a published change, so the published node list replaces it; repeat any unpublished change other than a revocation or retirement"
@@ -58,7 +59,8 @@ impl LabArguments {
     }
 
     pub fn open_unrefreshed_session<'a>(&self, context: &'a Context) -> Result<LabSession<'a>> {
-        let lab = LabDirectory::open(&self.lab_directory)?;
+        let open_directory = if self.offline { LabDirectory::open } else { LabDirectory::open_unchecked };
+        let lab = open_directory(&self.lab_directory)?;
         let unjoined_pool = if self.offline { None } else { lab.load_unjoined_pool()? };
         let is_online = !self.offline && (lab.get_membership().is_ok() || unjoined_pool.is_some());
         Ok(LabSession {

@@ -68,6 +68,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             UserCommand::List(lab) => {
                 let mut session = lab.open_unrefreshed_session(context)?;
                 let is_refreshed = session.refresh_membership().await.is_ok();
+                session.lab.require_list()?;
                 let mut users = session.lab.list().users.clone();
                 if !is_refreshed {
                     eprintln!("warning: cannot reach the pool; this list is from the lab directory");
