@@ -144,7 +144,8 @@ impl MountCache {
             record_key: file.record_key.clone(),
             ..Default::default()
         };
-        let object = self.client.get_with(file.owner, &file.key, options).await?;
+        // The hash pins the value, and the node's watermark can be a head that an accepted loss has removed.
+        let object = self.client.new_session().get_with(file.owner, &file.key, options).await?;
         if (object.info.header.value_hash, object.info.size) != (file.value_hash, file.size) {
             return Err(JobError::Invalid(format!(
                 "version {} of {:?} is not the pinned value",
