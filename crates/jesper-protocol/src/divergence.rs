@@ -83,7 +83,7 @@ impl Context {
         {
             return;
         }
-        if get_precedence(&known, &parent) > get_precedence(other, &parent) {
+        if known.get_precedence(&parent) > other.get_precedence(&parent) {
             self.send_to_members(&other.seal.successors, &known);
         } else {
             self.record_divergence(id, Some(other.clone()));
@@ -103,7 +103,7 @@ impl Context {
             self.send_to_members(&Vec::from_iter(shards.map(|shard| shard.descriptor.clone())), &other);
             // Neither of two seals with equal precedence continues, so the other side must stop too.
             if let Some((known, parent)) = self.find_sealed_shard(&other.parent())
-                && get_precedence(&known, &parent) == get_precedence(&other, &parent)
+                && known.get_precedence(&parent) == other.get_precedence(&parent)
             {
                 self.send_to_members(&other.seal.successors, &known);
             }
@@ -124,14 +124,4 @@ impl Context {
             .into_iter()
             .for_each(|node| self.send_message(node, PeerMessage::Lineage(vec![succession.clone()])));
     }
-}
-
-/// Of two seals, at most the one with the higher precedence continues. The witnesses' clocks only select which.
-/// The counter of a seal with witnesses is ignored, because the owner can sign a higher one with the same witnesses.
-fn get_precedence(succession: &Succession, parent: &Shard) -> Option<(Option<Timestamp>, Option<Counter>)> {
-    let mut times = Vec::from_iter(succession.witnesses.iter().map(|witness| witness.signed_at));
-    times.sort_unstable();
-    let counter = times.is_empty().then(|| succession.certificate.head().counter);
-    let precedence = (times.get(times.len() / 2).copied(), counter);
-    succession.may_lose_writes(parent.creation.as_deref()).then_some(precedence)
 }

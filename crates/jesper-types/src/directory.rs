@@ -3,7 +3,12 @@
 //!
 //! With a spill file, memory holds only the shards' ids, links and range starts, and each use reads a succession back.
 
-use std::{collections::BTreeMap, ops::Bound, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    path::Path,
+    sync::Arc,
+};
 
 use indexmap::IndexMap;
 
@@ -19,6 +24,8 @@ pub struct Directory {
     /// Per owner, the indexes of the shards without a known successor by range start. They tile the key space.
     routes: BTreeMap<LabId, BTreeMap<Box<[u8]>, u32>>,
     route_hashes: foldhash::HashMap<LabId, u64>,
+    /// Per shard with a second seal, the indexes of the replaced seals' descendants. Only clients replace a seal.
+    abandoned: foldhash::HashMap<ShardId, BTreeSet<usize>>,
     spill_file: SpillFile,
 }
 
@@ -90,6 +97,53 @@ impl Directory {
         self.shards[parent_index].succession = Some(stored);
     }
 
+    /// Returns whether `succession` is the first seal of its parent, or has precedence over the known one.
+    pub fn is_preferred(&self, succession: &Succession) -> bool {
+        let id = succession.parent();
+        if self
+            .abandoned
+            .values()
+            .any(|indexes| self.shards.get_index_of(&id).is_some_and(|index| indexes.contains(&index)))
+        {
+            return false;
+        }
+        let mut successors = succession.seal.successors.iter();
+        !self.is_sealed(&id)
+            || successors.all(|successor| !self.has_shard(&successor.compute_id()))
+                && self.get_succession(&id).zip(self.get_shard(&id)).is_some_and(|(known, parent)| {
+                    succession.get_precedence(&parent) > known.get_precedence(&parent)
+                })
+    }
+
+    /// Adds the verified `succession` if it is preferred. The descendants of a replaced seal keep their lineages, but
+    /// no key is routed to them.
+    pub fn follow_succession(&mut self, succession: &Arc<Succession>) {
+        let id = succession.parent();
+        if !self.is_preferred(succession) {
+            return;
+        }
+        for replaced in self.list_descendants(&id, &KeyRange::full(), usize::MAX) {
+            let earlier = self.abandoned.get(&replaced.parent()).cloned().unwrap_or_default();
+            self.abandoned.entry(id).or_default().extend(earlier);
+            for successor in &replaced.seal.successors {
+                let index = self.shards.get_index_of(&successor.compute_id()).expect("a successor is known");
+                self.shards[index].shard = Some(self.load_shard(index));
+                self.abandoned.entry(id).or_default().insert(index);
+                self.routes.entry(successor.owner).or_default().remove(&*successor.range.start);
+            }
+        }
+        if let Some(parent) = self.shards.get_mut(&id) {
+            parent.succession = None;
+        }
+        self.add_trusted_succession(succession);
+    }
+
+    /// Returns the shards that overlap `range` and descend from a replaced seal of shard `id`, newest first.
+    pub fn list_abandoned_ids(&self, id: &ShardId, range: &KeyRange) -> impl Iterator<Item = ShardId> {
+        let shards = self.abandoned.get(id).into_iter().flatten().rev().map(|&index| self.load_shard(index));
+        shards.filter(|shard| shard.descriptor.range.overlaps(range)).map(|shard| shard.id)
+    }
+
     /// Returns a checksum of the set of known successions of `owner`.
     pub fn get_route_hash(&self, owner: &LabId) -> u64 {
         self.route_hashes.get(owner).copied().unwrap_or(0)
@@ -152,8 +206,8 @@ impl Directory {
 
     /// Returns the successions from the owner's first shard to shard `id`, oldest first.
     pub fn get_lineage(&self, id: &ShardId) -> Vec<Arc<Succession>> {
-        let ancestors = self.list_lineage_ids(*id).skip(1);
-        let mut lineage = Vec::from_iter(ancestors.filter_map(|id| self.get_succession(&id)));
+        let shards = self.list_lineage_ids(*id).filter_map(|id| self.get_shard(&id));
+        let mut lineage = Vec::from_iter(shards.filter_map(|shard| shard.creation.clone()));
         lineage.reverse();
         lineage
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use jesper_tree::{Forest, Root};
 
 use crate::{
-    CitedPromise, Descriptor, ForcedStart, Head, HeadKind, QUORUM_SIZE, RecordHeader, ShardId, Succession,
+    CitedPromise, Counter, Descriptor, ForcedStart, Head, HeadKind, QUORUM_SIZE, RecordHeader, Shard,
+    ShardId, Succession, Timestamp,
     fault_injection::{Rule, is_enforced},
     list_possibly_saved,
 };
@@ -94,6 +95,16 @@ impl Succession {
         };
         // A succession does not carry the promises of the later forced seal that certifies it.
         self.is_certified_by_forced_seal() || !self.seal.forced.as_ref().is_none_or(is_lossless)
+    }
+
+    /// Of two seals, at most the one with the higher precedence continues. The witnesses' clocks only select which.
+    /// The counter of a seal with witnesses is ignored, because the owner can sign a higher one with the same witnesses.
+    pub fn get_precedence(&self, parent: &Shard) -> Option<(Option<Timestamp>, Option<Counter>)> {
+        let mut times = Vec::from_iter(self.witnesses.iter().map(|witness| witness.signed_at));
+        times.sort_unstable();
+        let counter = times.is_empty().then(|| self.certificate.head().counter);
+        let precedence = (times.get(times.len() / 2).copied(), counter);
+        self.may_lose_writes(parent.creation.as_deref()).then_some(precedence)
     }
 
     /// Returns whether this seal is forced, or certified by a forced one.

@@ -105,8 +105,7 @@ impl<E: Environment> RecordClient<E> {
         range: &KeyRange,
     ) -> Result<Option<Vec<u8>>> {
         let route = self.find_route(owner, &range.start).await?;
-        // A page repeats the known successions from this ancestor to `range.start`, and needs room for new ones.
-        let ancestor_id = route.lineage_ids[(route.lineage_ids.len() - 1).min(MAX_ROUTE_SUCCESSIONS / 2)];
+        let ancestor_id = route.get_oldest_page_ancestor();
         let request = Request::Routes { shard: ancestor_id, range: range.clone() };
         let mut next_starts = Vec::new();
         for response in self.call_nodes(nodes.to_vec(), request).await? {
@@ -123,7 +122,7 @@ impl<E: Environment> RecordClient<E> {
             }
         }
         // Only a response that makes progress counts, so a lying node can neither stall the listing nor skip a part.
-        next_starts.retain(|start| *start > range.start || self.view().is_sealed(&route.shard.id));
+        next_starts.retain(|start| *start > range.start || self.view().is_superseded(&route.shard));
         let ancestor = self.view().read_directory(|directory| directory.get_shard(&ancestor_id));
         next_starts.extend(ancestor.and_then(|ancestor| ancestor.descriptor.range.end.clone()));
         Ok(next_starts.into_iter().min())

@@ -7,15 +7,15 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use jesper_types::{
     Evidence, KeyRange, LabId, Membership, MembershipUpdate, NodeId, Succession, Timestamp,
     wire::{Refusal, Request, Response},
 };
 
-use super::control::SAMPLED_LAB_COUNT;
 use super::membership::{CONFIRMING_LAB_COUNT, MembershipResponses};
 use super::{Environment, LinkError, RecordClient, view::Route};
 use crate::{Answer, Answers, Violation};
@@ -45,8 +45,13 @@ pub(super) struct Exchange<'a, E: Environment, P> {
     replies: Vec<E::Reply>,
     discovery_replies: Vec<E::Reply>,
     /// Parallel to `discovery_replies`.
-    discoveries: Vec<Discovery>,
-    membership_responses: MembershipResponses,
+    discovery_labs: Vec<LabId>,
+    /// Confirms the membership updates that one node has reported.
+    membership_refresh: Option<BoxFuture<'a, ()>>,
+    /// The last node that answered a call, whose address is therefore current.
+    responsive_node: Option<NodeId>,
+    /// A member lacks the shard, so another seal of an ancestor may have replaced it.
+    may_be_abandoned: bool,
     /// Successions that may verify once the membership is refreshed.
     unverified_successions: Vec<Arc<Succession>>,
     may_be_sealed: bool,
@@ -71,7 +76,7 @@ pub(super) enum Event<P> {
     Reply(Call<P>, Result<Response, Answer>),
     /// The wake time passed, or the membership changed.
     Wake,
-    /// The shard has verified successors, so the operation must be routed again.
+    /// The shard has verified successors or is abandoned, so the operation must be routed again.
     Sealed,
     Deadline,
 }
@@ -82,15 +87,10 @@ pub(super) struct DiscoveryBackoff {
     interval: u64,
 }
 
-struct Discovery {
-    lab: LabId,
-    /// The request checks another node's membership updates.
-    is_confirmation: bool,
-}
-
 enum Input {
     Reply(usize, Result<Response, LinkError>),
     Discovery(usize, Result<Response, LinkError>),
+    MembershipRefreshed,
     Timer,
 }
 
@@ -105,8 +105,10 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             calls: Vec::new(),
             replies: Vec::new(),
             discovery_replies: Vec::new(),
-            discoveries: Vec::new(),
-            membership_responses: MembershipResponses::default(),
+            discovery_labs: Vec::new(),
+            membership_refresh: None,
+            responsive_node: None,
+            may_be_abandoned: false,
             unverified_successions: Vec::new(),
             may_be_sealed: false,
             timer: None,
@@ -127,7 +129,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
 
     /// Returns whether the next event is [`Event::Sealed`], unless the deadline has passed.
     pub fn is_sealed(&self) -> bool {
-        self.may_be_sealed && self.client.view().is_sealed(&self.route.shard.id)
+        self.may_be_sealed && self.client.view().is_superseded(&self.route.shard)
     }
 
     /// Cancels the oldest open request if it is still queued.
@@ -164,8 +166,12 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             Input::Timer => Event::Wake,
             Input::Discovery(index, result) => {
                 drop(self.discovery_replies.remove(index));
-                let discovery = self.discoveries.remove(index);
-                self.handle_discovery(discovery, result);
+                let lab = self.discovery_labs.remove(index);
+                self.handle_discovery(lab, result);
+                Event::Wake
+            }
+            Input::MembershipRefreshed => {
+                self.reload_membership();
                 Event::Wake
             }
             Input::Reply(index, result) => self.complete_call(index, result),
@@ -180,6 +186,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
 
     /// Asks for routes and membership updates if they can explain `answer`.
     pub fn investigate_answer(&mut self, node: NodeId, answer: &Answer) {
+        self.may_be_abandoned |= matches!(answer, Answer::Refused(Refusal::UnknownShard));
         match answer {
             Answer::Invalid(violation) if violation.needs_membership_refresh() => {
                 self.request_membership(node);
@@ -202,7 +209,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
         }
     }
 
-    /// Asks a node of the owner and a node of any lab whether the shard or the membership has changed.
+    /// Asks a node of the owner, a node of any lab and a responsive member whether the shard or the membership has changed.
     pub fn start_discovery(&mut self) {
         if !self.route.discovery.lock().try_start(self.now) {
             return;
@@ -213,6 +220,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             self.request_membership(node);
             self.request_routes(node);
         }
+        self.responsive_node.into_iter().for_each(|node| self.request_membership(node));
     }
 
     /// Asks a directory node of the client's lab for the shard's successors. That node is usually near, so it
@@ -250,6 +258,9 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
             if let Some((index, result)) = poll_replies(&mut self.discovery_replies, context) {
                 return Poll::Ready(Input::Discovery(index, result));
             }
+            if self.membership_refresh.take_if(|refresh| refresh.poll_unpin(context).is_ready()).is_some() {
+                return Poll::Ready(Input::MembershipRefreshed);
+            }
             if let Some((index, result)) = poll_replies(&mut self.replies, context) {
                 return Poll::Ready(Input::Reply(index, result));
             }
@@ -278,6 +289,7 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     fn complete_call(&mut self, index: usize, result: Result<Response, LinkError>) -> Event<P> {
         drop(self.replies.remove(index));
         let call = self.calls.remove(index);
+        self.responsive_node = result.is_ok().then_some(call.node).or(self.responsive_node);
         let result = self.classify_result(call.node, result);
         self.may_be_sealed |= result.is_err();
         Event::Reply(call, result)
@@ -326,45 +338,49 @@ impl<'a, E: Environment, P> Exchange<'a, E, P> {
     }
 
     fn request_routes(&mut self, node: NodeId) {
-        let request = Request::Routes { shard: self.route.shard.id, range: KeyRange::point(self.key) };
-        self.send_discovery(node, request, false);
+        let shard =
+            if self.may_be_abandoned { self.route.get_oldest_page_ancestor() } else { self.route.shard.id };
+        self.send_discovery(node, Request::Routes { shard, range: KeyRange::point(self.key) });
     }
 
     fn request_membership(&mut self, node: NodeId) {
-        self.send_discovery(node, Request::Membership(self.membership.compute_digest()), false);
+        self.send_discovery(node, Request::Membership(self.membership.compute_digest()));
     }
 
-    fn send_discovery(&mut self, node: NodeId, request: Request, is_confirmation: bool) {
-        self.discoveries.push(Discovery { lab: node.lab, is_confirmation });
+    fn send_discovery(&mut self, node: NodeId, request: Request) {
+        self.discovery_labs.push(node.lab);
         self.discovery_replies.push(self.client.environment().send_request(&self.membership, node, request));
     }
 
     /// Applies the confirmed ones among `updates`, and asks more labs if there are others.
-    fn handle_membership(&mut self, discovery: Discovery, updates: Vec<MembershipUpdate>) {
-        self.membership_responses.insert(discovery.lab, updates);
+    fn handle_membership(&mut self, sender: LabId, updates: Vec<MembershipUpdate>) {
+        let mut responses = MembershipResponses::default();
+        responses.insert(sender, updates);
         let (updates, is_confirmed) =
-            self.membership_responses.list_confirmed_updates(&self.membership, CONFIRMING_LAB_COUNT);
+            responses.list_confirmed_updates(&self.membership, CONFIRMING_LAB_COUNT);
         self.client.apply_membership_updates(&updates);
-        self.membership = self.client.get_membership();
-        if !is_confirmed && !discovery.is_confirmation {
-            let request = Request::Membership(self.membership.compute_digest());
-            for node in self.client.select_pool_nodes(SAMPLED_LAB_COUNT) {
-                self.send_discovery(node, request.clone(), true);
-            }
+        self.reload_membership();
+        if !is_confirmed && self.membership_refresh.is_none() {
+            // The refresh can wait for silent labs until its timeout, and the operation needs time after that.
+            let timeout = Duration::from_micros(self.deadline.saturating_sub(self.now) / 2);
+            let client = self.client.clone().with_timeout(timeout);
+            self.membership_refresh = Some(Box::pin(async move { drop(client.refresh_membership().await) }));
         }
     }
 
-    /// A failed discovery changes nothing: the members' own answers explain a refusal.
-    fn handle_discovery(&mut self, discovery: Discovery, result: Result<Response, LinkError>) {
-        let successions = match result {
-            Ok(Response::Routes(successions)) => successions,
-            Ok(Response::Membership(updates)) => {
-                self.handle_membership(discovery, updates);
-                std::mem::take(&mut self.unverified_successions)
-            }
-            _ => return,
-        };
+    fn reload_membership(&mut self) {
+        self.membership = self.client.get_membership();
+        let successions = std::mem::take(&mut self.unverified_successions);
         let _ = self.add_successions(&successions);
+    }
+
+    /// A failed discovery changes nothing: the members' own answers explain a refusal.
+    fn handle_discovery(&mut self, sender: LabId, result: Result<Response, LinkError>) {
+        match result {
+            Ok(Response::Routes(successions)) => drop(self.add_successions(&successions)),
+            Ok(Response::Membership(updates)) => self.handle_membership(sender, updates),
+            _ => {}
+        }
     }
 }
 

@@ -9,18 +9,20 @@ use std::sync::Arc;
 use futures::future::{Either, select, select_all};
 use jesper_types::{
     LabId, MAX_MEMBERSHIP_RESPONSE_BYTES, Membership, MembershipUpdate, NodeId, PublicKey, QUORUM_SIZE,
-    RecordHeader, RecordSalt, Timestamp, get_salt_generation, hash_object,
+    RecordHeader, RecordSalt, Succession, Timestamp, get_salt_generation, hash_object,
     wire::{Refusal, Request, Response},
 };
 
 use super::control::{SAMPLED_LAB_COUNT, STRAGGLER_TIMEOUT_US};
-use super::{Environment, ProvedPage, RecordClient};
+use super::{Environment, ProvedPage, RecordClient, view::Route};
 use crate::{Answer, Result, Violation};
 
 /// The number of labs that confirm a root key while more responses can arrive.
 pub(super) const CONFIRMING_LAB_COUNT: usize = 3;
 /// The number that suffices once all other labs have failed to respond. One liar cannot reach it.
 pub(super) const MIN_CONFIRMING_LAB_COUNT: usize = 2;
+/// While too few labs respond, the number of further nodes asked per interval doubles up to this.
+const MAX_HEDGED_CALLS: usize = 96;
 const OVERLOAD_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// The latest response of each lab to a membership request.
@@ -112,10 +114,7 @@ impl MembershipResponses {
 impl<E: Environment> RecordClient<E> {
     /// Fetches membership updates from nodes of several labs.
     pub async fn refresh_membership(&self) -> Result<()> {
-        let apply_updates = |_: &Membership, updates: &[MembershipUpdate]| {
-            self.apply_membership_updates(updates);
-            self.get_membership()
-        };
+        let apply_updates = |_: &Membership, updates: &[MembershipUpdate]| self.extend_membership(updates);
         self.fetch_updates(self.get_membership(), apply_updates).await.map(drop)
     }
 
@@ -195,8 +194,35 @@ impl<E: Environment> RecordClient<E> {
         owner == self.lab() && !generations.all(is_known)
     }
 
-    /// Asks a sample of labs for the updates to `known`, and another lab for each one that fails. Also returns each
-    /// node's answer. Fails if no node responds.
+    /// Verifies a seal from the state directory. The process that stored it can have had a later membership, which
+    /// this client's proofs must then carry.
+    pub(super) async fn add_stored_succession(&self, succession: Arc<Succession>) -> Result<()> {
+        let successions = [succession];
+        if self.view().add_successions(&successions).is_ok() {
+            return Ok(());
+        }
+        let apply_updates = |_: &Membership, updates: &[MembershipUpdate]| self.extend_membership(updates);
+        let (_, _, answers) = self.fetch_updates(self.get_membership(), apply_updates).await?;
+        self.view().add_successions(&successions).map_err(|_| self.create_error(answers))
+    }
+
+    /// Refreshes the membership if `route` has a replica that it lacks. Writes succeed without that, so a client that
+    /// only writes would outlive all the nodes that can confirm an update.
+    pub(super) async fn fetch_unknown_replicas(&self, route: &Route) {
+        let membership = self.get_membership();
+        if !route.shard.descriptor.replicas.iter().all(|replica| membership.is_known_node(&replica.node)) {
+            // An operation that needs the update asks again.
+            let _ = self.clone().with_timeout(self.timeout / 4).refresh_membership().await;
+        }
+    }
+
+    fn extend_membership(&self, updates: &[MembershipUpdate]) -> Arc<Membership> {
+        self.apply_membership_updates(updates);
+        self.get_membership()
+    }
+
+    /// Asks a sample of labs for the updates to `known`, and further nodes if those fail or are late. Also returns each
+    /// lab's last answer. Fails if no node responds.
     async fn collect_responses(
         &self,
         known: &Membership,
@@ -206,36 +232,72 @@ impl<E: Environment> RecordClient<E> {
         let call_node = |node: NodeId| {
             Box::pin(async move { (node, self.call_until_admitted(node, request, deadline).await) })
         };
-        let mut unasked_nodes = self.select_pool_nodes(usize::MAX).into_iter();
-        let mut calls = Vec::from_iter(unasked_nodes.by_ref().take(SAMPLED_LAB_COUNT).map(call_node));
-        let (mut responses, mut answers) = (MembershipResponses::default(), Vec::new());
+        let (mut unasked_nodes, mut calls) = (self.list_membership_sources().into_iter(), Vec::new());
+        let (mut responses, mut answers) = (MembershipResponses::default(), BTreeMap::new());
         let final_deadline = deadline.saturating_add(STRAGGLER_TIMEOUT_US);
-        let (mut wake_at, mut straggler_deadline) = (final_deadline, None);
-        while !calls.is_empty()
-            && let Either::Left((((node, result), _, other_calls), _)) =
-                select(select_all(calls), self.environment().sleep_until(wake_at)).await
-        {
-            calls = other_calls;
-            let Ok(Response::Membership(updates)) = result else {
-                answers.push((node, result.err().unwrap_or(Violation::UnexpectedResponse.into())));
-                if let Some(node) = unasked_nodes.next().filter(|_| self.environment().get_time() < deadline)
-                {
-                    calls.push(call_node(node));
+        let (mut end_time, mut straggler_deadline) = (final_deadline, None);
+        let (mut hedged_call_count, mut hedge_time) =
+            (SAMPLED_LAB_COUNT, self.environment().get_time() + STRAGGLER_TIMEOUT_US);
+        let mut missing_call_count = hedged_call_count;
+        loop {
+            let has_answered = |node: &NodeId| {
+                answers.get(&node.lab).is_some_and(|(_, answer)| !matches!(answer, Answer::Unreachable(_)))
+            };
+            let nodes = unasked_nodes.by_ref().filter(|node| !has_answered(node));
+            calls.extend(nodes.take(missing_call_count).map(call_node));
+            if calls.is_empty() {
+                break;
+            }
+            let timer = self.environment().sleep_until(end_time.min(hedge_time));
+            let event = select(select_all(calls), timer).await;
+            let now = self.environment().get_time();
+            let (node, result) = match event {
+                Either::Left(((reply, _, other_calls), _)) => {
+                    calls = other_calls;
+                    reply
                 }
+                Either::Right(_) if end_time <= hedge_time => break,
+                Either::Right((_, open_calls)) => {
+                    (calls, hedge_time) = (open_calls.into_inner(), now + STRAGGLER_TIMEOUT_US);
+                    missing_call_count = if now < deadline { hedged_call_count } else { 0 };
+                    hedged_call_count = MAX_HEDGED_CALLS.min(2 * hedged_call_count);
+                    continue;
+                }
+            };
+            let Ok(Response::Membership(updates)) = result else {
+                if !responses.0.contains_key(&node.lab) {
+                    let answer = result.err().unwrap_or(Violation::UnexpectedResponse.into());
+                    answers.insert(node.lab, (node, answer));
+                }
+                missing_call_count = usize::from(now < deadline);
                 continue;
             };
+            missing_call_count = 0;
             responses.insert(node.lab, updates);
-            answers.push((node, Answer::Voted));
+            answers.insert(node.lab, (node, Answer::Voted));
             let (_, is_confirmed) = responses.list_confirmed_updates(known, CONFIRMING_LAB_COUNT);
             let has_quorum = responses.0.len() >= QUORUM_SIZE;
             if is_confirmed && has_quorum {
                 break;
             }
-            let straggler_deadline =
-                straggler_deadline.get_or_insert(self.environment().get_time() + STRAGGLER_TIMEOUT_US);
-            wake_at = if is_confirmed || has_quorum { *straggler_deadline } else { final_deadline };
+            let straggler_deadline = straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT_US);
+            end_time = if is_confirmed || has_quorum { *straggler_deadline } else { final_deadline };
         }
+        let answers = Vec::from_iter(answers.into_values());
         if responses.0.is_empty() { Err(self.create_error(answers)) } else { Ok((responses, answers)) }
+    }
+
+    /// Returns one directory node of each lab, and then the other nodes, alternating between the labs. Any node can
+    /// answer, and the directory nodes of an old membership may all be retired.
+    fn list_membership_sources(&self) -> Vec<NodeId> {
+        let (membership, first_nodes) = (self.get_membership(), self.select_pool_nodes(usize::MAX));
+        let mut other_nodes = Vec::new();
+        for first_node in &first_nodes {
+            let nodes = membership.list_lab_nodes(&first_node.lab).into_iter().rev();
+            other_nodes.extend(nodes.filter(|node| node != first_node).enumerate());
+        }
+        other_nodes.sort_by_key(|&(index, _)| index);
+        first_nodes.into_iter().chain(other_nodes.into_iter().map(|(_, node)| node)).collect()
     }
 }
 

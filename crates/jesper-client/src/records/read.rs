@@ -1,6 +1,10 @@
 //! Point and range reads: routing, consistency levels and watermarks around single-page fetches.
 
-use std::{future::poll_fn, sync::Arc, task::Poll};
+use std::{
+    future::poll_fn,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
+};
 
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::maybe_done, stream};
 use jesper_types::{
@@ -231,8 +235,13 @@ impl<E: Environment> RecordClient<E> {
         loop {
             match self.view().find_route(&owner, key) {
                 Some(route) => match self.watermarks.load_succession(&route)? {
-                    Some(succession) => self.view().add_trusted_succession(&succession),
-                    None => return Ok(route),
+                    Some(succession) => Box::pin(self.add_stored_succession(succession)).await?,
+                    None => {
+                        if !route.has_checked_replicas.swap(true, Relaxed) {
+                            Box::pin(self.fetch_unknown_replicas(&route)).await;
+                        }
+                        return Ok(route);
+                    }
                 },
                 None if is_refreshed => {
                     return Err(Error::InvalidArgument(format!("the pool has no lab with id {owner}")));

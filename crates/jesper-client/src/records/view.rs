@@ -3,7 +3,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use foldhash::HashMap;
@@ -12,6 +12,7 @@ use jesper_types::{
     Succession, Timestamp, Verifier, VerifyError,
     fault_injection::{Rule, is_enforced},
     find_unaccepted_loss,
+    wire::MAX_ROUTE_SUCCESSIONS,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -51,6 +52,10 @@ pub(super) struct Route {
     pub shard: Arc<Shard>,
     /// The shard's own id, then those of its ancestors, nearest first.
     pub lineage_ids: Vec<ShardId>,
+    /// As `lineage_ids`, with the abandoned shards of the same keys before their ancestor. The first watermark applies.
+    pub watermark_ids: Vec<ShardId>,
+    /// The membership has been checked for the shard's replicas.
+    pub has_checked_replicas: AtomicBool,
     pub unaccepted_loss: Option<PossibleLoss>,
     pub replica_health: [Arc<NodeHealth>; REPLICA_COUNT],
     pub heads: HeadCache,
@@ -126,20 +131,26 @@ impl PoolView {
         self.read_directory(|directory| directory.is_sealed(shard))
     }
 
-    /// Verifies and adds `successions`, parents first, up to the first invalid one.
+    /// Returns whether `shard` is sealed, or abandoned by a second seal of an ancestor.
+    pub fn is_superseded(&self, shard: &Shard) -> bool {
+        let (owner, start) = (&shard.descriptor.owner, &shard.descriptor.range.start);
+        self.read_directory(|directory| directory.find_shard_id(owner, start)) != Some(shard.id)
+    }
+
+    /// Verifies and adds `successions`, parents first, up to the first invalid one. Of two seals of a shard, it
+    /// follows the one that nodes follow.
     pub fn add_successions(&self, successions: &[Arc<Succession>]) -> Result<(), VerifyError> {
         let membership = self.get_membership();
-        for succession in successions.iter().filter(|succession| !self.is_sealed(&succession.parent())) {
+        for succession in successions
+            .iter()
+            .filter(|succession| self.read_directory(|directory| directory.is_preferred(succession)))
+        {
             let parent = self.get_shard(&succession.parent());
             let parent = parent.ok_or(VerifyError::UnknownShard(succession.parent()))?;
             parent.verify_succession(succession, &membership, &self.verifier)?;
-            self.add_trusted_succession(succession);
+            self.topology.directory.write().follow_succession(succession);
         }
         Ok(())
-    }
-
-    pub fn add_trusted_succession(&self, succession: &Arc<Succession>) {
-        self.topology.directory.write().add_trusted_succession(succession);
     }
 
     /// Returns the route to the newest known shard of `owner` that holds `key`.
@@ -157,6 +168,12 @@ impl PoolView {
 }
 
 impl Route {
+    /// Returns the ancestor from which to request routes. A page repeats the known successions since it, and needs
+    /// room for new ones.
+    pub fn get_oldest_page_ancestor(&self) -> ShardId {
+        self.lineage_ids[(self.lineage_ids.len() - 1).min(MAX_ROUTE_SUCCESSIONS / 2)]
+    }
+
     /// Returns the shard's number of live records at its last read.
     pub fn get_live_count(&self) -> Option<u64> {
         Some(self.live_count.load(Relaxed)).filter(|&count| count != u64::MAX)
@@ -179,7 +196,13 @@ impl Routes {
         let ancestor_route = lineage_ids.iter().find_map(|id| self.by_shard.get(id));
         let route = Route {
             write_window: WriteWindow::new(ancestor_route.map(|route| &route.write_window)),
+            watermark_ids: Vec::from_iter(
+                lineage_ids
+                    .iter()
+                    .flat_map(|id| directory.list_abandoned_ids(id, &shard.descriptor.range).chain([*id])),
+            ),
             lineage_ids,
+            has_checked_replicas: AtomicBool::default(),
             unaccepted_loss: find_unaccepted_loss(&directory.get_lineage(&shard.id))
                 .filter(|_| is_enforced(Rule::RefuseAfterLoss)),
             replica_health: shard

@@ -83,11 +83,11 @@ impl<E: Environment> RecordClient<E> {
             Watermarks::Durable(directory) => {
                 let lineage = self.get_lineage(&route.shard.id);
                 return directory
-                    .advance_watermark(route.lineage_ids.clone(), lineage, head.clone(), linked)
+                    .advance_watermark(route.watermark_ids.clone(), lineage, head.clone(), linked)
                     .await;
             }
         };
-        let current = route.lineage_ids.iter().find_map(|id| watermarks.get(id));
+        let current = route.watermark_ids.iter().find_map(|id| watermarks.get(id));
         match compare_heads(current, head, linked.as_ref()) {
             Comparison::Unlinked => return Ok(current.cloned()),
             Comparison::Newer => drop(watermarks.insert(route.shard.id, head.clone())),
@@ -160,9 +160,9 @@ impl Watermarks {
         match self {
             Self::Volatile(watermarks) => {
                 let watermarks = watermarks.lock();
-                Ok(route.lineage_ids.iter().find_map(|id| watermarks.get(id)).cloned())
+                Ok(route.watermark_ids.iter().find_map(|id| watermarks.get(id)).cloned())
             }
-            Self::Durable(directory) => directory.load_watermark(&route.lineage_ids),
+            Self::Durable(directory) => directory.load_watermark(&route.watermark_ids),
         }
     }
 

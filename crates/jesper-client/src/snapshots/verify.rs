@@ -39,13 +39,15 @@ impl<R: Read> ExportReader<R> {
         let body =
             EXPORT_FORMAT.strip_header(&header).map_err(|error| create_violation(&error.to_string()))?;
         require(body.is_some(), "the file is not a snapshot export")?;
-        let record = verify_latest(&read_frame(&mut input)?, &membership)?;
+        // An index of release 0.2.0 can lack membership updates that the record's proof carries.
+        let (record, record_verifier) = verify_latest(&read_frame(&mut input)?, &membership)?;
         let info = SnapshotInfo::from_object(&record)?;
         require(
             info.name.as_bytes() == record.key().name() && is_valid_name(&info.name),
             "its name is invalid",
         )?;
-        let index = SnapshotIndex::verify(&read_frame(&mut input)?, &info, membership.clone())?;
+        let index =
+            SnapshotIndex::verify(&read_frame(&mut input)?, &info, record_verifier.membership().clone())?;
         let (headers, summary) = (Default::default(), index.summarize_cuts()?);
         Ok(Self { input, membership, info, index, next_block_index: 0, headers, unread: None, summary })
     }
@@ -82,7 +84,7 @@ impl<R: Read> ExportReader<R> {
                 (Some(value), record_key)
             }
             Entry::Purged(proof) => {
-                let latest = verify_latest(&proof, &self.membership)?;
+                let (latest, _) = verify_latest(&proof, &self.membership)?;
                 let is_same_key = (latest.owner, latest.key()) == (self.info.owner, &header.key);
                 require(
                     is_same_key && latest.header.is_removed(header.version),
@@ -151,7 +153,7 @@ impl<R: Read> ExportReader<R> {
 }
 
 /// Returns the latest record in the proof file `encoded`.
-fn verify_latest(encoded: &[u8], membership: &Membership) -> Result<ObjectInfo, Error> {
+fn verify_latest(encoded: &[u8], membership: &Membership) -> Result<(ObjectInfo, ProofVerifier), Error> {
     let file = ProofFile::from_bytes(encoded)?;
     let verifier = ProofVerifier::for_file(membership.clone(), &file)?;
     let ProofClaim::Record(page) = file.claim else {
@@ -159,7 +161,7 @@ fn verify_latest(encoded: &[u8], membership: &Membership) -> Result<ObjectInfo, 
     };
     let page = verifier.verify_record(*page)?;
     let latest = page.get_latest().ok_or_else(|| create_violation("a proof has no record"))?;
-    Ok(ObjectInfo::from_header(page.owner(), latest.header.clone(), |_, _| None))
+    Ok((ObjectInfo::from_header(page.owner(), latest.header.clone(), |_, _| None), verifier))
 }
 
 fn read_frame(input: &mut impl Read) -> ObjectResult<Bytes> {

@@ -10,5 +10,6 @@ mod proof_files;
 mod reads;
 mod root_keys;
 mod routes;
+mod stale_state;
 mod watermarks;
 mod writes;

@@ -48,7 +48,9 @@ impl<E: Environment> Fetch<'_, E> {
         let hedge_times = self.exchange.calls.iter().map(|call| self.compute_hedge_time(call));
         let retry_times =
             self.voters.iter().map(|voter| voter.retry_at).filter(|&time| time > self.exchange.now);
-        hedge_times.chain(retry_times).min().unwrap_or(self.exchange.now + DEFAULT_HEDGE_DELAY_US)
+        // Overdue calls have no hedge time, and a discovery needs a wake-up.
+        let wake_time = hedge_times.chain(retry_times).min().filter(|&time| time != Timestamp::MAX);
+        wake_time.unwrap_or(self.exchange.now + DEFAULT_HEDGE_DELAY_US)
     }
 
     pub(super) fn mark_overdue_calls(&mut self) {

@@ -91,7 +91,10 @@ impl<E: Environment> Submission<'_, E> {
 
     fn probe_successors(&mut self, writer: NodeId) {
         let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
-        for node in writers.into_iter().take(MAX_PROBED_WRITERS).filter(|&node| node != writer) {
+        // Once the first nodes are all silent, one round of probes finds the live ones among all others.
+        let are_first_silent = writers.iter().take(MAX_PROBED_WRITERS).all(|&node| self.is_silent(node));
+        let probe_count = if are_first_silent { writers.len() } else { MAX_PROBED_WRITERS };
+        for node in writers.into_iter().take(probe_count).filter(|&node| node != writer) {
             self.exchange.client.view().get_health(node).write_liveness.try_start_probe(self.exchange.now);
             let request = Request::ProbeMembers { shard: self.request.shard, suspect: writer };
             self.exchange.send_request(node, request, Purpose::Probe);
