@@ -1,8 +1,10 @@
 //! `jesper status`: the pool's health, with a next step for each problem.
 
+mod lag;
 mod node_reports;
 mod peer_reports;
 mod problems;
+mod quorum;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ const MAX_VERSION_LENGTH: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Check only this lab's nodes and shards [default: the whole pool]
+    /// Check only this lab's nodes, their copies and its shards [default: the whole pool]
     #[arg(long, value_name = "LAB")]
     lab: Option<String>,
 }

@@ -1,6 +1,6 @@
 //! The problems that nodes report about each other. Each names its reporters, because one of them may lie.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::NodeId;
 use jesper_types::status::SuspicionReason;
@@ -9,12 +9,37 @@ use super::problems::ProblemKind;
 use super::survey::Survey;
 
 const MAX_NAMED_REPORTERS: usize = 5;
+/// Longer than the interval between two pings, so that one late answer does not count.
+const MIN_UNREACHABLE_US: u64 = 5_000_000;
+
+/// Returns the nodes that nodes of several labs cannot reach, with those reporters.
+pub fn list_isolated_nodes(survey: &Survey) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    let mut reporters = BTreeMap::<_, BTreeSet<NodeId>>::new();
+    for (&reporter, status) in survey.list_statuses() {
+        for suspicion in &status.suspicions {
+            if suspicion.reason == SuspicionReason::Unreachable
+                && status.wall_time.saturating_sub(suspicion.since) >= MIN_UNREACHABLE_US
+            {
+                reporters.entry(suspicion.node).or_default().insert(reporter);
+            }
+        }
+    }
+    // A single lab may lie, or be the one that is cut off.
+    reporters.retain(|_, nodes| BTreeSet::from_iter(nodes.iter().map(|node| node.lab)).len() > 1);
+    reporters
+}
 
 /// Returns each problem with its node and a description that follows the node's name.
 pub fn list_peer_problems(survey: &Survey) -> Vec<(ProblemKind, NodeId, String)> {
     let mut reports = BTreeMap::<_, BTreeMap<NodeId, String>>::new();
-    let statuses = survey.nodes.iter().filter_map(|(node, result)| Some((node, result.as_ref().ok()?)));
-    for (&reporter, status) in statuses.chain(&survey.peers) {
+    for (node, reporters) in list_isolated_nodes(survey) {
+        if survey.nodes.get(&node).is_some_and(Result::is_ok) {
+            let names =
+                reporters.iter().map(|reporter| (*reporter, survey.membership.get_node_name(reporter)));
+            reports.insert((ProblemKind::UnreachableNode, node), names.collect());
+        }
+    }
+    for (&reporter, status) in survey.list_statuses() {
         let name = survey.membership.get_node_name(&reporter);
         let audits =
             status.suspicions.iter().filter(|suspicion| suspicion.reason == SuspicionReason::FailedAudit);
@@ -22,7 +47,7 @@ pub fn list_peer_problems(survey: &Survey) -> Vec<(ProblemKind, NodeId, String)>
         let latencies = status.slow_nodes.iter().map(|slow| {
             let latency_ms = slow.latency_us / 1000;
             let text = match slow.node == reporter {
-                true => format!("its process stalls for {latency_ms} ms at a time"),
+                true => format!("its process or disk stalls for {latency_ms} ms at a time"),
                 false => format!("{name} waits {latency_ms} ms for its receipts"),
             };
             (ProblemKind::SlowNode, slow.node, text)
@@ -34,7 +59,11 @@ pub fn list_peer_problems(survey: &Survey) -> Vec<(ProblemKind, NodeId, String)>
         }
     }
     let describe_problem = |((kind, node), texts): (_, BTreeMap<_, _>)| {
-        let prefix = if kind == ProblemKind::SlowNode { "is slow:" } else { "failed storage audits by" };
+        let prefix = match kind {
+            ProblemKind::SlowNode => "is slow:",
+            ProblemKind::UnreachableNode => "answers this client, but is not reachable from",
+            _ => "failed storage audits by",
+        };
         let suffix = (texts.len() > MAX_NAMED_REPORTERS)
             .then(|| format!("and {} more", texts.len() - MAX_NAMED_REPORTERS));
         let parts = Vec::from_iter(texts.into_values().take(MAX_NAMED_REPORTERS).chain(suffix));

@@ -64,6 +64,11 @@ pub enum ProblemKind {
 pub fn list_problems(survey: &Survey) -> Vec<Problem> {
     let mut finder = ProblemFinder { survey, problems: Vec::new() };
     survey.shards.iter().for_each(|shard| finder.check_shard(shard));
+    for shard in &survey.replicated_shards {
+        if survey.list_missing_replicas(shard).iter().any(|node| Some(node.lab) == survey.lab) {
+            finder.check_copies(shard);
+        }
+    }
     finder.check_losses();
     finder.check_nodes();
     finder.check_clocks();
@@ -123,10 +128,10 @@ impl ProblemKind {
                 "The owner retires the node that signed the fork (`jesper evidence list`), then runs `jesper evidence resume ID`."
             }
             Self::NoQuorum => {
-                "Start the missing replicas. If they are destroyed, their labs run `jesper node retire NAME --force`. If no copy remains, the owner runs `jesper repair --force` to continue empty."
+                "Start the missing nodes. If they are destroyed, their labs run `jesper node retire NAME --force`. If no copy remains, the owner runs `jesper repair --force` to continue empty."
             }
             Self::UnreachableNode => {
-                "The node's lab starts it or checks its address. If it is destroyed, the lab runs `jesper node retire NAME --force`."
+                "The node's lab starts it or checks its address and its route to the other labs. If it is destroyed, the lab runs `jesper node retire NAME --force`."
             }
             Self::MissingCopies => {
                 "Start the missing replicas. Otherwise they are replaced after the repair grace period, if another node can take their place."
@@ -176,26 +181,32 @@ struct ProblemFinder<'a> {
 }
 
 impl ProblemFinder<'_> {
+    fn check_copies(&mut self, shard: &Shard) {
+        let missing_replicas = self.survey.list_missing_replicas(shard);
+        if missing_replicas.is_empty() {
+            return;
+        }
+        let copy_count = REPLICA_COUNT - missing_replicas.len();
+        let missing_writer = self.survey.missing_writers.get(&shard.id);
+        let (kind, consequence) = if copy_count + usize::from(missing_writer.is_none()) < QUORUM_SIZE {
+            (ProblemKind::NoQuorum, " and no quorum")
+        } else {
+            (ProblemKind::MissingCopies, "")
+        };
+        let mut names = self.join_node_names(&missing_replicas);
+        if let Some(Some(writer)) = missing_writer {
+            names += &format!(", and its last writer {}", self.survey.membership.get_node_name(&writer.node));
+        }
+        self.add_range_problem(
+            kind,
+            &shard.descriptor,
+            format!("has {copy_count} of {REPLICA_COUNT} copies{consequence}; missing: {names}"),
+        );
+    }
+
     fn check_shard(&mut self, shard: &Shard) {
         let (survey, descriptor) = (self.survey, &shard.descriptor);
-        let missing_replicas = survey.list_missing_replicas(shard);
-        if !missing_replicas.is_empty() {
-            let copy_count = REPLICA_COUNT - missing_replicas.len();
-            let has_writer =
-                survey.nodes.iter().any(|(node, result)| node.lab == descriptor.owner && result.is_ok());
-            let kind = if copy_count + usize::from(has_writer) < QUORUM_SIZE {
-                ProblemKind::NoQuorum
-            } else {
-                ProblemKind::MissingCopies
-            };
-            let consequence = if kind == ProblemKind::NoQuorum { " and no quorum" } else { "" };
-            let names = self.join_node_names(&missing_replicas);
-            self.add_range_problem(
-                kind,
-                descriptor,
-                format!("has {copy_count} of {REPLICA_COUNT} copies{consequence}; missing: {names}"),
-            );
-        }
+        self.check_copies(shard);
         let is_permanently_removed = |replica: &Member| {
             survey.membership.is_retired(&replica.node)
                 || survey.membership.get_member(&replica.node).incarnation > replica.incarnation
@@ -293,8 +304,8 @@ impl ProblemFinder<'_> {
                 }
             }
             if !survey.membership.is_active(node) {
-                let shard_count =
-                    survey.shards.iter().filter(|shard| shard.descriptor.has_replica_node(node)).count();
+                let shards = survey.shards.iter().chain(&survey.replicated_shards);
+                let shard_count = shards.filter(|shard| shard.descriptor.has_replica_node(node)).count();
                 self.add_node_problem(
                     ProblemKind::DrainingNode,
                     node,

@@ -14,6 +14,8 @@ use jesper_types::{
 };
 use serde::Serialize;
 
+use super::lag::list_lagging_replicas;
+use super::quorum::list_missing_writers;
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,13 +23,19 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_OPEN_CONNECTIONS: usize = 500;
 
 const MAX_RECHECK_COUNT: usize = 3;
-const RECHECK_DELAY: Duration = Duration::from_millis(200);
+pub const RECHECK_DELAY: Duration = Duration::from_millis(200);
 
 type NodeStatuses = BTreeMap<NodeId, jesper_client::Result<NodeStatus>>;
 
 pub struct Survey {
     pub membership: Arc<Membership>,
+    /// The lab that the survey is limited to.
+    pub lab: Option<LabId>,
     pub shards: Vec<Arc<Shard>>,
+    /// The shards of other owners with a replica in `lab`.
+    pub replicated_shards: Vec<Arc<Shard>>,
+    /// The shards with three copies whose last writer is not up, with that writer if it is known.
+    pub missing_writers: BTreeMap<ShardId, Option<Member>>,
     /// Each node's report without its shards, or the reason why there is none.
     pub nodes: NodeStatuses,
     /// The reports of the other nodes that share a shard with a node of the selected lab, and so audit or time it.
@@ -37,6 +45,7 @@ pub struct Survey {
     pub evidence: Vec<Verified<Evidence>>,
     pub quota: Quota,
     shard_reports: BTreeMap<ShardId, Vec<(Member, ShardStatus)>>,
+    lagging_replicas: BTreeSet<(NodeId, ShardId)>,
 }
 
 #[derive(Serialize)]
@@ -54,13 +63,16 @@ impl Survey {
         // Listing the evidence also refreshes the membership.
         let evidence = client.list_evidence().await?;
         let membership = client.get_membership();
-        let (quota_lab, labs) = match lab_name {
-            Some(name) => client.resolve_lab(name).await.map(|lab| (lab, vec![lab]))?,
-            None => (client.lab(), membership.list_labs().map(|lab| lab.id).collect()),
+        let lab = match lab_name {
+            Some(name) => Some(client.resolve_lab(name).await?),
+            None => None,
         };
-        let shards = list_shards(&client, &labs).await?;
-        let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
-        let nodes = labs.iter().flat_map(|lab| membership.list_lab_nodes(lab)).chain(replicas);
+        let quota_lab = lab.unwrap_or(client.lab());
+        let owners = BTreeSet::from_iter(membership.list_labs().map(|lab| lab.id).chain(lab));
+        let mut shards = list_shards(&client, &owners, lab).await?;
+        shards.sort_by_cached_key(|shard| membership.get_lab_name(&shard.descriptor.owner));
+        let labs = owners.iter().filter(|owner| lab.is_none_or(|lab| lab == **owner));
+        let nodes = labs.flat_map(|lab| membership.list_lab_nodes(lab)).chain(list_replica_nodes(&shards));
         let nodes = nodes.filter(|node| !membership.is_retired(node)).collect();
         let (nodes, tier) =
             tokio::join!(query_nodes(context, &membership, nodes), fetch_tier(&client, quota_lab));
@@ -68,17 +80,24 @@ impl Survey {
         let quota = Quota { lab: membership.get_lab_name(&quota_lab), tier, used_bytes: 0, limit_bytes };
         let mut survey = Self {
             membership,
+            lab,
             shards,
+            replicated_shards: Vec::new(),
+            missing_writers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             peers: BTreeMap::new(),
             losses: Vec::new(),
             evidence,
             quota,
             shard_reports: BTreeMap::new(),
+            lagging_replicas: BTreeSet::new(),
         };
         survey.add_statuses(nodes?, |_| true);
         survey.recheck_unreported_shards(context, &client).await?;
+        survey.lagging_replicas = list_lagging_replicas(context, &survey).await?;
         survey.peers = survey.query_peers(context, quota_lab).await?;
+        survey.missing_writers = list_missing_writers(context, &client, &survey).await?;
+        lab.inspect(|lab| survey.separate_replicated_shards(*lab));
         survey.losses = client.list_possible_losses(&survey.shards);
         let owned_shards = survey.shards.iter().filter(|shard| shard.descriptor.owner == quota_lab);
         survey.quota.used_bytes =
@@ -103,7 +122,11 @@ impl Survey {
             && self.list_member_reports(shard).all(|(_, report)| report.certified_counter.is_none());
         let has_copy =
             |replica: &Member| match self.list_member_reports(shard).find(|(member, _)| member == replica) {
-                Some((_, report)) => report.role == ShardRole::Replica && !report.is_catching_up,
+                Some((_, report)) => {
+                    report.role == ShardRole::Replica
+                        && !report.is_catching_up
+                        && !self.lagging_replicas.contains(&(replica.node, shard.id))
+                }
                 None => is_empty && self.has_answered(replica),
             };
         shard
@@ -113,6 +136,11 @@ impl Survey {
             .filter(|replica| !has_copy(replica))
             .map(|replica| replica.node)
             .collect()
+    }
+
+    /// Returns the reports of `nodes` and `peers`.
+    pub fn list_statuses(&self) -> impl Iterator<Item = (&NodeId, &NodeStatus)> {
+        self.nodes.iter().filter_map(|(node, result)| Some((node, result.as_ref().ok()?))).chain(&self.peers)
     }
 
     pub fn count_copies(&self, shard: &Shard) -> usize {
@@ -135,6 +163,14 @@ impl Survey {
         let mut sizes: Vec<_> = reports.map(|(_, report)| report.byte_count).collect();
         sizes.sort_unstable();
         sizes.get(sizes.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Leaves the shards of `lab` in `shards`, and its nodes and their replicas in `nodes`.
+    fn separate_replicated_shards(&mut self, lab: LabId) {
+        self.replicated_shards = self.shards.extract_if(.., |shard| shard.descriptor.owner != lab).collect();
+        let replicas = BTreeSet::from_iter(list_replica_nodes(&self.shards));
+        let others = self.nodes.extract_if(.., |node, _| node.lab != lab && !replicas.contains(node));
+        self.peers.extend(others.filter_map(|(node, result)| Some((node, result.ok()?))));
     }
 
     async fn query_peers(&self, context: &Context, lab: LabId) -> Result<BTreeMap<NodeId, NodeStatus>> {
@@ -175,7 +211,7 @@ impl Survey {
             }
             tokio::time::sleep(RECHECK_DELAY).await;
             self.shards.retain(|shard| !owners.contains(&shard.descriptor.owner));
-            self.shards.extend(list_shards(client, &owners).await?);
+            self.shards.extend(list_shards(client, &owners, self.lab).await?);
             self.shards.sort_by_cached_key(|shard| self.membership.get_lab_name(&shard.descriptor.owner));
             let pending = self.shards.iter().filter(|shard| !reported_ids.contains(&shard.id));
             let nodes = pending
@@ -202,7 +238,8 @@ impl Survey {
     }
 
     fn has_answered(&self, member: &Member) -> bool {
-        matches!(self.nodes.get(&member.node), Some(Ok(status)) if status.member == *member)
+        let status = self.nodes.get(&member.node).and_then(|result| result.as_ref().ok());
+        status.or(self.peers.get(&member.node)).is_some_and(|status| status.member == *member)
     }
 }
 
@@ -210,15 +247,29 @@ fn connect(context: &Context) -> Result<RecordClient> {
     Ok(context.connect()?.records().clone().with_timeout(context.timeout.unwrap_or(DEFAULT_TIMEOUT)))
 }
 
-async fn list_shards(
-    client: &RecordClient,
-    owners: impl IntoIterator<Item = &LabId>,
-) -> Result<Vec<Arc<Shard>>> {
-    let range = KeyRange::full();
-    Ok(try_join_all(owners.into_iter().map(|&owner| client.list_shards(owner, &range))).await?.concat())
+fn list_replica_nodes(shards: &[Arc<Shard>]) -> impl Iterator<Item = NodeId> {
+    shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node))
 }
 
-async fn query_nodes(
+/// Returns the shards of `owners`, and if `lab` is given, only those that it owns or replicates.
+async fn list_shards(
+    client: &RecordClient,
+    owners: &BTreeSet<LabId>,
+    lab: Option<LabId>,
+) -> Result<Vec<Arc<Shard>>> {
+    let range = KeyRange::full();
+    let mut shards =
+        try_join_all(owners.iter().map(|&owner| client.list_shards(owner, &range))).await?.concat();
+    if let Some(lab) = lab {
+        shards.retain(|shard| {
+            shard.descriptor.owner == lab
+                || shard.descriptor.replicas.iter().any(|replica| replica.node.lab == lab)
+        });
+    }
+    Ok(shards)
+}
+
+pub async fn query_nodes(
     context: &Context,
     membership: &Membership,
     nodes: BTreeSet<NodeId>,
