@@ -8,6 +8,8 @@ use jesper_types::{LabId, REQUEST_ID_RETENTION_US, RequestId, Timestamp, wire::R
 use crate::SECOND;
 
 const MAX_SAMPLE_AGE_ROUNDS: usize = 30;
+const SAMPLE_RENEWAL_ROUNDS: usize = MAX_SAMPLE_AGE_ROUNDS / 2;
+const MIN_SAMPLE_COUNT: usize = 2;
 const MAX_CLOCK_SKEW: u64 = 300 * SECOND;
 
 /// Per other lab, its latest reported time with the number of gossip rounds since then.
@@ -42,6 +44,12 @@ impl PeerClocks {
         Ok(())
     }
 
+    /// Returns whether too few samples would remain unless this node requests more in the gossip round `round`.
+    pub fn needs_samples(&self, round: usize) -> bool {
+        let recent_count = self.0.values().filter(|(_, age)| *age < SAMPLE_RENEWAL_ROUNDS).count();
+        round >= SAMPLE_RENEWAL_ROUNDS && recent_count < MIN_SAMPLE_COUNT
+    }
+
     pub fn advance_round(&mut self) {
         self.0.retain(|_, (_, age)| {
             *age += 1;
@@ -51,7 +59,7 @@ impl PeerClocks {
 
     /// Returns whether the clocks of two labs satisfy `predicate`, or the local one while fewer than three are known.
     fn is_confirmed(&self, now: Timestamp, predicate: impl Fn(Timestamp) -> bool) -> bool {
-        if self.0.len() < 2 {
+        if self.0.len() < MIN_SAMPLE_COUNT {
             return predicate(now);
         }
         let times = std::iter::once(now).chain(self.0.values().map(|(time, _)| *time));

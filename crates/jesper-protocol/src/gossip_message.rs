@@ -21,7 +21,8 @@ pub enum GossipMessage {
     /// The sorted ids of the evidence that the sender holds.
     EvidenceRequest(Vec<Hash>),
     Evidence(Vec<Evidence>),
-    /// A fork that not all nodes keep, with the time at which the sender first held it.
+    /// A fork with the time at which the sender first held it. Within a lab, it is one that not all nodes keep.
+    /// A node of another lab answers if it held the fork earlier.
     ExcessEvidence(Evidence, Timestamp),
     /// Per owner, the checksum of its routes and sizes. Answered by `DirectoryRequest`s.
     OwnerChecksums(Vec<(LabId, u64)>),

@@ -25,7 +25,7 @@ const METADATA_PREFIX: &[u8] = b"gossip/evidence/";
 
 #[derive(Default)]
 pub(super) struct EvidenceSet {
-    /// By id, with the time at which this node first held the item.
+    /// By id, with the time at which this node first held the item, or an earlier one that other labs confirm.
     items: BTreeMap<Hash, (Evidence, Timestamp)>,
     /// The ids of the items that are not common.
     excess_ids: BTreeSet<Hash>,
@@ -57,6 +57,21 @@ impl EvidenceSet {
 
     pub fn iter(&self) -> impl Iterator<Item = (&Evidence, Timestamp)> {
         self.items.values().map(|(evidence, first_held_at)| (evidence, *first_held_at))
+    }
+
+    pub fn iter_with_ids(&self) -> impl Iterator<Item = (&Hash, &(Evidence, Timestamp))> {
+        self.items.iter()
+    }
+
+    pub fn get_item(&self, id: &Hash) -> Option<&(Evidence, Timestamp)> {
+        self.items.get(id)
+    }
+
+    pub fn set_first_held_at(&mut self, context: &mut Context, id: &Hash, time: Timestamp) {
+        if let Some(item) = self.items.get_mut(id) {
+            item.1 = time;
+            context.ledger.put_metadata(&[METADATA_PREFIX, id].concat(), encode(item));
+        }
     }
 
     pub fn is_excess(&self, evidence: &Evidence) -> bool {

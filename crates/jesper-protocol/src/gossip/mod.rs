@@ -7,6 +7,7 @@
 
 mod evidence;
 mod evidence_set;
+mod evidence_times;
 mod membership;
 mod message;
 mod overlay;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{Evidence, LabId, NodeId, ShardId, Timestamp};
+use jesper_types::{Evidence, Hash, LabId, NodeId, ShardId, Timestamp};
 
 use self::evidence_set::EvidenceSet;
 use self::membership::ForwardedMembership;
@@ -54,6 +55,7 @@ pub(crate) struct Gossip {
     evidence: EvidenceSet,
     new_evidence: Vec<Evidence>,
     penalties: penalties::Penalties,
+    time_queries: BTreeMap<Hash, evidence_times::TimeQuery>,
     /// The sealed shards whose succession this node, one of their replicas, has recently forwarded.
     recent_successions: VecDeque<ShardId>,
     /// The successions for the next message to each directory neighbour, with their sources.
@@ -179,6 +181,14 @@ impl Gossip {
         }
         self.run_usage_round(context);
         self.repeat_excess_evidence(context);
+        self.query_evidence_times(context);
+        // All neighbours can be in this node's lab, and an idle shard sends no reports.
+        if context.peer_clocks.needs_samples(self.round)
+            && let Some(node) =
+                overlay::select_foreign_node(&context.membership, &context.me.node, self.round)
+        {
+            self.send_summary(context, node);
+        }
         context.peer_clocks.advance_round();
         self.round += 1;
     }

@@ -73,6 +73,18 @@ pub(super) fn is_directory_node(membership: &Membership, node: &NodeId) -> bool 
     membership.get_lab(&node.lab).is_some_and(|lab| lab.list_directory_nodes().any(|listed| listed == *node))
 }
 
+/// Returns a directory node of another lab than that of `local_node`. Consecutive indices select different labs.
+pub(super) fn select_foreign_node(
+    membership: &Membership,
+    local_node: &NodeId,
+    index: usize,
+) -> Option<NodeId> {
+    let labs = Vec::from_iter(membership.list_labs().filter(|lab| lab.id != local_node.lab));
+    let index = index + usize::from(local_node.key.0[0]);
+    let nodes = Vec::from_iter(labs[index.checked_rem(labs.len())?].list_directory_nodes());
+    Some(nodes[(index / labs.len()).checked_rem(nodes.len())?])
+}
+
 fn find_candidates(
     local_node: NodeId,
     nodes: impl Iterator<Item = NodeId>,

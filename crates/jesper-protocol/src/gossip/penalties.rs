@@ -50,14 +50,36 @@ impl Penalties {
         };
         if is_renewed {
             penalty.started_at = started_at.max(time);
-            context.ledger.put_metadata(&[METADATA_PREFIX, &lab.0].concat(), encode(&(lab, &*penalty)));
+            penalty.store(context, lab);
+        }
+    }
+
+    /// Moves the start of the penalty of `lab` back to `corrected_time`, unless it is after `recorded_time`.
+    pub fn correct_start(
+        &mut self,
+        context: &mut Context,
+        lab: LabId,
+        recorded_time: Timestamp,
+        corrected_time: Timestamp,
+    ) {
+        if let Some(penalty) = self.0.get_mut(&lab).filter(|penalty| penalty.started_at <= recorded_time) {
+            penalty.started_at = penalty.started_at.min(corrected_time);
+            penalty.store(context, lab);
         }
     }
 
     pub fn list_penalized_labs(&self, context: &Context) -> BTreeSet<LabId> {
-        let duration = context.membership.limits().fork_penalty_ms * MILLISECOND;
-        let penalties =
-            self.0.iter().filter(|(_, penalty)| !context.has_elapsed(penalty.started_at, duration));
+        let penalties = self.0.iter().filter(|(_, penalty)| is_penalty_running(context, penalty.started_at));
         penalties.map(|(lab, _)| *lab).collect()
     }
+}
+
+impl Penalty {
+    fn store(&self, context: &mut Context, lab: LabId) {
+        context.ledger.put_metadata(&[METADATA_PREFIX, &lab.0].concat(), encode(&(lab, self)));
+    }
+}
+
+pub(super) fn is_penalty_running(context: &Context, started_at: Timestamp) -> bool {
+    !context.has_elapsed(started_at, context.membership.limits().fork_penalty_ms * MILLISECOND)
 }

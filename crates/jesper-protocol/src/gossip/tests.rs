@@ -206,6 +206,59 @@ fn evidence_and_membership_reach_running_nodes_at_once_and_isolated_nodes_after_
 }
 
 #[test]
+fn empty_disk_does_not_restart_an_ended_penalty() {
+    let mut network = Network::new(&[2; 6]);
+    let forks = Vec::from_iter((0..6).map(|sequence| network.create_fork(sequence, [1, 2])));
+    network.inject_message(GossipMessage::Evidence(forks));
+    network.run_for(2 * SECOND);
+    let is_penalized = |gossip: &Gossip, context: &Context| !gossip.list_penalized_labs(context).is_empty();
+    assert_eq!(network.count_nodes(is_penalized), 12);
+
+    let node = network.pool.labs[3].get_node(1);
+    network
+        .start_node(node, Ledger::format(Arc::new(MemoryDisk::new(1)), StoreConfig::default(), 9).unwrap());
+    let now = network.pool.membership.limits().fork_penalty_ms * crate::MILLISECOND + 10 * SECOND;
+    network.nodes.values_mut().for_each(|(_, context)| context.now = now);
+    network.run_for(5 * SECOND);
+    assert_eq!(network.count_nodes(|gossip, _| gossip.list_evidence().count() == 6), 12);
+    assert_eq!(network.count_nodes(is_penalized), 0);
+
+    let (_, mut context) = network.nodes.remove(&node).unwrap();
+    assert!(!is_penalized(&Gossip::new(&mut context), &context));
+}
+
+#[test]
+fn two_labs_cannot_shorten_a_penalty() {
+    let mut network = Network::new(&[2; 6]);
+    let now = network.pool.membership.limits().fork_penalty_ms * crate::MILLISECOND;
+    network.nodes.values_mut().for_each(|(_, context)| context.now = now);
+    let (fork, target) = (network.create_fork(1, [1, 2]), network.pool.labs[5].get_node(0));
+    network.inject_message(GossipMessage::Evidence(vec![fork.clone()]));
+    network.run_for(3 * SECOND);
+    for (lab_index, node_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let liar = network.pool.labs[lab_index].get_node(node_index);
+        network.deliver_message(liar, target, GossipMessage::ExcessEvidence(fork.clone(), 0));
+    }
+    network.run_for(5 * SECOND);
+    assert_eq!(network.count_nodes(|gossip, context| !gossip.list_penalized_labs(context).is_empty()), 12);
+}
+
+#[test]
+fn node_whose_neighbours_are_in_its_own_lab_keeps_clock_samples() {
+    let mut network = Network::new(&[40, 1, 1, 1, 1, 1]);
+    network.run_for(20 * SECOND);
+    for _ in 0..8 {
+        network.run_for(10 * SECOND);
+        let rejects_id_despite_local_clock = |_: &Gossip, context: &Context| {
+            let future = context.now + 3600 * SECOND;
+            let id = RequestId { created_at: future, ..RequestId::default() };
+            context.peer_clocks.check_request_id(id, future, 0).is_err()
+        };
+        assert_eq!(network.count_nodes(rejects_id_despite_local_clock), 45);
+    }
+}
+
+#[test]
 fn node_with_an_empty_disk_announces_its_incarnation() {
     let mut network = Network::new(&[2; 6]);
     let node = network.pool.labs[3].get_node(1);
