@@ -1,7 +1,10 @@
 //! The failure detector. It only selects whom to ask and when to fail over; safety never depends on it.
 //! Peers are probed on demand, so its cost does not grow with the pool.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use jesper_types::{LabId, NodeId, ShardId, Timestamp};
 
@@ -23,6 +26,8 @@ pub(crate) struct Liveness {
     probes: BTreeMap<NodeId, Probe>,
     /// Per peer, the shards that have requested a report from it since the given last contact.
     report_requests: foldhash::HashMap<NodeId, (Option<Timestamp>, foldhash::HashSet<ShardId>)>,
+    /// The replicas that have not caught up during a whole audit, because their disks are full.
+    pub full_replicas: BTreeSet<(ShardId, NodeId)>,
     /// Rises whenever a node of this lab goes down or comes back.
     pub generation: u64,
 }
@@ -47,7 +52,14 @@ struct Probe {
 impl Liveness {
     pub fn new(own_lab: LabId) -> Self {
         let (last_contacts, probes, report_requests) = Default::default();
-        Self { own_lab, last_contacts, probes, report_requests, generation: 0 }
+        Self {
+            own_lab,
+            last_contacts,
+            probes,
+            report_requests,
+            full_replicas: BTreeSet::new(),
+            generation: 0,
+        }
     }
 
     pub fn record_contact(&mut self, node: NodeId, now: Timestamp) {

@@ -62,6 +62,8 @@ struct Challenge {
     attempt_count: u64,
     period_count: u64,
     started_at: Timestamp,
+    /// The peer has reported that its disk filled up before the unanswered records.
+    is_beyond_full_disk: bool,
 }
 
 impl Challenge {
@@ -105,6 +107,7 @@ impl Auditor {
             for (shard, header) in context.ledger.take_corrupt_values() {
                 self.schedule_repair(context, shard, get_address(&header));
             }
+            context.liveness.full_replicas.retain(|(shard, _)| shards.contains_key(shard));
             self.retry_challenges(context, shards);
             let unanswered = self.challenges.iter().filter(|(_, challenge)| challenge.attempt_count > 1);
             context.unanswered_audits = unanswered.map(|(key, _)| *key).collect();
@@ -234,8 +237,14 @@ impl Auditor {
         if headers.is_empty() || is_busy || peer == context.me.node {
             return;
         }
-        let challenge =
-            Challenge { nonce: 0, headers, attempt_count: 0, period_count: 0, started_at: context.now };
+        let challenge = Challenge {
+            nonce: 0,
+            headers,
+            attempt_count: 0,
+            period_count: 0,
+            started_at: context.now,
+            is_beyond_full_disk: false,
+        };
         self.send_challenge(context, local, peer, challenge);
     }
 
@@ -291,8 +300,13 @@ impl Auditor {
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
             let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
             challenge.period_count += 1;
+            challenge.is_beyond_full_disk |=
+                challenge.headers.iter().all(|header| local.is_full_before(&peer, header.counter.commit));
             if challenge.is_overdue(context) {
-                if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
+                // A full replica never receipted these records. It is replaced like an unreachable one, and can return.
+                if challenge.is_beyond_full_disk {
+                    context.liveness.full_replicas.insert((local.shard.id, peer));
+                } else if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
                     record_failure(context, local, peer, first);
                 }
             } else {
@@ -383,7 +397,10 @@ impl Auditor {
         }
         match failed {
             Some(header) => record_failure(context, local, from, &header),
-            None if challenge.headers.is_empty() => context.counters.passed_audits += 1,
+            None if challenge.headers.is_empty() => {
+                context.counters.passed_audits += 1;
+                context.liveness.full_replicas.remove(&key);
+            }
             None => return,
         }
         self.challenges.remove(&key);

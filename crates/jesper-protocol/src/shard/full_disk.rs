@@ -1,10 +1,10 @@
 //! Full disks refuse writes and keep serving reads. A commit that only some members hold blocks the reads
 //! of its keys, so the writer stops admitting values, and full replicas complete its commits from their reserves.
 
-use jesper_types::*;
+use jesper_types::{status::SuspicionReason, *};
 
 use super::{LocalShard, full_learner::FailedImport, validation::REPLICA_MAJORITY};
-use crate::{MILLISECOND, context::Context};
+use crate::{MILLISECOND, context::Context, message::Report};
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 
@@ -68,6 +68,23 @@ impl LocalShard {
     pub(super) fn count_writable_replicas(&self, context: &Context) -> usize {
         let replicas = self.descriptor().replicas.iter();
         replicas.filter(|replica| !context.is_down(&replica.node) && !self.has_full_disk(replica)).count()
+    }
+
+    /// Returns whether the replica `node` reports a full disk, and a log that ends before `counter`.
+    pub fn is_full_before(&self, node: &NodeId, counter: Counter) -> bool {
+        self.find_full_report(node).is_some_and(|report| report.get_last_counter() < Some(counter))
+    }
+
+    /// Returns why this node's own checks of `node` justify replacing it in this shard.
+    pub(super) fn get_suspicion(&self, context: &Context, node: &NodeId) -> Option<SuspicionReason> {
+        let is_full = context.liveness.full_replicas.contains(&(self.shard.id, *node));
+        context.get_suspicion(node).or(is_full.then_some(SuspicionReason::Unreachable))
+    }
+
+    /// Returns the report of `node` if it is a replica with a full disk.
+    pub(super) fn find_full_report(&self, node: &NodeId) -> Option<&Report> {
+        let replica = self.descriptor().replicas.iter().find(|replica| replica.node == *node)?;
+        self.get_report(replica).filter(|report| report.is_disk_full)
     }
 
     pub(super) fn has_full_disk(&self, replica: &Member) -> bool {

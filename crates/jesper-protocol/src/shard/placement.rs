@@ -40,7 +40,7 @@ impl LocalShard {
         let mut is_supported = true;
         for (node, _) in plan.excluded.iter().filter(|entry| !self.list_exclusions().contains(entry)) {
             context.probe_node(*node);
-            is_supported &= context.get_suspicion(node).is_some();
+            is_supported &= self.get_suspicion(context, node).is_some();
         }
         let current = &self.descriptor().replicas;
         if plan.is_split {
@@ -111,7 +111,7 @@ impl LocalShard {
             is_degraded |= is_permanently_removed(context, &replica)
                 || is_stopped && !context.membership.is_active(&replica.node);
             self.probe_successors(context, replica.node);
-            if let Some(reason) = context.get_suspicion(&replica.node) {
+            if let Some(reason) = self.get_suspicion(context, &replica.node) {
                 is_degraded = true;
                 excluded.push((replica.node, reason));
                 if is_replica {

@@ -84,7 +84,7 @@ impl LocalShard {
         } else if from.lab == self.descriptor().owner
             // Only a replica that counts in quorums can approve the exclusion that its suspicion report causes.
             && self.get_replica_index(context).is_some()
-            && let Some(reason) = context.get_suspicion(&node)
+            && let Some(reason) = self.get_suspicion(context, &node)
         {
             self.send_message(context, from, ShardMessage::SuspicionReport { node, reason });
         }
@@ -277,7 +277,9 @@ impl LocalShard {
         excluded.extend(self.list_exclusions().iter().copied());
         excluded.retain(|node, reason| {
             context.probe_node(*node);
-            let has_returned = *reason == SuspicionReason::Unreachable && context.liveness.has_answered(node);
+            let has_returned = *reason == SuspicionReason::Unreachable
+                && context.liveness.has_answered(node)
+                && self.find_full_report(node).is_none();
             context.membership.is_active(node) && !has_returned
         });
         let mut excluded = Vec::from_iter(excluded);
