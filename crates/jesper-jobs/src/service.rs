@@ -170,7 +170,7 @@ impl JobService {
             ServiceRequest::GetTally { timeout_ms } => {
                 encode(&self.tally.create_current_report(Duration::from_millis(timeout_ms.into())).await?)
             }
-            ServiceRequest::GetTiers => encode(&self.tally.handle_poll()),
+            ServiceRequest::GetTiers => encode(&self.tally.handle_poll()?),
             ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
         })
     }

@@ -164,6 +164,13 @@ impl Scanner {
         owners
     }
 
+    /// Returns whether the latest scans of at least half of the owners have left shards unread.
+    pub fn has_failed_for_half_of_owners(&self) -> bool {
+        let (owners, state) = (self.list_owners(), self.state.lock());
+        let tallies = owners.iter().filter_map(|owner| state.0.get(owner));
+        2 * tallies.filter(|tally| !tally.unread_shards.is_empty()).count() >= owners.len()
+    }
+
     /// Counts the new receipts of `owner`. Two scans of one owner must not overlap.
     pub async fn scan_owner(&self, owner: LabId, mode: ScanMode) {
         let (was_active, had_unread_shards) = {

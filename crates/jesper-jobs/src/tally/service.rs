@@ -1,4 +1,4 @@
-//! A lab's tally. Every node polls its lab's first reachable directory node for the tiers, and a
+//! A lab's tally. Every node polls its lab's first working directory node for the tiers, and a
 //! directory node scans when it is polled, so normally one node per lab verifies receipts.
 //! The files are caches: without them the next scan starts from the beginning.
 
@@ -149,10 +149,15 @@ impl TallyService {
         }
     }
 
-    /// Answers a poll without waiting for the scan that it may start.
-    pub fn handle_poll(self: &Arc<Self>) -> Tiers {
+    /// Answers a poll without waiting for the scan that it may start. A node that cannot read half of the labs is
+    /// probably cut off, so it passes the poll on. The last one answers, because the labs may be down instead.
+    pub fn handle_poll(self: &Arc<Self>) -> Result<Tiers> {
         self.start_pass_if_older(self.compute_scan_interval());
-        self.earned_tiers.lock().tiers.clone()
+        let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
+        if nodes.last() != Some(&self.node) && self.scanner.has_failed_for_half_of_owners() {
+            return Err(JobError::Unavailable("the directory node cannot read the labs' receipts".into()));
+        }
+        Ok(self.earned_tiers.lock().tiers.clone())
     }
 
     /// Returns the result of scans that started after this call. Concurrent calls share them.
