@@ -55,6 +55,38 @@ fn status_names_stopped_replicas_and_the_loss_of_a_quorum() {
 }
 
 #[test]
+fn three_replicas_have_a_quorum_only_with_the_last_writer() {
+    let pool =
+        start_pool_with_value(&DevLayout { node_counts: vec![2, 1, 1, 1, 1, 1], ..DevLayout::default() });
+    wait_until("the shard has five copies", || get_status(&pool)["copy_counts"] == json!({ "5": 1 }));
+    let writer_name = pool.run(0, &["locate", ADDRESS, "--json"]).parse_json()["writer"].clone();
+    let writer = pool.nodes().iter().find(|node| writer_name == *node.name).unwrap();
+    pool.locate_replicas(ADDRESS)[..2].iter().for_each(|replica| replica.kill().unwrap());
+    writer.kill().unwrap();
+    wait_until("status names the last writer", || {
+        find_problem(&get_status(&pool), "no_quorum")
+            .is_some_and(|problem| problem["description"].as_str().unwrap().ends_with(&writer.name))
+    });
+    pool.start_nodes([writer]).unwrap();
+    wait_until("the shard has a quorum again", || get_status(&pool)["health"] == "degraded");
+}
+
+#[test]
+fn status_of_a_lab_reports_its_missing_copies_of_other_labs_shards() {
+    let pool = start_pool_with_value(&DevLayout::new(6, 1));
+    pool.nodes()[0].kill().unwrap();
+    wait_until("status lists the five shards that the node replicates", || {
+        let status = pool.run(1, &["status", "--lab", "lab-00", "--json"]).parse_json();
+        let problems = status["problems"].as_array().unwrap().iter();
+        let is_foreign_copy = |problem: &&Value| {
+            problem["owner"] != "lab-00"
+                && problem["description"].as_str().unwrap().contains("missing: lab-00.n00")
+        };
+        status["shard_count"] == 1 && problems.filter(is_foreign_copy).count() == 5
+    });
+}
+
+#[test]
 fn status_reports_possible_loss_by_key_range_after_three_replicas_are_destroyed() {
     let pool = start_pool_with_value(&DevLayout::new(9, 1));
     let destroyed = &pool.locate_replicas(ADDRESS)[..3];
