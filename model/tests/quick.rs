@@ -1,7 +1,9 @@
 //! The bounds that are small enough for CI. `journal/reconfiguration-model.md` lists the larger runs.
 
 use clap::ValueEnum;
-use jesper_model::{Config, Mutation, Reconfiguration, check_model, forced_seals, possible_loss};
+use jesper_model::{
+    Config, Mutation, Reconfiguration, check_model, forced_seals, old_disks, possible_loss, two_liars,
+};
 
 #[test]
 fn rules_hold_in_every_state() {
@@ -77,5 +79,34 @@ fn possible_loss_mutations_cause_violations() {
         let liar = possible_loss::Liar::Replica;
         let config = possible_loss::Config { liar, seal_count: 2, mutation: Some(mutation) };
         assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+    }
+}
+
+#[test]
+fn two_old_disks_hide_no_write_if_they_are_marked_and_compared_with_four_peers() {
+    let config = old_disks::Config { rollback_count: 2, marks_old_disks: true, unverified_peer_count: 4 };
+    let outcome = check_model(config, false);
+    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+    let unmarked = old_disks::Config { marks_old_disks: false, ..config };
+    assert_eq!(check_model(old_disks::Config { rollback_count: 1, ..unmarked }, false).violation, None);
+    for config in [unmarked, old_disks::Config { unverified_peer_count: 3, ..config }] {
+        assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
+    }
+}
+
+#[test]
+fn only_quorums_that_fail_with_two_replicas_down_resist_an_owner_and_an_accomplice() {
+    for (has_fork, bits) in
+        [false, true].into_iter().flat_map(|has_fork| (0..8).map(move |bits| (has_fork, bits)))
+    {
+        let [honest_receipt_count, honest_promise_count, honest_vote_count] =
+            [0, 1, 2].map(|bit| 2 + (bits >> bit & 1));
+        let config =
+            two_liars::Config { honest_receipt_count, honest_promise_count, honest_vote_count, has_fork };
+        let is_safe =
+            honest_receipt_count == 3 || !has_fork && honest_promise_count == 3 && honest_vote_count == 3;
+        let outcome = check_model(config, !is_safe);
+        assert_eq!(outcome.violation.is_none(), is_safe, "{config:?}: {outcome:?}");
+        assert!(outcome.has_coverage || !is_safe, "{config:?} never served a later term");
     }
 }

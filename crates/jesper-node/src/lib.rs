@@ -16,6 +16,7 @@ mod metrics;
 mod services;
 mod sessions;
 mod shared_commit;
+mod store_origin;
 
 use std::io;
 use std::net::SocketAddr;
@@ -51,6 +52,10 @@ pub enum NodeError {
         "a process with this node's key already runs at {0}; create a second node with `jesper node add`"
     )]
     Cloned(String),
+    #[error(
+        "data_directory {0} belongs to another node; set data_directory in node.toml to this node's own directory, or to an empty one"
+    )]
+    ForeignStore(PathBuf),
     #[error("cannot start the node's threads and services: {0}")]
     Start(#[from] io::Error),
 }
@@ -131,7 +136,9 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         disk_limit_bytes: config.disk_limit_bytes.unwrap_or(u64::MAX),
         ..StoreConfig::default()
     };
-    let ledger = match Ledger::open(disk.clone(), store_config.clone()) {
+    let has_restored_segment =
+        store_origin::has_restored_segment(&config.data_directory).map_err(StoreError::Io)?;
+    let mut ledger = match Ledger::open(disk.clone(), store_config.clone()) {
         Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
             // The node has forgotten its receipts and promises, so it must never join a quorum as the same member again.
             let incarnation = get_system_time().max(membership.get_member(&node).incarnation + 1);
@@ -143,6 +150,10 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         }
         result => result?,
     };
+    store_origin::check_origin(&mut ledger, node, &config.data_directory, has_restored_segment)?;
+    if ledger.is_unverified() {
+        tracing::info!("the store is a copy or had a torn write; comparing its shards with more members");
+    }
     for entry in ledger.list_quarantined_data() {
         tracing::warn!(entry.directory, entry.cause, "data is quarantined until an operator deletes it");
     }

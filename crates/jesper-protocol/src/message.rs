@@ -85,6 +85,9 @@ pub enum ShardMessage {
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
     Witness(Box<Signed<Witness>>),
+    /// From a member whose disk may be old, with an id that the answer repeats.
+    RequestLogState(u64),
+    LogState(Box<LogState>),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -101,6 +104,18 @@ pub struct CertificateNotice {
     pub counter: Counter,
     #[borsh(deserialize_with = "decode_bounded_list::<{ REPLICA_COUNT + 1 }, Receipt, _>")]
     pub receipts: Arc<Vec<Receipt>>,
+}
+
+/// What a member with an unverified log compares it with.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    pub request_id: u64,
+    pub incarnation: u64,
+    /// Whether the sender's own disk may be old.
+    pub is_unverified: bool,
+    pub last_counter: Option<Counter>,
+    /// Per writer, the highest term that the sender has promised.
+    pub promised_terms: Vec<(Member, Term)>,
 }
 
 /// A node's state of one shard.

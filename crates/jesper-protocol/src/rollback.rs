@@ -24,6 +24,8 @@ pub(crate) struct RollbackDetector {
     /// Positions that are newer than the ledger's copy.
     unsaved: BTreeMap<NodeId, Arc<Signed<LogPosition>>>,
     saved_at: Timestamp,
+    /// The ledger position after the stored shards have opened, and so copied the mark of an unverified store.
+    marked_position: Option<u64>,
 }
 
 impl RollbackDetector {
@@ -36,6 +38,7 @@ impl RollbackDetector {
             announced_at: Default::default(),
             unsaved: BTreeMap::new(),
             saved_at: context.now,
+            marked_position: None,
         }
     }
 
@@ -82,6 +85,12 @@ impl RollbackDetector {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
+        let ledger = &mut context.ledger;
+        if *self.marked_position.get_or_insert(ledger.appended_position()) <= ledger.durable_position()
+            && let Err(error) = ledger.remove_unverified_mark()
+        {
+            tracing::warn!(%error, "cannot remove the file `unverified` from the data directory");
+        }
         if context.poll_interval(&mut self.saved_at, PERSISTENCE_INTERVAL) || context.is_stopping {
             for (node, position) in std::mem::take(&mut self.unsaved) {
                 context.ledger.put_metadata(&get_metadata_key(&node), encode(&position));
@@ -120,7 +129,7 @@ fn sign_position(context: &Context, process_nonce: u64, start_position: u64) -> 
     Arc::new(context.key.sign(context.verifier.pool(), position))
 }
 
-fn get_metadata_key(node: &NodeId) -> Vec<u8> {
+pub(crate) fn get_metadata_key(node: &NodeId) -> Vec<u8> {
     [POSITION_PREFIX, &encode(node)].concat()
 }
 

@@ -213,6 +213,7 @@ impl Core {
         parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);
+        let rejoin = std::mem::take(&mut parent.rejoin);
         parent.close(context, &moved);
         self.ages.replace_shard(&mut context.ledger, &id, successors);
         context.ledger.derive_successors(&id, &succession.seal.successors);
@@ -227,6 +228,7 @@ impl Core {
         for shard in successors {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
+            local.rejoin.inherit_checks(context, &shard.id, &rejoin);
             if !is_recovering {
                 local.skip_recovery();
             }

@@ -199,6 +199,11 @@ impl Core {
         .fold(self.ticked_at + TICK_INTERVAL, u64::min)
     }
 
+    /// Returns whether `ledger` stores a log position that `node` has announced as a peer.
+    pub fn has_peer_position(ledger: &Ledger, node: &NodeId) -> bool {
+        ledger.get_metadata(&crate::rollback::get_metadata_key(node)).is_some()
+    }
+
     pub fn member(&self) -> Member {
         self.context.me
     }

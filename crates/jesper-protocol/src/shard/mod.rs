@@ -1,5 +1,6 @@
 //! One node's part in one shard. The ledger owns the log and the trees; a [`LocalShard`] owns the
-//! rest, of which only its [`PromiseState`] is durable. Each submodule adds one protocol.
+//! rest, of which only its [`PromiseState`] and the mark of an unverified log are durable.
+//! Each submodule adds one protocol.
 
 mod abandoned;
 mod ancestor_state;
@@ -25,6 +26,7 @@ mod promise_state;
 mod quota;
 mod reads;
 mod reconfiguration;
+mod rejoin;
 mod replica;
 mod replica_certificate;
 mod resumption;
@@ -66,6 +68,7 @@ pub(crate) struct LocalShard {
     base_position: u64,
     opened_at: Timestamp,
     promise_state: PromiseState,
+    pub rejoin: rejoin::Rejoin,
     tail: Tail,
     anti_entropy: AntiEntropy,
     catch_up: CatchUp,
@@ -97,6 +100,7 @@ impl LocalShard {
             base_position: context.ledger.appended_position(),
             opened_at: context.now,
             promise_state: PromiseState::load(context, &shard),
+            rejoin: rejoin::Rejoin::load(context, &shard.id),
             tail: Tail::default(),
             anti_entropy: AntiEntropy::new(context.now),
             catch_up: CatchUp::default(),
@@ -169,12 +173,17 @@ impl LocalShard {
             ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
             ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
+            ShardMessage::RequestLogState(request_id) if self.is_member_node(&from) => {
+                self.send_log_state(context, from, request_id)
+            }
+            ShardMessage::LogState(state) => self.handle_log_state(context, from, *state),
             _ => {}
         }
     }
 
     /// Runs whatever the input since the last flush has made possible.
     pub fn advance_protocols(&mut self, context: &mut Context) {
+        self.advance_rejoin(context);
         self.finish_recovery(context);
         self.start_fetch(context);
         self.advance_handover(context);
@@ -209,6 +218,7 @@ impl LocalShard {
     pub fn delete_metadata(context: &mut Context, id: &ShardId) {
         ancestor_state::delete_ancestor_states(context, id);
         context.ledger.delete_metadata(&promise_state::get_metadata_key(id));
+        context.ledger.delete_metadata(&rejoin::get_metadata_key(id));
     }
 
     pub fn get_status(&self, context: &Context) -> ShardStatus {
@@ -230,7 +240,10 @@ impl LocalShard {
             live_count: summary.live_count,
             byte_count: summary.byte_count,
             is_catching_up: role != ShardRole::Standby
-                && (self.is_recovering() || self.catch_up.is_importing() || !self.has_base(context)),
+                && (self.is_recovering()
+                    || self.is_rejoining(context)
+                    || self.catch_up.is_importing()
+                    || !self.has_base(context)),
             is_forked: self.find_stopping_fork(context).is_some(),
             is_divergent: context.is_divergent(self.shard.id),
             learners: self.list_learners(),
@@ -312,7 +325,7 @@ impl LocalShard {
     }
 
     fn can_join_quorum(&self, context: &Context) -> bool {
-        (!self.is_recovering()
+        (!self.is_recovering() && !self.is_rejoining(context)
             || !fault_injection::is_enforced(fault_injection::Rule::RecoverBeforeJoiningQuorums))
             && (self.is_owner(context) || self.get_replica_index(context).is_some())
     }

@@ -37,6 +37,10 @@ impl PromiseState {
             .map(|(writer, _)| *writer)
     }
 
+    pub fn list_promises(&self) -> impl Iterator<Item = (Member, Term)> {
+        self.earlier.iter().chain(&self.current).copied()
+    }
+
     pub fn term(&self) -> Term {
         self.current.map(|(_, term)| term).unwrap_or_default()
     }

@@ -32,6 +32,7 @@ mod scrub;
 mod shard;
 mod stage;
 mod tail;
+mod verification;
 mod work_meter;
 
 use std::cell::OnceCell;

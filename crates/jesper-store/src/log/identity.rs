@@ -16,7 +16,9 @@ pub(crate) const CHECKPOINT_FILE: &str = "checkpoint";
 pub(super) const DAMAGE_FILE: &str = "damaged";
 /// An empty file that records the loss of possibly synced entries, until a new incarnation is durable.
 pub(crate) const ROLLBACK_FILE: &str = "rollback";
-pub(crate) const IDENTITY_FILE: &str = "identity";
+/// An empty file that records a possible loss of synced entries, until each shard has its own such mark.
+pub(super) const UNVERIFIED_FILE: &str = "unverified";
+pub const IDENTITY_FILE: &str = "identity";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Identity {

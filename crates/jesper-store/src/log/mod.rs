@@ -32,7 +32,7 @@ pub use compaction::Compaction;
 pub use frame::{EntryKind, FRAME_HEADER_BYTES};
 pub use garbage::{Garbage, PendingGarbage};
 pub use holes::HolePunch;
-pub use identity::{FORMAT_VERSION, format_disk};
+pub use identity::{FORMAT_VERSION, IDENTITY_FILE, format_disk};
 use jesper_types::status::QuarantinedData;
 pub(crate) use operation::FileOperation;
 pub use quarantine::quarantine_store;
@@ -75,6 +75,7 @@ pub struct SegmentLog {
     is_append_in_flight: bool,
     is_waiting_for_space: bool,
     is_stopped: bool,
+    pub(crate) is_unverified: bool,
     available_bytes: u64,
     has_reserve_file: bool,
     queued_operation: Option<FileOperation>,

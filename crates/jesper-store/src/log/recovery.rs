@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use super::append::{ActiveFile, write_sync_marker};
 use super::frame::has_unknown_kind;
-use super::identity::{DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, read_identity, write_identity};
+use super::identity::{
+    DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, UNVERIFIED_FILE, read_identity, write_identity,
+};
 use super::operation::TEMPORARY_FILE;
 use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
@@ -21,8 +23,15 @@ use crate::{Disk, FileInfo, StoreConfig, StoreError};
 /// The changes that `finish_recovery` must make.
 pub(crate) struct PendingRecovery {
     obsolete_files: Vec<String>,
-    /// The bytes after the end of the log, if they may have been synced.
-    damaged_tail: Option<Vec<u8>>,
+    invalid_tail: Option<InvalidTail>,
+}
+
+/// The bytes after the end of the log, unless they are zeros.
+enum InvalidTail {
+    /// A crash explains them, but so does the loss of a sector after their sync.
+    Torn,
+    /// No crash explains them, so they may have been synced.
+    Damaged(Vec<u8>),
 }
 
 impl SegmentLog {
@@ -64,6 +73,7 @@ impl SegmentLog {
             is_append_in_flight: false,
             is_waiting_for_space: false,
             is_stopped: false,
+            is_unverified: disk.list_files()?.iter().any(|file| file.name == UNVERIFIED_FILE),
             available_bytes: 0,
             has_reserve_file: false,
             queued_operation: None,
@@ -75,9 +85,9 @@ impl SegmentLog {
         if stored_end < synced_position {
             return Err(describe_gap(stored_end..synced_position));
         }
-        let damaged_tail = log.load_tail(synced_position)?;
+        let invalid_tail = log.load_tail(synced_position)?;
         log.durable_position = log.segments.last().map_or(0, |segment| segment.end);
-        Ok((log, PendingRecovery { obsolete_files, damaged_tail }))
+        Ok((log, PendingRecovery { obsolete_files, invalid_tail }))
     }
 
     /// Raises the format version, cuts off the invalid tail and makes all loaded entries durable.
@@ -92,7 +102,11 @@ impl SegmentLog {
         if std::mem::replace(&mut self.identity.version, FORMAT_VERSION) < FORMAT_VERSION {
             write_with_reserve(disk, || write_identity(disk, &self.identity))?;
         }
-        if let Some(bytes) = recovery.damaged_tail {
+        if matches!(recovery.invalid_tail, Some(InvalidTail::Torn)) {
+            write_with_reserve(disk, || Ok(create_unverified_file(disk)?))?;
+            self.is_unverified = true;
+        }
+        if let Some(InvalidTail::Damaged(bytes)) = recovery.invalid_tail {
             disk.create_file(ROLLBACK_FILE)?;
             let end = self.durable_position + self.writing.len() as u64;
             write_with_reserve(disk, || quarantine_tail(self, end, &bytes))?;
@@ -105,9 +119,18 @@ impl SegmentLog {
         Ok(self.load_quarantine()?)
     }
 
+    /// Creates or removes the file that keeps `is_unverified` across restarts.
+    pub(crate) fn set_unverified(&mut self, is_unverified: bool) -> std::io::Result<()> {
+        match (std::mem::replace(&mut self.is_unverified, is_unverified), is_unverified) {
+            (_, true) => create_unverified_file(&*self.disk),
+            // A file that a crash restores only repeats the comparison.
+            (true, false) => self.disk.remove_file(UNVERIFIED_FILE),
+            (false, false) => Ok(()),
+        }
+    }
+
     /// Ends the last segment at its last sync marker, and puts the valid entries after that into `writing`.
-    /// Returns the remaining bytes if no crash explains them.
-    fn load_tail(&mut self, synced_position: u64) -> Result<Option<Vec<u8>>, StoreError> {
+    fn load_tail(&mut self, synced_position: u64) -> Result<Option<InvalidTail>, StoreError> {
         let Some(segment) = self.segments.last_mut() else { return Ok(None) };
         let SegmentName::Plain { start } = segment.name else { return Ok(None) };
         let (name, scan_start) = (segment.name.to_string(), start.max(synced_position));
@@ -123,8 +146,11 @@ impl SegmentLog {
         self.writing = Arc::new(bytes[scan.synced_offset..scan.end_offset].to_vec());
         let is_damaged = scan.is_damaged || bad_blocks.iter().any(|block| block.end > scan.invalid_offset);
         let rest = &bytes[scan.end_offset..];
-        Ok(is_damaged
-            .then(|| rest[..rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)].to_vec()))
+        let length = rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+        if is_damaged {
+            return Ok(Some(InvalidTail::Damaged(rest[..length].to_vec())));
+        }
+        Ok((scan.end_offset + length > scan.invalid_offset).then_some(InvalidTail::Torn))
     }
 
     /// After a failed fsync, Linux keeps the unwritten pages in its cache as clean ones. They read as intact, and a
@@ -149,6 +175,10 @@ impl SegmentLog {
         self.active_file = Some(ActiveFile::new(file, end_offset));
         Ok(())
     }
+}
+
+fn create_unverified_file(disk: &dyn Disk) -> std::io::Result<()> {
+    disk.create_file(UNVERIFIED_FILE).and_then(|_| disk.sync_directory())
 }
 
 /// Returns the segments in order, and the names of the files that compaction has replaced or abandoned.

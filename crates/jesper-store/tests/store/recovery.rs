@@ -261,6 +261,29 @@ fn entries_recovered_after_a_failed_sync_survive_a_power_loss() {
 }
 
 #[test]
+fn entry_with_a_zeroed_sector_marks_the_store_until_the_mark_is_removed() {
+    let mut node = create_populated_node();
+    assert!(!TestNode::open(node.disk.copy_disk()).unwrap().ledger.is_unverified());
+    node.ledger.put_metadata(b"last", vec![0x5a; 2000]);
+    node.disk.fail_after(1);
+    node.write_batch().unwrap_err();
+    let disk = node.disk.copy_disk();
+    let name = disk.list_files().unwrap().into_iter().rfind(|file| file.name.ends_with(".segment")).unwrap();
+    let (file, mut bytes) = (disk.open_file(&name.name).unwrap(), vec![0; name.length as usize]);
+    file.read_at(&mut bytes, 0).unwrap();
+    let value_offset = bytes.windows(2000).position(|window| window == [0x5a; 2000]).unwrap();
+    file.write_at(&[0; 512], value_offset.next_multiple_of(512) as u64).unwrap();
+
+    let recovered = TestNode::open(disk).unwrap();
+    assert_eq!(recovered.ledger.get_metadata(b"last"), None);
+    assert_eq!(recovered.ledger.incarnation(), node.ledger.incarnation());
+    let mut restarted = TestNode::open(recovered.disk.copy_disk()).unwrap();
+    assert!(recovered.ledger.is_unverified() && restarted.ledger.is_unverified());
+    restarted.ledger.remove_unverified_mark().unwrap();
+    assert!(!TestNode::open(restarted.disk.copy_disk()).unwrap().ledger.is_unverified());
+}
+
+#[test]
 fn intact_entries_after_a_torn_one_are_removed() {
     let mut node = create_populated_node();
     let [torn, intact] = [1, 2].map(|seed| generate_value(100 + seed, 1000).to_vec());

@@ -1,0 +1,111 @@
+//! Ties a store to its node's key, and notices when its files come from a backup.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use jesper_protocol::Core;
+use jesper_store::{Ledger, StoreError};
+use jesper_types::{NodeId, decode, encode};
+
+use crate::NodeError;
+
+const METADATA_KEY: &[u8] = b"origin";
+
+/// Returns whether a program such as `rsync` has replaced the last segment, and kept its modification time.
+/// Opening the store changes that time.
+pub fn has_restored_segment(directory: &Path) -> io::Result<bool> {
+    let mut paths =
+        fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    let metadata = paths.iter().max().map(fs::metadata).transpose()?;
+    Ok(metadata
+        .is_some_and(|metadata| get_change_time(&metadata) > (metadata.mtime() + 1, metadata.mtime_nsec())))
+}
+
+/// Fails if another node has used the store. Otherwise records its origin, and marks a copy as unverified.
+pub fn check_origin(
+    ledger: &mut Ledger,
+    node: NodeId,
+    directory: &Path,
+    has_restored_segment: bool,
+) -> Result<(), NodeError> {
+    let stored: Option<(NodeId, (i64, i64))> = ledger
+        .get_metadata(METADATA_KEY)
+        .map(|bytes| decode(bytes).expect("the ledger returns the metadata that was stored"));
+    // Stores of release 0.2.0 have no origin. Only another node stores this node's log position.
+    if stored.map_or_else(|| Core::has_peer_position(ledger, &node), |(owner, _)| owner != node) {
+        return Err(NodeError::ForeignStore(directory.into()));
+    }
+    let identity = fs::metadata(directory.join(jesper_store::log::IDENTITY_FILE)).map_err(StoreError::Io)?;
+    let origin = (node, get_change_time(&identity));
+    let is_copy = stored != Some(origin) && ledger.appended_position() > 0;
+    if is_copy || has_restored_segment {
+        ledger.mark_unverified().map_err(StoreError::Io)?;
+    }
+    if stored != Some(origin) {
+        ledger.put_metadata(METADATA_KEY, encode(&origin));
+    }
+    Ok(())
+}
+
+/// No program can set this time, so a copy of a file has a later one.
+fn get_change_time(metadata: &Metadata) -> (i64, i64) {
+    (metadata.ctime(), metadata.ctime_nsec())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::SystemTime;
+
+    use jesper_store::{FileDisk, StoreConfig};
+    use jesper_types::{GeneratedPool, PoolSettings};
+
+    use super::*;
+
+    /// Opens the store as a node of lab `lab_index`, and returns whether it was unverified.
+    fn open_store(directory: &Path, lab_index: usize) -> Result<bool, NodeError> {
+        let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[lab_index].get_node(0);
+        let disk = Arc::new(FileDisk::open(directory)?);
+        let is_restored = has_restored_segment(directory)?;
+        let mut ledger = match Ledger::open(disk.clone(), StoreConfig::default()) {
+            Err(StoreError::Empty) => Ledger::format(disk, StoreConfig::default(), 0)?,
+            result => result?,
+        };
+        check_origin(&mut ledger, node, directory, is_restored)?;
+        if let Some(batch) = ledger.take_write_batch() {
+            ledger.finish_write_batch(batch.execute())?;
+        }
+        let is_unverified = ledger.is_unverified();
+        ledger.remove_unverified_mark()?;
+        Ok(is_unverified)
+    }
+
+    #[test]
+    fn store_of_another_node_is_refused_and_stays_usable() {
+        let directory = tempfile::tempdir().unwrap();
+        assert!(!open_store(directory.path(), 0).unwrap());
+        assert!(matches!(open_store(directory.path(), 1), Err(NodeError::ForeignStore(_))));
+        assert!(!open_store(directory.path(), 0).unwrap());
+    }
+
+    #[test]
+    fn copied_identity_or_restored_segment_makes_the_store_unverified_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_twice = || [(); 2].map(|()| open_store(directory.path(), 0).unwrap());
+        assert_eq!(open_twice(), [false, false]);
+        let path = directory.path().join(jesper_store::log::IDENTITY_FILE);
+        let read_change_time = || get_change_time(&fs::metadata(&path).unwrap());
+        let original_time = read_change_time();
+        // File times have the resolution of the kernel's tick.
+        while read_change_time() == original_time {
+            fs::write(&path, fs::read(&path).unwrap()).unwrap();
+        }
+        assert_eq!(open_twice(), [true, false]);
+        let segment = fs::File::open(directory.path().join("0000000000000000.segment")).unwrap();
+        segment.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert_eq!(open_twice(), [true, false]);
+    }
+}

@@ -1,0 +1,203 @@
+//! Two checks that a started replica passes before it joins quorums, in addition to its recovery.
+//!
+//! Recovery needs only three other members. With the replica, they can all lack a saved write if two have an old disk,
+//! or if they were retired while they were down.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jesper_types::*;
+
+use super::LocalShard;
+use crate::{
+    MILLISECOND,
+    context::Context,
+    message::{LogState, ShardMessage},
+};
+
+const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
+/// The requests that only the owner's nodes get, before all directory nodes do.
+const OWNER_REQUEST_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Rejoin {
+    /// The log may lack commits that this member has receipted.
+    is_log_unverified: bool,
+    may_be_retired: bool,
+    log_states: BTreeMap<NodeId, LogState>,
+    requested_at: Timestamp,
+    retirement_request_count: usize,
+}
+
+impl Rejoin {
+    pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
+        let is_marked = context.ledger.get_metadata(&get_metadata_key(id)).is_some();
+        let mut rejoin = Self { may_be_retired: true, ..Self::default() };
+        let is_unverified = is_marked || context.has_unverified_disk;
+        rejoin.set_log_unverified(context, id, is_unverified);
+        rejoin
+    }
+
+    /// Makes the successor shard `id` repeat only the checks that `parent` has not finished.
+    pub fn inherit_checks(&mut self, context: &mut Context, id: &ShardId, parent: &Self) {
+        self.may_be_retired = parent.may_be_retired;
+        self.set_log_unverified(context, id, parent.is_log_unverified);
+    }
+
+    /// The log orders the removal of the mark after the commits that justify it.
+    fn set_log_unverified(&mut self, context: &mut Context, id: &ShardId, is_unverified: bool) {
+        self.is_log_unverified = is_unverified;
+        if is_unverified {
+            context.ledger.put_metadata(&get_metadata_key(id), Vec::new());
+        } else {
+            context.ledger.delete_metadata(&get_metadata_key(id));
+        }
+    }
+
+    fn is_pending(&self) -> bool {
+        self.is_log_unverified || self.may_be_retired
+    }
+}
+
+impl LocalShard {
+    /// A node of the owner never waits, because each quorum also has three replicas.
+    pub(super) fn is_rejoining(&self, context: &Context) -> bool {
+        self.rejoin.is_pending() && self.get_replica_index(context).is_some()
+    }
+
+    pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
+        if !self.rejoin.is_pending() {
+            return;
+        }
+        let was_rejoining = self.is_rejoining(context);
+        self.rejoin.may_be_retired = self.rejoin.may_be_retired && !self.can_exclude_retirement(context);
+        if self.rejoin.is_log_unverified && self.holds_saved_writes(context) {
+            self.rejoin.set_log_unverified(context, &self.shard.id, false);
+        }
+        if !self.rejoin.is_pending() {
+            self.rejoin = Rejoin::default();
+            if was_rejoining && !self.is_recovering() {
+                self.receipt_last_head(context);
+            }
+        } else if self.is_checked_member(context)
+            && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
+        {
+            if self.rejoin.is_log_unverified {
+                self.request_log_states(context);
+            }
+            if self.rejoin.may_be_retired && !self.is_recovering() {
+                self.probe_for_retirement(context);
+            }
+        }
+    }
+
+    pub(super) fn send_log_state(&self, context: &mut Context, to: NodeId, request_id: u64) {
+        let state = LogState {
+            request_id,
+            incarnation: context.me.incarnation,
+            is_unverified: self.rejoin.is_log_unverified,
+            last_counter: self.get_quorum_head(context).map(|head| head.counter),
+            promised_terms: self.promise_state.list_promises().collect(),
+        };
+        self.send_message(context, to, ShardMessage::LogState(Box::new(state)));
+    }
+
+    pub(super) fn handle_log_state(&mut self, context: &Context, from: NodeId, state: LogState) {
+        // A target that moves with every write might never be reached.
+        let is_awaited =
+            |known: &LogState| !self.covers_log(context, known) && known.last_counter < state.last_counter;
+        if self.rejoin.is_log_unverified
+            && state.request_id == self.opened_at
+            && self.list_compared_members(context).any(|member| member.node == from)
+            && !self.rejoin.log_states.get(&from).is_some_and(is_awaited)
+        {
+            self.rejoin.log_states.insert(from, state);
+        }
+    }
+
+    fn is_checked_member(&self, context: &Context) -> bool {
+        self.get_replica_index(context).is_some() || self.role.is_writer() || self.role.is_candidate()
+    }
+
+    /// Lists the other remaining replicas and the last writer. No other node of the owner need hold a saved write.
+    fn list_compared_members(&self, context: &Context) -> impl Iterator<Item = Member> {
+        let signer = self.get_quorum_head(context).map(|head| head.signer);
+        let replicas = self.descriptor().replicas.into_iter();
+        replicas.chain(signer).filter(|member| member.node != context.me.node)
+    }
+
+    fn request_log_states(&self, context: &mut Context) {
+        for member in Vec::from_iter(self.list_compared_members(context)) {
+            context.probe_node(member.node);
+            if !context.is_down(&member.node) {
+                self.send_message(context, member.node, ShardMessage::RequestLogState(self.opened_at));
+            }
+        }
+    }
+
+    /// A replica has receipted no commit of an earlier term since the promise that its disk holds. A node of the owner
+    /// also promises while it is unverified.
+    fn covers_log(&self, context: &Context, state: &LogState) -> bool {
+        state.last_counter <= self.get_quorum_head(context).map(|head| head.counter)
+            || !self.is_owner(context)
+                && state.last_counter.is_some_and(|counter| counter.term < self.promise_state.term())
+    }
+
+    /// Returns whether the log covers that of a member which still holds each write that this one may have receipted.
+    ///
+    /// Such a write has three holders among the other five members. Three verified logs include one of them, and so do
+    /// any four logs if only one more disk is old. Heads count without a certificate, which perhaps only a client has.
+    fn holds_saved_writes(&self, context: &Context) -> bool {
+        // Resuming after a fork and forcing a seal have their own rules, and need this member's promise.
+        if self.find_stopping_fork(context).is_some() || self.may_have_lost_values(context) {
+            return true;
+        }
+        let find_covered_state = |member: &Member| {
+            let state = self.rejoin.log_states.get(&member.node);
+            state.filter(|state| state.incarnation == member.incarnation && self.covers_log(context, state))
+        };
+        let mut states = Vec::from_iter(self.descriptor().replicas.iter().filter_map(find_covered_state));
+        if self
+            .list_remaining_replicas(context)
+            .all(|replica| replica.node == context.me.node || find_covered_state(&replica).is_some())
+        {
+            return true;
+        }
+        if let Some(head) = self.get_quorum_head(context) {
+            // The last writer knows nothing of the writes in another node's later term.
+            let promises = states.iter().flat_map(|state| state.promised_terms.iter().copied());
+            let has_other_writer = promises
+                .chain(self.promise_state.list_promises())
+                .any(|(writer, term)| writer != head.signer && term > head.counter.term);
+            states.extend(find_covered_state(&head.signer).filter(|_| !has_other_writer));
+        }
+        states.len() >= QUORUM_SIZE
+            || states.iter().filter(|state| !state.is_unverified).count() + 1 >= QUORUM_SIZE
+    }
+
+    /// No node answers one that it knows to be retired. Only three retired replicas can form a quorum without a member
+    /// that knows the forced seal, and before that seal the owner has asked half of the directory nodes.
+    fn can_exclude_retirement(&self, context: &Context) -> bool {
+        let has_answered = |node: &NodeId| context.liveness.has_answered(node);
+        context.has_reached_directory_majority
+            || self.is_owner(context)
+            || self.get_quorum_head(context).is_none()
+            || context.membership.list_lab_nodes(&self.descriptor().owner).iter().any(has_answered)
+    }
+
+    fn probe_for_retirement(&mut self, context: &mut Context) {
+        let labs = context.membership.list_labs();
+        let directory_nodes = BTreeSet::from_iter(labs.flat_map(|lab| lab.list_directory_nodes()));
+        let mut silent_nodes = directory_nodes.clone();
+        silent_nodes.retain(|node| *node != context.me.node && !context.liveness.has_answered(node));
+        context.has_reached_directory_majority = 2 * silent_nodes.len() < directory_nodes.len();
+        self.rejoin.retirement_request_count += 1;
+        // The delay keeps a pool's start from connecting every node to every directory node.
+        let asks_all_labs = self.rejoin.retirement_request_count > OWNER_REQUEST_COUNT;
+        silent_nodes.retain(|node| asks_all_labs || node.lab == self.descriptor().owner);
+        silent_nodes.into_iter().for_each(|node| context.probe_node(node));
+    }
+}
+
+pub(super) fn get_metadata_key(id: &ShardId) -> Vec<u8> {
+    [b"unverified/".as_slice(), &id.0].concat()
+}
