@@ -19,12 +19,14 @@ use crate::{
     JobError, JobHeader, JobProgress, JobRequest, Result, TaskFailure,
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
-    store::{JobOutcome, JobRecord, JobStore, JobSummary},
+    store::{JobOutcome, JobRecord, JobStore, JobSummary, QueueState},
     submit::build_spec,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_READS: usize = 16;
+/// How often a submission uploads its files if concurrent deletions remove them.
+const MAX_UPLOAD_ATTEMPTS: u32 = 3;
 
 /// The jobs of the client's own lab.
 #[derive(Clone)]
@@ -85,12 +87,17 @@ impl JobClient {
     /// then continues with its unfinished tasks, and any other is left as it is. In every case the
     /// request's name then refers to this job.
     pub async fn submit_job(&self, request: &JobRequest) -> Result<JobId> {
-        let id = self.queue_job(request).await?;
-        self.store.assign_name(&request.name, id).await?;
-        Ok(id)
+        for _ in 0..MAX_UPLOAD_ATTEMPTS {
+            if let Some(id) = self.queue_job(request).await? {
+                self.store.assign_name(&request.name, id).await?;
+                return Ok(id);
+            }
+        }
+        Err(JobError::Unavailable("deletions of other jobs removed this job's files; submit it again".into()))
     }
 
-    async fn queue_job(&self, request: &JobRequest) -> Result<JobId> {
+    /// Returns `None`, without queueing the job, if the deletion of another job has removed one of its files.
+    async fn queue_job(&self, request: &JobRequest) -> Result<Option<JobId>> {
         let spec = build_spec(&self.store, request).await?;
         let header = spec.create_header(&self.store.get_namespace_key()?);
         let id = header.compute_job_id();
@@ -113,14 +120,12 @@ impl JobClient {
                     .try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log)
                     .await?;
             }
-            Ok(JobStatus { state: JobState::Deleted, .. }) => {
-                return Err(JobError::Invalid(
-                    "this job was deleted, and its tasks cannot be accepted twice; use another --name".into(),
-                ));
-            }
-            Ok(_) => return Ok(id),
+            Ok(JobStatus { state: JobState::Deleted, .. }) => return Err(create_deleted_error()),
+            Ok(_) => return Ok(Some(id)),
             Err(JobError::NotFound(_)) => {
-                self.store.write_record(JobRecord::Spec(id), &spec, Condition::Always).await?
+                if !self.store.save_spec(id, &spec).await? {
+                    return Ok(None);
+                }
             }
             Err(error) => return Err(error),
         }
@@ -134,16 +139,26 @@ impl JobClient {
         };
         // A summary without an outcome or a queue record means `cancelled`, so the queue record comes first. Its
         // second version restarts a scheduler that has read the previous summary.
-        self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
+        self.write_queue_record(id).await?;
         self.store.write_record(JobRecord::Summary(id), &summary, Condition::Always).await?;
-        self.store.write_record(JobRecord::Queue(id), &(), Condition::Always).await?;
+        self.write_queue_record(id).await?;
         self.notify_schedulers().await;
-        Ok(id)
+        Ok(Some(id))
+    }
+
+    /// Fails if the job has been deleted since its status was read.
+    async fn write_queue_record(&self, id: JobId) -> Result<()> {
+        let key = JobRecord::Queue(id).to_key();
+        if QueueState::from(&self.client().put(&key, Bytes::new()).await?.header).is_deleted {
+            self.client().delete(&key).await?;
+            return Err(create_deleted_error());
+        }
+        Ok(())
     }
 
     /// Removes the job from the queue. Its accepted results stay.
     pub async fn cancel_job(&self, id: JobId) -> Result<()> {
-        if self.is_queued(id).await? {
+        if self.store.read_queue_state(id).await?.is_queued {
             self.client().delete(&JobRecord::Queue(id).to_key()).await?;
             self.notify_schedulers().await;
         }
@@ -176,17 +191,16 @@ impl JobClient {
 
     pub async fn get_status(&self, id: JobId) -> Result<JobStatus> {
         // A scheduler saves the outcome before it dequeues the job, so the queue is read first.
-        let is_queued = self.is_queued(id).await?;
-        self.describe_job(self.read_summary(id).await?, is_queued).await
+        let queue = self.store.read_queue_state(id).await?;
+        self.describe_job(self.read_summary(id).await?, queue).await
     }
 
     /// Returns all jobs, oldest first.
     pub async fn list_jobs(&self) -> Result<Vec<JobStatus>> {
-        let queue = self.store.list_job_ids(JobRecord::Queue).await?;
+        let queue_states = self.store.list_queue_states().await?;
         let statuses = stream::iter(self.read_summaries().await?).map(|summary| {
-            let is_queued =
-                queue.binary_search_by_key(&summary.header.compute_job_id(), |&(id, _)| id).is_ok();
-            self.describe_job(summary, is_queued)
+            let queue = queue_states.get(&summary.header.compute_job_id()).copied().unwrap_or_default();
+            self.describe_job(summary, queue)
         });
         statuses.buffered(MAX_CONCURRENT_READS).try_collect().await
     }
@@ -265,10 +279,6 @@ impl JobClient {
             .await?)
     }
 
-    async fn is_queued(&self, id: JobId) -> Result<bool> {
-        Ok(self.store.read_record::<()>(JobRecord::Queue(id)).await?.is_some())
-    }
-
     async fn read_summary(&self, id: JobId) -> Result<JobSummary> {
         let summary = self.store.read_record(JobRecord::Summary(id)).await?;
         Ok(summary.ok_or_else(|| JobError::NotFound(format!("no job has the id {id}")))?.0)
@@ -281,22 +291,23 @@ impl JobClient {
         Ok(summaries)
     }
 
-    /// `is_queued` was read before `summary`.
-    async fn describe_job(&self, mut summary: JobSummary, mut is_queued: bool) -> Result<JobStatus> {
+    /// `queue` was read before `summary`.
+    async fn describe_job(&self, mut summary: JobSummary, mut queue: QueueState) -> Result<JobStatus> {
         // The job is cancelled only if its queue record was absent between two reads of the same submission.
         let mut previous_submission = None;
-        while !is_queued
+        while !queue.is_queued
+            && !queue.is_deleted
             && summary.outcome.is_none()
             && !summary.is_deleted
             && previous_submission.replace(summary.submitted_at) != Some(summary.submitted_at)
         {
             let id = summary.header.compute_job_id();
-            is_queued = self.is_queued(id).await?;
+            queue = self.store.read_queue_state(id).await?;
             summary = self.read_summary(id).await?;
         }
         let JobSummary { name, header, submitted_at, outcome, is_deleted, .. } = summary;
         let (id, task_count) = (header.compute_job_id(), header.array.count_tasks());
-        let state = if is_queued { JobState::Queued } else { JobState::Cancelled };
+        let state = if queue.is_queued { JobState::Queued } else { JobState::Cancelled };
         let mut status = JobStatus {
             id,
             name,
@@ -307,14 +318,14 @@ impl JobClient {
             scheduler: None,
             error: None,
         };
-        if is_deleted {
+        if is_deleted || queue.is_deleted {
             return Ok(JobStatus { state: JobState::Deleted, ..status });
         }
         if let Some(JobOutcome { progress, error }) = outcome {
             let state = if error.is_some() { JobState::Failed } else { JobState::Completed };
             return Ok(JobStatus { state, progress, error, ..status });
         }
-        if is_queued
+        if queue.is_queued
             && let Some((node, progress)) =
                 find_scheduler(self.client().records(), &self.list_directory_nodes(), id).await
         {
@@ -343,4 +354,10 @@ impl JobClient {
         )
         .await;
     }
+}
+
+fn create_deleted_error() -> JobError {
+    JobError::Invalid(
+        "this job was deleted, and its tasks cannot be accepted twice; use another --name".into(),
+    )
 }

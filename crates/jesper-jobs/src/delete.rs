@@ -1,25 +1,81 @@
 //! Removes the data of an ended job. It can be repeated after an interruption.
+//!
+//! A deletion first purges the job's queue record, which every reader takes as the mark of a deleted job. It also
+//! writes a tombstone for a file before it decides on the purge. Submitters and schedulers check those records
+//! after their own writes, so one of two concurrent sides always sees the other.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::TryStreamExt;
+use jesper_client::{Error, ObjectError, ObjectResult};
 use jesper_types::{JobId, Key, wire::Condition};
 
 use crate::{
     JobClient, JobError, Result,
-    spec::{AcceptancePolicy, JobSpec},
-    store::{JobRecord, JobSummary, list_result_ranges},
+    backoff::compute_backoff,
+    spec::{AcceptancePolicy, JobSpec, PinnedFile},
+    store::{JobRecord, JobStore, list_result_ranges},
 };
 
 const MAX_CONCURRENT_PURGES: usize = 64;
+/// The pauses before a stopped scheduler's checks. Its last writes can still be in flight at the first ones.
+const LATE_RESULT_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(2), Duration::from_secs(60)];
 
 impl JobClient {
-    /// Purges the job's outputs, logs and specification, and the files that no other job uses.
+    /// Purges the job's outputs, logs and specification, and the files that no other job uses. It needs the
+    /// purge permission.
     pub async fn delete_job(&self, id: JobId) -> Result<()> {
-        if !self.get_status(id).await?.state.is_terminal() {
-            return Err(JobError::Invalid("the job has not ended; cancel it first".into()));
+        self.mark_as_deleted(id).await?;
+        self.store.purge_results(id).await?;
+        self.store.purge_unused_files(id).await?;
+        self.client().purge(&JobRecord::Spec(id).to_key()).await?;
+        Ok(())
+    }
+
+    /// Unlike a put, this purge is possible at the quota. Its condition excludes a concurrent resubmission.
+    async fn mark_as_deleted(&self, id: JobId) -> Result<()> {
+        loop {
+            let queue = self.store.read_queue_state(id).await?;
+            if queue.is_deleted {
+                return Ok(());
+            }
+            if !self.get_status(id).await?.state.is_terminal() {
+                return Err(JobError::Invalid("the job has not ended; cancel it first".into()));
+            }
+            let key = JobRecord::Queue(id).to_key();
+            ignore_conflict(self.client().purge_if(&key, Condition::Version(queue.version)).await)?;
         }
-        let client = self.client();
+    }
+}
+
+impl JobStore {
+    /// Saves `spec`, which protects its files. Returns false if a deletion can have removed one of them.
+    pub async fn save_spec(&self, id: JobId, spec: &JobSpec) -> Result<bool> {
+        // The first check avoids a spec without a job, which would keep its other files from being purged.
+        if !self.are_files_current(spec).await? {
+            return Ok(false);
+        }
+        self.write_record(JobRecord::Spec(id), spec, Condition::Always).await?;
+        self.are_files_current(spec).await
+    }
+
+    /// Purges what a scheduler, which has just stopped running job `id`, has saved after the job's deletion.
+    pub async fn purge_late_results(&self, id: JobId) {
+        let purge_if_deleted = || async {
+            if self.read_queue_state(id).await?.is_deleted { self.purge_results(id).await } else { Ok(()) }
+        };
+        for delay in LATE_RESULT_DELAYS {
+            tokio::time::sleep(delay).await;
+            let mut failure_count = 0u32;
+            while purge_if_deleted().await.is_err_and(|error| error.is_transient()) {
+                tokio::time::sleep(compute_backoff(failure_count)).await;
+                failure_count = failure_count.saturating_add(1);
+            }
+        }
+    }
+
+    async fn purge_results(&self, id: JobId) -> Result<()> {
+        let client = &self.client;
         for range in list_result_ranges(id) {
             let headers = client.list_headers(client.lab(), range, u64::MAX, true);
             headers
@@ -31,35 +87,71 @@ impl JobClient {
                 })
                 .await?;
         }
-        let mut unused_files = self.list_file_keys(id).await?;
-        for (other, _) in self.store.list_job_ids(JobRecord::Spec).await? {
-            if other != id && !unused_files.is_empty() {
-                unused_files = &unused_files - &self.list_file_keys(other).await?;
+        Ok(())
+    }
+
+    async fn purge_unused_files(&self, id: JobId) -> Result<()> {
+        let mut tombstones = Vec::new();
+        for key in self.select_unused_files(self.list_file_keys(id).await?).await? {
+            let Some(header) = self.read_header(&key).await? else { continue };
+            if !header.is_live {
+                tombstones.push((key, header.version));
+            } else if let Some(saved) =
+                ignore_conflict(self.client.delete_if(&key, Condition::Version(header.version)).await)?
+            {
+                tombstones.push((key, saved.header.version));
             }
         }
-        for key in unused_files.into_iter().chain([JobRecord::Spec(id).to_key()]) {
-            client.purge(&key).await?;
+        // A job that was submitted before a tombstone still reads the version that it has pinned.
+        let unused_keys =
+            self.select_unused_files(tombstones.iter().map(|(key, _)| key.clone()).collect()).await?;
+        for (key, version) in tombstones.iter().filter(|(key, _)| unused_keys.contains(key)) {
+            ignore_conflict(self.client.purge_if(key, Condition::Version(*version)).await)?;
         }
-        // This write comes last, because a lab over its quota can only purge.
-        let Some((summary, _)) = self.store.read_record(JobRecord::Summary(id)).await? else { return Ok(()) };
-        self.store
-            .write_record(
-                JobRecord::Summary(id),
-                &JobSummary { is_deleted: true, ..summary },
-                Condition::Always,
-            )
-            .await
+        Ok(())
+    }
+
+    /// Returns those of `keys` that only deleted jobs use.
+    async fn select_unused_files(&self, mut keys: BTreeSet<Key>) -> Result<BTreeSet<Key>> {
+        if keys.is_empty() {
+            return Ok(keys);
+        }
+        let queue_states = self.list_queue_states().await?;
+        for (id, _) in self.list_job_ids(JobRecord::Spec).await? {
+            if !keys.is_empty() && !queue_states.get(&id).is_some_and(|queue| queue.is_deleted) {
+                keys = &keys - &self.list_file_keys(id).await?;
+            }
+        }
+        Ok(keys)
     }
 
     async fn list_file_keys(&self, id: JobId) -> Result<BTreeSet<Key>> {
-        let Some((spec, _)) = self.store.read_record::<JobSpec>(JobRecord::Spec(id)).await? else {
-            return Ok(BTreeSet::new());
-        };
-        let mut files = spec.definition.program.files;
-        files.extend(spec.definition.environment.map(|archive| archive.file));
-        if let AcceptancePolicy::Validator(validator) = spec.policy {
-            files.extend(validator.files);
+        let spec = self.read_record::<JobSpec>(JobRecord::Spec(id)).await?;
+        Ok(spec.iter().flat_map(|(spec, _)| list_uploaded_files(spec)).map(|file| file.key.clone()).collect())
+    }
+
+    async fn are_files_current(&self, spec: &JobSpec) -> Result<bool> {
+        for file in list_uploaded_files(spec) {
+            if self.read_header(&file.key).await?.is_none_or(|header| header.version != file.version) {
+                return Ok(false);
+            }
         }
-        Ok(files.into_iter().map(|file| file.key).collect())
+        Ok(true)
+    }
+}
+
+fn list_uploaded_files(spec: &JobSpec) -> Vec<&PinnedFile> {
+    let mut files = Vec::from_iter(&spec.definition.program.files);
+    files.extend(spec.definition.environment.as_ref().map(|archive| &archive.file));
+    if let AcceptancePolicy::Validator(validator) = &spec.policy {
+        files.extend(&validator.files);
+    }
+    files
+}
+
+fn ignore_conflict<T>(result: ObjectResult<T>) -> Result<Option<T>> {
+    match result {
+        Err(ObjectError::Record(Error::Conflict { .. })) => Ok(None),
+        result => Ok(Some(result?)),
     }
 }

@@ -1,15 +1,17 @@
 //! The durable state of a lab's jobs: encrypted records in its `_jobs` namespace, and its receipts.
 //! A scheduler can rebuild everything else from them.
 
+use std::collections::HashMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{
-    StreamExt, TryStreamExt,
+    StreamExt, TryStreamExt, future,
     stream::{self, BoxStream},
 };
 use jesper_client::{Client, ObjectError, PutOptions, ReadOptions};
 use jesper_types::{
-    DataKey, JOBS_NAMESPACE, JobId, Key, KeyRange, LabId, NodeId, RECEIPTS_NAMESPACE, Timestamp, WorkReceipt,
-    WorkResult, decode, encode, wire::Condition,
+    DataKey, JOBS_NAMESPACE, JobId, Key, KeyRange, LabId, NodeId, RECEIPTS_NAMESPACE, RecordHeader,
+    Timestamp, WorkReceipt, WorkResult, decode, encode, wire::Condition,
 };
 
 use crate::{JobError, JobHeader, Result};
@@ -54,7 +56,7 @@ pub(crate) struct JobSummary {
     pub submitted_at: Timestamp,
     /// `None` while the job is in the queue, and after it is cancelled.
     pub outcome: Option<JobOutcome>,
-    /// The summary outlives the job's data, because the receipts keep its id from being used again.
+    /// Only versions up to 0.2.0 set it. Later ones mark a deletion in the queue record.
     pub is_deleted: bool,
 }
 
@@ -67,7 +69,7 @@ pub(crate) struct JobOutcome {
 
 /// The records of the `_jobs` namespace.
 pub(crate) enum JobRecord {
-    /// Exists while the job is to be scheduled.
+    /// Exists while the job is to be scheduled. Its purge marks the job as deleted.
     Queue(JobId),
     Summary(JobId),
     Spec(JobId),
@@ -89,6 +91,15 @@ pub(crate) enum JobRecord {
     Confirmation(JobId, LabId, u32),
 }
 
+/// What the header of a job's queue record shows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QueueState {
+    pub version: u64,
+    pub is_queued: bool,
+    /// A header keeps its removed versions, so no later write resets this.
+    pub is_deleted: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct JobStore {
     pub client: Client,
@@ -97,6 +108,12 @@ pub(crate) struct JobStore {
 impl Default for SchedulingOptions {
     fn default() -> Self {
         Self { max_parallel: 256, attempt_limit: 3, max_failures: 100 }
+    }
+}
+
+impl From<&RecordHeader> for QueueState {
+    fn from(header: &RecordHeader) -> Self {
+        Self { version: header.version, is_queued: header.is_live, is_deleted: !header.removed.is_empty() }
     }
 }
 
@@ -181,10 +198,30 @@ impl JobStore {
         reads.buffered(MAX_CONCURRENT_READS).try_collect().await
     }
 
+    /// Returns the latest header of `key`, also if it is a tombstone.
+    pub async fn read_header(&self, key: &Key) -> Result<Option<RecordHeader>> {
+        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+        let page = self.client.records().get(self.client.lab(), key, options).await?;
+        Ok(page.into_inner().records.pop().map(|record| record.header))
+    }
+
+    pub async fn read_queue_state(&self, job: JobId) -> Result<QueueState> {
+        let header = self.read_header(&JobRecord::Queue(job).to_key()).await?;
+        Ok(header.as_ref().map(QueueState::from).unwrap_or_default())
+    }
+
+    pub async fn list_queue_states(&self) -> Result<HashMap<JobId, QueueState>> {
+        let range = JobRecord::Queue(JobId([0; 32])).get_sibling_range();
+        let headers = self.client.list_headers(self.client.lab(), range, u64::MAX, true);
+        let states = headers.try_filter_map(|header| {
+            future::ok(parse_job_id(get_last_segment(&header.key)).map(|id| (id, QueueState::from(&header))))
+        });
+        Ok(states.try_collect().await?)
+    }
+
     /// Returns each job that has a `create_record` record, with that record's version.
     pub async fn list_job_ids(&self, create_record: fn(JobId) -> JobRecord) -> Result<Vec<(JobId, u64)>> {
-        let parse_id = |text: &str| Some(JobId(hex::decode(text).ok()?.try_into().ok()?));
-        self.list_siblings(create_record(JobId([0; 32])), parse_id).await
+        self.list_siblings(create_record(JobId([0; 32])), parse_job_id).await
     }
 
     /// Returns the ascending task indexes of the siblings of `record`.
@@ -232,6 +269,10 @@ impl JobStore {
         }
         Ok(siblings)
     }
+}
+
+fn parse_job_id(text: &str) -> Option<JobId> {
+    Some(JobId(hex::decode(text).ok()?.try_into().ok()?))
 }
 
 fn build_key(name: String) -> Key {

@@ -150,7 +150,11 @@ impl Scheduler {
             let progress = Arc::<Mutex<JobProgress>>::default();
             let (task, handle) =
                 job::run_job(self.clone(), job, queue_version, progress.clone()).remote_handle();
-            tokio::spawn(task);
+            let store = self.store.clone();
+            tokio::spawn(async move {
+                task.await;
+                store.purge_late_results(job).await;
+            });
             running_jobs.insert(job, RunningJob { queue_version, progress, _task: handle });
         }
     }

@@ -2,6 +2,7 @@
 //! measurements. Native tasks need `bwrap` and `/usr/bin/python3`.
 
 mod commands;
+mod deletion;
 mod dishonest_labs;
 mod environments;
 mod failover;

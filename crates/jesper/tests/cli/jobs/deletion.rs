@@ -1,0 +1,31 @@
+//! Job deletions that are refused or interrupted.
+
+use jesper_client::Client;
+use jesper_types::{JOBS_NAMESPACE, Key};
+
+use super::JobPool;
+
+fn count_records(pool: &JobPool, kind: &str) -> usize {
+    pool.run_line(&format!("ls lab-00:_jobs/{kind}/ --json")).parse_json_lines().len()
+}
+
+#[test]
+fn interrupted_deletions_show_as_deleted_and_release_their_shared_file() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.allow_native = false);
+    pool.write_file("fit.sh", "echo result");
+    let id = pool.run_line("job submit fit.sh --name first").into_text();
+    pool.run_line("job submit fit.sh --name second").assert_success();
+    pool.run_line("job cancel second").assert_success();
+    // This is the first write of a deletion.
+    pool.runtime.block_on(async {
+        let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        client.purge(&Key::new(JOBS_NAMESPACE, format!("queue/{}", id.trim())).unwrap()).await.unwrap();
+    });
+    assert_eq!(pool.get_job_status("first")["state"], "deleted");
+    assert_eq!(pool.list_field("job status", "state"), serde_json::json!(["deleted", "cancelled"]));
+    pool.run_line("job submit fit.sh --name first").assert_failure(2, "deleted");
+    pool.run_line("job delete second").assert_success();
+    assert_eq!(count_records(&pool, "file"), 0);
+    pool.run_line("job delete first").assert_success();
+    assert_eq!(count_records(&pool, "spec"), 0);
+}
