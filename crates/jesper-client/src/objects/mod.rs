@@ -17,6 +17,7 @@ mod read;
 mod references;
 mod remove;
 mod restore;
+mod restore_time;
 mod saved_parts;
 mod upload;
 mod value;
@@ -63,8 +64,8 @@ pub struct Client {
     data_keys: Arc<DataKeys>,
     secret_key: Option<Arc<SecretKey>>,
     namespace_keys: Arc<key_generations::NamespaceKeyCache>,
-    /// The own lab's namespaces that this client has seen. A visibility never changes.
-    visibilities: Arc<parking_lot::RwLock<HashMap<String, Visibility>>>,
+    /// The own lab's namespaces that this client has seen.
+    visibilities: Arc<parking_lot::RwLock<HashMap<String, Arc<namespace::CachedVisibility>>>>,
     chunk_windows: Arc<chunk_windows::ChunkWindows>,
     /// Bounds the chunk purges of any number of concurrent removals.
     upload_purge_permits: Arc<Semaphore>,

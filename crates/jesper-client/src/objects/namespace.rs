@@ -1,14 +1,35 @@
 //! Namespace settings: one record per namespace in the owner's `_namespaces`.
+//!
+//! No write spans that record and the namespace's keys, so a put can overlap a deletion. A namespace therefore
+//! exists while it has a live key, whatever its record says.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, future, stream};
 pub use jesper_types::Visibility;
 use jesper_types::wire::{Condition, Record};
-use jesper_types::{Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, encode};
+use jesper_types::{
+    Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, Timestamp, encode,
+};
+use tokio::sync::OnceCell;
 
 use super::{Client, ObjectError, ObjectResult};
-use crate::{Consistency, Environment, Error, ReadOptions};
+use crate::{Consistency, Environment, Error, ProvedPage, ReadOptions, Verified};
+
+/// How long a client relies on the existence of a namespace.
+const EXISTENCE_CACHE_US: u64 = 5_000_000;
+/// Writes continue after this time if the settings of their known namespace are unavailable.
+const EXISTENCE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_READS_IN_FLIGHT: usize = 32;
+
+/// A visibility never changes, but its namespace can be deleted.
+pub(super) struct CachedVisibility {
+    visibility: Visibility,
+    expires_at: Timestamp,
+    /// Shares one check among the calls that find this entry expired.
+    is_deleted: OnceCell<bool>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
@@ -74,49 +95,65 @@ impl Client {
         .await
     }
 
-    /// Deletes a namespace that has no live key. Its old versions stay until they are purged.
+    /// Deletes a namespace that has no live key.
     pub async fn delete_namespace(&self, name: &str) -> ObjectResult<()> {
-        if self.list(self.lab(), Key::get_namespace_range(name), 1).try_next().await?.is_some() {
-            return Err(ObjectError::NamespaceNotEmpty(name.into()));
-        }
+        self.require_no_live_key(name).await?;
+        // A record with a period needs the purge permission, so the period stays in the previous version only.
         self.update_settings(name, |current| {
             Ok(Settings { is_deleted: true, retention_seconds: None, ..require_existing(name, current)? })
         })
         .await?;
         self.visibilities.write().remove(name);
-        Ok(())
+        let result = self.require_no_live_key(name).await;
+        if matches!(result, Err(ObjectError::NamespaceNotEmpty(_))) {
+            // If this fails, the namespace exists until its last key is deleted.
+            let _ = self.update_settings(name, |current| require_existing(name, current)).await;
+        }
+        result
     }
 
     pub async fn get_namespace(&self, owner: LabId, name: &str) -> ObjectResult<Namespace> {
-        let (settings, _) = self.read_settings(owner, name).await?;
+        let page = self.read_settings_page(owner, name).await?;
+        let settings = self.find_settings(&page).await?;
         Ok(Namespace::new(name, require_existing(name, settings)?))
     }
 
     /// Returns the namespaces of `owner`, sorted by name.
     pub async fn list_namespaces(&self, owner: LabId) -> ObjectResult<Vec<Namespace>> {
-        let range = Key::get_namespace_range(NAMESPACES_NAMESPACE);
-        let mut pages = self.records.scan_range(owner, range, u64::MAX, ReadOptions::default());
-        let mut namespaces = Vec::new();
-        while let Some(page) = pages.try_next().await? {
-            for record in &page.records {
-                let settings = decode_settings(record)?;
-                if !settings.is_deleted {
-                    namespaces
-                        .push(Namespace::new(&String::from_utf8_lossy(record.header.key.name()), settings));
-                }
-            }
-        }
-        Ok(namespaces)
+        let reads = stream::iter(self.list_settings_records(owner).await?).map(|record| async move {
+            let settings = self.resolve_settings(owner, &record).await?;
+            Ok((!settings.is_deleted).then(|| Namespace::new(&get_name(&record), settings)))
+        });
+        reads.buffered(MAX_READS_IN_FLIGHT).try_filter_map(future::ok).try_collect().await
     }
 
-    /// Returns the visibility of one of this lab's namespaces, reading it at most once.
+    /// Returns the visibility of one of this lab's namespaces. It notices a deletion after a few seconds.
     pub async fn get_visibility(&self, name: &str) -> ObjectResult<Visibility> {
-        if let Some(visibility) = self.visibilities.read().get(name) {
-            return Ok(*visibility);
+        let cached = self.visibilities.read().get(name).cloned();
+        let Some(cached) = cached else {
+            let visibility = Box::pin(self.read_visibility(self.lab(), name)).await?;
+            self.cache_visibility(name, visibility);
+            return Ok(visibility);
+        };
+        let check_deletion = || Box::pin(self.check_deletion(name, cached.visibility));
+        if self.records.environment().get_time() >= cached.expires_at
+            && *cached.is_deleted.get_or_init(check_deletion).await
+        {
+            return Err(ObjectError::NamespaceNotFound(name.into()));
         }
-        let visibility = Box::pin(self.read_visibility(self.lab(), name)).await?;
-        self.visibilities.write().insert(name.into(), visibility);
-        Ok(visibility)
+        Ok(cached.visibility)
+    }
+
+    /// Returns whether a known namespace is provably deleted, and updates the cache.
+    async fn check_deletion(&self, name: &str, visibility: Visibility) -> bool {
+        let read = tokio::time::timeout(EXISTENCE_CHECK_TIMEOUT, self.get_namespace(self.lab(), name));
+        let is_deleted = matches!(read.await, Ok(Err(ObjectError::NamespaceNotFound(_))));
+        if is_deleted {
+            self.visibilities.write().remove(name);
+        } else {
+            self.cache_visibility(name, visibility);
+        }
+        is_deleted
     }
 
     /// Reads the visibility of a namespace. No write changes it, so a possible loss matters only for its absence.
@@ -131,12 +168,65 @@ impl Client {
         Ok(require_existing(name, settings).or(Err(loss))?.visibility)
     }
 
-    /// Returns the settings and their record's version.
-    async fn read_settings(&self, owner: LabId, name: &str) -> ObjectResult<(Option<Settings>, u64)> {
-        let page =
-            self.records.get(owner, &Key::new(NAMESPACES_NAMESPACE, name)?, ReadOptions::default()).await?;
-        let version = page.get_latest().map_or(0, |record| record.header.version);
-        Ok((page.get_live().map(decode_settings).transpose()?, version))
+    fn cache_visibility(&self, name: &str, visibility: Visibility) {
+        let expires_at = self.records.environment().get_time() + EXISTENCE_CACHE_US;
+        let cached = CachedVisibility { visibility, expires_at, is_deleted: OnceCell::new() };
+        self.visibilities.write().insert(name.into(), Arc::new(cached));
+    }
+
+    async fn has_live_key(&self, owner: LabId, name: &str) -> ObjectResult<bool> {
+        Ok(self.list_headers(owner, Key::get_namespace_range(name), 1, false).try_next().await?.is_some())
+    }
+
+    async fn require_no_live_key(&self, name: &str) -> ObjectResult<()> {
+        match self.has_live_key(self.lab(), name).await? {
+            true => Err(ObjectError::NamespaceNotEmpty(name.into())),
+            false => Ok(()),
+        }
+    }
+
+    async fn list_settings_records(&self, owner: LabId) -> ObjectResult<Vec<Record>> {
+        let range = Key::get_namespace_range(NAMESPACES_NAMESPACE);
+        let pages = self.records.scan_range(owner, range, u64::MAX, ReadOptions::default());
+        Ok(pages.map_ok(|page| page.into_inner().records).try_concat().await?)
+    }
+
+    async fn read_settings_page(&self, owner: LabId, name: &str) -> ObjectResult<Verified<ProvedPage>> {
+        Ok(self.records.get(owner, &Key::new(NAMESPACES_NAMESPACE, name)?, ReadOptions::default()).await?)
+    }
+
+    async fn find_settings(&self, page: &ProvedPage) -> ObjectResult<Option<Settings>> {
+        let Some(record) = page.get_live() else { return Ok(None) };
+        Ok(Some(Box::pin(self.resolve_settings(page.owner(), record)).await?))
+    }
+
+    /// Returns the settings of `record`, or the earlier ones if a live key cancels its deletion.
+    async fn resolve_settings(&self, owner: LabId, record: &Record) -> ObjectResult<Settings> {
+        let settings = decode_settings(record)?;
+        if !settings.is_deleted {
+            return Ok(settings);
+        }
+        match self.has_live_key(owner, &get_name(record)).await {
+            Ok(true) => self.read_undeleted_settings(owner, record).await,
+            // A user without the read permission can read the settings, but list no key.
+            Ok(false) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(settings),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the settings of `record`, with the retention period from before its deletion.
+    async fn read_undeleted_settings(&self, owner: LabId, record: &Record) -> ObjectResult<Settings> {
+        let (mut settings, mut version) = (decode_settings(record)?, record.header.version);
+        while settings.is_deleted && version > 1 {
+            version -= 1;
+            let page =
+                self.records.get_version(owner, &record.header.key, version, ReadOptions::default()).await?;
+            let Some(previous) = page.find_version(version).filter(|previous| previous.header.is_live) else {
+                break;
+            };
+            settings = decode_settings(previous)?;
+        }
+        Ok(Settings { is_deleted: false, ..settings })
     }
 
     async fn update_settings(
@@ -148,9 +238,10 @@ impl Client {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let (current, version) = self.read_settings(self.lab(), name).await?;
-            let settings = update(current)?;
-            if current != Some(settings) {
+            let page = self.read_settings_page(self.lab(), name).await?;
+            let version = page.get_latest().map_or(0, |record| record.header.version);
+            let settings = update(self.find_settings(&page).await?)?;
+            if page.get_live().map(decode_settings).transpose()? != Some(settings) {
                 let operation = Operation::Put { value: encode(&settings).into(), metadata: Vec::new() };
                 match self.write_record(&key, operation, Condition::Version(version)).await {
                     Err(Error::Conflict { .. }) if attempt_count < super::write::MAX_CONFLICT_ATTEMPTS => {
@@ -159,7 +250,7 @@ impl Client {
                     result => result?,
                 };
             }
-            self.visibilities.write().insert(name.into(), settings.visibility);
+            self.cache_visibility(name, settings.visibility);
             return Ok(Namespace::new(name, settings));
         }
     }
@@ -178,6 +269,10 @@ impl Namespace {
 
 fn round_up_to_seconds(period: Duration) -> u64 {
     period.as_secs_f64().ceil() as u64
+}
+
+fn get_name(record: &Record) -> String {
+    String::from_utf8_lossy(record.header.key.name()).into()
 }
 
 fn decode_settings(record: &Record) -> ObjectResult<Settings> {

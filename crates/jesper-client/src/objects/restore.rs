@@ -1,6 +1,6 @@
 //! Undoes writes by saving an earlier version again. History only grows, so a restoration can be undone too.
 
-use std::{io, time::SystemTime};
+use std::{io, sync::Arc, time::SystemTime};
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -8,6 +8,7 @@ use jesper_types::{Key, KeyRange, RecordHeader, wire::Condition};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::restore_time::RestoreTime;
 use super::write::require_writable;
 use super::{
     CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, MissingState, ObjectError, ObjectInfo, ObjectResult,
@@ -26,7 +27,7 @@ const HISTORY_GROWTH_FACTOR: u64 = 8;
 /// Selects the version that a restoration saves again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RestoreTarget {
-    /// The last value before the latest version, which undoes one put or delete.
+    /// The state before the last put or delete. A put that followed a delete is undone by a delete.
     #[default]
     Previous,
     /// The last value of a deleted key. A live key stays unchanged.
@@ -67,6 +68,13 @@ pub enum RestoreOutcome {
     Purged { version: u64 },
 }
 
+/// What the restorations of one call share.
+struct RestoreContext {
+    buffer_permits: Semaphore,
+    /// Present for [`RestoreTarget::Before`].
+    time: Option<RestoreTime>,
+}
+
 impl Client {
     /// Saves an earlier version of `key` as the newest. It fails with [`ObjectError::Missing`] if the target has no
     /// retained value, and with a conflict if `key` is written concurrently.
@@ -74,7 +82,7 @@ impl Client {
         let create_error = |state, version| ObjectError::from_missing_state(key.clone(), state, version);
         let latest =
             self.get_header(self.lab(), key).await?.ok_or_else(|| create_error(MissingState::Absent, 0))?;
-        let restoration = self.restore_header(latest, options, &Semaphore::new(MAX_COPY_BYTES)).await?;
+        let restoration = self.restore_header(latest, options, &self.create_restore_context(options)).await?;
         match restoration.outcome {
             RestoreOutcome::NoValue => Err(ObjectError::NoEarlierValue(key.clone())),
             RestoreOutcome::Purged { version } => Err(create_error(MissingState::Purged, version)),
@@ -89,12 +97,10 @@ impl Client {
         range: KeyRange,
         options: RestoreOptions,
     ) -> BoxStream<'static, ObjectResult<Restoration>> {
-        let (client, buffer_permits) =
-            (self.clone(), std::sync::Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)));
+        let (client, context) = (self.clone(), Arc::new(self.create_restore_context(options)));
         let spawn_restoration = move |latest| {
-            let (client, buffer_permits) = (client.clone(), buffer_permits.clone());
-            let task =
-                tokio::spawn(async move { client.restore_header(latest, options, &buffer_permits).await });
+            let (client, context) = (client.clone(), context.clone());
+            let task = tokio::spawn(async move { client.restore_header(latest, options, &context).await });
             let task = AbortOnDropHandle::new(task);
             async move { task.await.map_err(io::Error::from)? }
         };
@@ -102,18 +108,29 @@ impl Client {
         headers.map_ok(spawn_restoration).try_buffered(MAX_RESTORATIONS_IN_FLIGHT).boxed()
     }
 
+    fn create_restore_context(&self, options: RestoreOptions) -> RestoreContext {
+        let time = match options.target {
+            RestoreTarget::Before(time) => Some(RestoreTime::new(&self.records, time)),
+            _ => None,
+        };
+        RestoreContext { buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES), time }
+    }
+
     async fn restore_header(
         &self,
         latest: RecordHeader,
         RestoreOptions { target, deletes_newer_keys, is_dry_run }: RestoreOptions,
-        buffer_permits: &Semaphore,
+        RestoreContext { buffer_permits, time }: &RestoreContext,
     ) -> ObjectResult<Restoration> {
         require_writable(&latest.key)?;
         let (key, condition) = (latest.key.clone(), Condition::Version(latest.version));
         let latest = self.describe_header(self.lab(), latest);
-        let is_time = matches!(target, RestoreTarget::Before(_));
-        let source =
-            self.find_target_version(&latest, target).await?.filter(|source| source.info.header.is_live);
+        let source = self.find_target_version(&latest, target, time.as_ref()).await?;
+        let may_delete = match target {
+            RestoreTarget::Previous => source.is_some(),
+            _ => time.is_some() && deletes_newer_keys,
+        };
+        let source = source.filter(|source| source.info.header.is_live);
         let mut saved = None;
         let outcome = match source {
             Some(Version { info, .. }) if has_same_contents(&info.header, &latest.header) => {
@@ -139,8 +156,8 @@ impl Client {
                 RestoreOutcome::Restored { version }
             }
             Some(Version { info, .. }) => RestoreOutcome::Purged { version: info.header.version },
-            None if is_time && !latest.header.is_live => RestoreOutcome::Unchanged,
-            None if is_time && deletes_newer_keys => {
+            None if time.is_some() && !latest.header.is_live => RestoreOutcome::Unchanged,
+            None if may_delete => {
                 if !is_dry_run {
                     saved = Some(Box::pin(self.delete_if(&key, condition)).await?);
                 }
@@ -156,16 +173,22 @@ impl Client {
         &self,
         latest: &ObjectInfo,
         target: RestoreTarget,
+        time: Option<&RestoreTime>,
     ) -> ObjectResult<Option<Version>> {
         let latest_version = latest.header.version;
-        let is_selected = |info: &ObjectInfo| match target {
-            _ if info.header.version > latest_version => false,
-            RestoreTarget::Previous => info.header.is_live && info.header.version < latest_version,
-            RestoreTarget::Undeleted => info.header.is_live,
-            RestoreTarget::Version(version) => info.header.version == version,
-            RestoreTarget::Before(time) => info.get_modified_time() < time,
+        let is_selected = async |header: &RecordHeader| match (target, time) {
+            _ if header.version > latest_version => Ok(false),
+            // An amendment has the request id of its expiry.
+            (_, Some(_)) if header.is_amendment => Ok(false),
+            (_, Some(time)) => time.is_after(header).await,
+            (RestoreTarget::Version(version), _) => Ok(header.version == version),
+            // A repeated delete changes nothing, so it is undone together with the first one.
+            (RestoreTarget::Previous, _) => {
+                Ok(header.version < latest_version && (header.is_live || latest.header.is_live))
+            }
+            _ => Ok(header.is_live),
         };
-        if is_selected(latest) {
+        if is_selected(&latest.header).await? {
             let state = VersionState::from_headers(&latest.header, &latest.header);
             return Ok(Some(Version { info: latest.clone(), state }));
         }
@@ -173,10 +196,13 @@ impl Client {
         loop {
             let min_version = latest_version.saturating_sub(version_count);
             let read = self.records.get_history(self.lab(), latest.key(), min_version, Consistency::Saved);
-            let mut versions = self.describe_history(Box::pin(read).await?).into_iter();
-            let selected = versions.find(|version| is_selected(&version.info));
-            if selected.is_some() || min_version <= 1 {
-                return Ok(selected);
+            for version in self.describe_history(Box::pin(read).await?) {
+                if is_selected(&version.info.header).await? {
+                    return Ok(Some(version));
+                }
+            }
+            if min_version <= 1 {
+                return Ok(None);
             }
             version_count = version_count.saturating_mul(HISTORY_GROWTH_FACTOR);
         }

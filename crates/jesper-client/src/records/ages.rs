@@ -1,10 +1,10 @@
 //! Asks a shard's members which of its commits have reached an age. No wall clock or timestamp takes part.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, time::Duration};
 
-use futures::lock::Mutex;
+use futures::{StreamExt, lock::Mutex, stream::FuturesUnordered};
 use jesper_types::{
-    Counter, KeyRange, QUORUM_SIZE, RecordHeader,
+    Counter, Key, KeyRange, QUORUM_SIZE, RecordHeader, Timestamp,
     fault_injection::{Rule, is_enforced},
     wire::{Request, Response},
 };
@@ -17,11 +17,15 @@ use crate::{Answer, Result, Violation};
 
 /// After four answers, the other members get this much time, because they can attest a higher counter.
 const STRAGGLER_TIMEOUT_US: u64 = 500_000;
+/// The median of this many clocks tolerates one that is wrong.
+const CLOCK_SAMPLE_COUNT: usize = 3;
 
 /// Determines which records of the client's lab were saved at least `min_age` ago. It asks each shard once.
 pub(crate) struct AgeVerifier<'a, E: Environment = super::NetEnvironment> {
-    client: &'a RecordClient<E>,
+    client: Cow<'a, RecordClient<E>>,
     min_age: u64,
+    /// If set, `min_age` applies to this time of [`Environment::get_time`], and grows from then on.
+    measured_at: Option<Timestamp>,
     /// By the start of their ranges.
     attestations: Mutex<BTreeMap<Vec<u8>, Attestation>>,
 }
@@ -34,8 +38,21 @@ struct Attestation {
 
 impl<'a, E: Environment> AgeVerifier<'a, E> {
     pub fn new(client: &'a RecordClient<E>, min_age: Duration) -> Self {
+        Self::from_parts(Cow::Borrowed(client), min_age, None)
+    }
+
+    /// Selects the records that had `min_age` at `measured_at`, however much later their shard is asked.
+    pub fn from_past_age(client: RecordClient<E>, min_age: Duration, measured_at: Timestamp) -> Self {
+        Self::from_parts(Cow::Owned(client), min_age, Some(measured_at))
+    }
+
+    fn from_parts(
+        client: Cow<'a, RecordClient<E>>,
+        min_age: Duration,
+        measured_at: Option<Timestamp>,
+    ) -> Self {
         let min_age = min_age.as_micros().try_into().unwrap_or(u64::MAX);
-        Self { client, min_age, attestations: Mutex::default() }
+        Self { client, min_age, measured_at, attestations: Mutex::default() }
     }
 
     /// Returns whether four members attest that the commit of `header` has been certified for `min_age`.
@@ -64,13 +81,15 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
 
     /// Returns `None` if the shard of `key` turns out to be sealed.
     async fn request_attestation(&self, key: &[u8]) -> Result<Option<Attestation>> {
-        let client = self.client;
+        let client = &*self.client;
         let writer = client.locate(client.lab(), key).await?.writer;
         let route = client.find_route(client.lab(), key).await?;
         let descriptor = &route.shard.descriptor;
         let mut exchange = Exchange::new(client, &route, key, client.compute_deadline());
+        let elapsed = self.measured_at.map_or(0, |time| client.environment().get_time().saturating_sub(time));
+        let min_age = self.min_age.saturating_add(elapsed);
         for node in descriptor.replicas.iter().map(|replica| replica.node).chain([writer]) {
-            exchange.send_request(node, Request::Age { shard: route.shard.id, min_age: self.min_age }, ());
+            exchange.send_request(node, Request::Age { shard: route.shard.id, min_age }, ());
         }
         let (mut counters, mut failures) = (Vec::new(), Vec::new());
         while !exchange.calls.is_empty() {
@@ -93,5 +112,27 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
         let member_count = if is_enforced(Rule::AgeQuorum) { QUORUM_SIZE } else { 1 };
         let counter = Counter::select_attested(&counters, member_count);
         Ok(Some(Attestation { range: descriptor.range.clone(), counter }))
+    }
+}
+
+impl<E: Environment> RecordClient<E> {
+    /// Returns the median wall time of the first replicas to answer, among those of `key` in this client's lab.
+    pub(crate) async fn read_pool_time(&self, key: &Key) -> Result<Timestamp> {
+        let route = self.find_route(self.lab(), key.as_bytes()).await?;
+        let replicas = route.shard.descriptor.replicas.iter();
+        let mut replies =
+            FuturesUnordered::from_iter(replicas.map(|replica| self.get_node_status(replica.node)));
+        let (mut times, mut last_error) = (Vec::new(), None);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(status) => times.push(status.wall_time),
+                Err(error) => last_error = Some(error),
+            }
+            if times.len() == CLOCK_SAMPLE_COUNT {
+                times.sort_unstable();
+                return Ok(times[CLOCK_SAMPLE_COUNT / 2]);
+            }
+        }
+        Err(last_error.expect("a shard has more than CLOCK_SAMPLE_COUNT replicas"))
     }
 }

@@ -23,7 +23,7 @@ pub struct NamespaceSettings {
     pub visibility: Visibility,
     pub retention_seconds: Option<u64>,
     pub created_at: Timestamp,
-    /// The record outlives its namespace, because clients cache the visibility without expiry.
+    /// The record outlives its namespace, because a name keeps its visibility. It has no effect while a key is live.
     pub is_deleted: bool,
 }
 

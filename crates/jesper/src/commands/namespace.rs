@@ -106,7 +106,12 @@ impl From<Namespace> for NamespaceRow {
 }
 
 fn parse_retention(text: &str) -> Result<Retention> {
+    Ok(Retention((text != "forever").then(|| parse_age(text)).transpose()?))
+}
+
+/// Parses an age of versions, for which both minutes and months are plausible.
+pub(super) fn parse_age(text: &str) -> Result<Duration> {
     let has_ambiguous_unit = text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "m");
     anyhow::ensure!(!has_ambiguous_unit, "the unit `m` is ambiguous; use `min` or `months`");
-    Ok(Retention((text != "forever").then(|| humantime::parse_duration(text)).transpose()?))
+    Ok(humantime::parse_duration(text)?)
 }

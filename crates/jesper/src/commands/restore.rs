@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::{StreamExt, stream};
 use jesper_client::{
     Address, Client, Error, ObjectError, Restoration, RestoreOptions, RestoreOutcome, RestoreTarget,
@@ -10,6 +10,7 @@ use jesper_client::{
 };
 use serde_json::json;
 
+use super::namespace::parse_age;
 use crate::connection::list_recursive_ranges;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
@@ -133,10 +134,12 @@ fn print_restoration(
 }
 
 /// A time without an offset is refused, because reading it in the wrong zone would restore the wrong versions.
-fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    let timestamp = chrono::DateTime::parse_from_rfc3339(text).ok().map(|time| time.timestamp_micros());
-    let time = timestamp.map(|micros| SystemTime::UNIX_EPOCH + Duration::from_micros(micros.max(0) as u64));
-    time.or_else(|| SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?)).ok_or(
-        "expected an RFC 3339 time with its offset, such as 2027-01-08T14:30:00Z, or an age such as 2h",
-    )
+fn parse_time(text: &str) -> Result<SystemTime> {
+    if let Ok(time) = chrono::DateTime::parse_from_rfc3339(text) {
+        return Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(time.timestamp_micros().max(0) as u64));
+    }
+    let age = parse_age(text).map_err(|error| {
+        anyhow!("expected an RFC 3339 time with its offset, such as 2027-01-08T14:30:00Z, or an age such as 2h: {error}")
+    })?;
+    SystemTime::now().checked_sub(age).ok_or_else(|| anyhow!("the age is out of range"))
 }

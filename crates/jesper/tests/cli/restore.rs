@@ -1,11 +1,13 @@
 //! Authors of versions, and `jesper restore`.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use jesper_client::CHUNK_BYTES;
+use jesper_client::{CHUNK_BYTES, Client, WriteOptions};
+use jesper_types::{Key, Operation};
+use serde_json::json;
 
 use crate::data::generate_bytes;
-use crate::harness::TestPool;
+use crate::harness::{TestPool, wait_until};
 
 fn put_value(pool: &TestPool, address: &str, value: &str) {
     pool.run_with_stdin(0, &["put", "-", address], value.as_bytes()).assert_success();
@@ -90,4 +92,46 @@ fn recursive_restore_undoes_a_mass_delete_and_returns_to_a_time() {
     pool.run(0, &["rm", "--purge", "lab-00:raw/run/a"]).assert_success();
     run_restore(&["--before", &time, "--delete"]).assert_failure(3, "1 of 5 keys cannot be restored");
     assert_eq!(list_values(&pool), ["run/b=1", "run/c=1", "run2=2"]);
+}
+
+#[test]
+fn restore_undoes_a_put_after_a_delete_and_its_own_restoration() {
+    let (pool, address) = (TestPool::start_with_namespaces(), "lab-00:raw/a");
+    put_value(&pool, address, "1");
+    for _ in 0..2 {
+        pool.run(0, &["rm", address]).assert_success();
+        pool.run(0, &["restore", address]).assert_success();
+        assert_eq!(list_values(&pool), ["a=1"]);
+    }
+    pool.run(0, &["restore", address]).assert_success();
+    assert!(list_values(&pool).is_empty());
+    pool.run(0, &["restore", address, "--before", "3m"]).assert_failure(2, "ambiguous");
+}
+
+#[tokio::test]
+async fn restore_before_a_time_tolerates_fast_and_slow_clients() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let put_with_clock = async |name: &str, offset_seconds: i64| {
+        let mut request_id = client.records().create_request_id();
+        request_id.created_at = request_id.created_at.strict_add_signed(offset_seconds * 1_000_000);
+        let operation = Operation::Put { value: "1".into(), metadata: Vec::new() };
+        let options = WriteOptions { request_id: Some(request_id), ..WriteOptions::default() };
+        client.records().write(Key::new("raw", name).unwrap(), operation, options).await.unwrap();
+    };
+    put_with_clock("fast", 280).await;
+    put_with_clock("correct", 0).await;
+    // Members attest an age with a delay.
+    let list_deleted_keys = |time: SystemTime| {
+        let time = humantime::format_rfc3339_micros(time).to_string();
+        let command = format!("restore -r lab-00:raw --before {time} --delete --dry-run");
+        pool.list_field(&command, "key")
+    };
+    wait_until("both keys count as written before now", || list_deleted_keys(SystemTime::now()) == json!([]));
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let time = SystemTime::now();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    put_with_clock("slow", -280).await;
+    put_with_clock("new", 0).await;
+    assert_eq!(list_deleted_keys(time), json!(["new", "slow"]));
 }
