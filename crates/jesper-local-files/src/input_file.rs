@@ -13,6 +13,8 @@ use jesper_client::{Client, PutOptions, StagedValue};
 use jesper_types::Key;
 use tokio_util::io::InspectReader;
 
+pub use self::mappings::allows_untracked_writes;
+
 /// The longest tick of the kernel clock that sets file timestamps.
 const KERNEL_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(10);
 /// Applies to a file system whose timestamps have no fraction of a second.
@@ -47,10 +49,13 @@ impl InputFile {
             std::thread::sleep(resolution.saturating_sub(age));
         }
         let mut needs_checksum = false;
-        if metadata.is_file() && mappings::may_have_writer(&file) {
-            wait_for_current_write(&file)?;
-            needs_checksum =
-                age.is_none_or(|age| age < MAX_WRITE_DURATION) || !mappings::ensure_timestamp_updates(&file)?;
+        if metadata.is_file() && has_stored_contents(&file, &metadata)? {
+            needs_checksum = allows_untracked_writes(&file)?;
+            if mappings::may_have_writer(&file) {
+                wait_for_current_write(&file)?;
+                needs_checksum = age.is_none_or(|age| age < MAX_WRITE_DURATION)
+                    || !mappings::ensure_timestamp_updates(&file)?;
+            }
         }
         let checksum = needs_checksum.then(|| compute_checksum(&file)).transpose()?;
         Ok(Self { file, metadata, checksum })
@@ -100,6 +105,12 @@ impl InputFile {
         );
         Ok(())
     }
+}
+
+/// Each read of a generated file, such as one in /proc, can differ. Most report size 0, which any write changes.
+fn has_stored_contents(file: &File, metadata: &Metadata) -> io::Result<bool> {
+    Ok(metadata.len() > 0
+        && !matches!(rustix::fs::fstatfs(file)?.f_type, libc::PROC_SUPER_MAGIC | libc::SYSFS_MAGIC))
 }
 
 /// A write sets the timestamps when it starts, and holds the inode's lock until it ends. A read does not take
@@ -199,6 +210,19 @@ mod tests {
             assert_eq!(read_byte(FILE_BYTES - 1), 1);
         });
         assert!(!InputFile::open(file.path()).unwrap().has_reliable_timestamps());
+    }
+
+    #[test]
+    fn a_file_on_tmpfs_has_unreliable_timestamps_without_a_writer() {
+        let path = tempfile::NamedTempFile::new_in("/dev/shm").unwrap().into_temp_path();
+        fs::write(&path, "first").unwrap();
+        assert!(!InputFile::open(&path).unwrap().has_reliable_timestamps());
+    }
+
+    #[test]
+    fn a_generated_file_has_no_checksum() {
+        // The inode of a new thread's file has a recent ctime.
+        assert_eq!(InputFile::open(Path::new("/proc/thread-self/status")).unwrap().checksum, None);
     }
 
     #[test]

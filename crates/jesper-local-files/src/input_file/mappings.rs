@@ -7,12 +7,14 @@ use std::os::fd::AsRawFd;
 /// The `libc` crate lacks this Linux constant.
 const F_SETSIG: libc::c_int = 10;
 
+/// In memory file systems, a read maps a page as writable, so even a new mapping can write without a fault.
+pub fn allows_untracked_writes(file: &File) -> io::Result<bool> {
+    Ok(matches!(rustix::fs::fstatfs(file)?.f_type, libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC))
+}
+
 /// Makes the next write through each mapping of `file` update its timestamps. Returns false if that is impossible.
 pub fn ensure_timestamp_updates(file: &File) -> io::Result<bool> {
-    if matches!(
-        rustix::fs::fstatfs(file)?.f_type,
-        libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | libc::OVERLAYFS_SUPER_MAGIC
-    ) {
+    if allows_untracked_writes(file)? || rustix::fs::fstatfs(file)?.f_type == libc::OVERLAYFS_SUPER_MAGIC {
         return Ok(false);
     }
     // Writeback write-protects the dirty pages. Unlike fsync, it costs no I/O for a clean file.

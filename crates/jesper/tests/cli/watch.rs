@@ -154,6 +154,7 @@ async fn an_idle_feed_reads_nothing_and_wakes_with_a_replica_paused() {
         assert!(attempt_count <= 10, "the idle feed keeps sending requests");
         assert!(wait_for_batch(1).await.is_err());
     }
+    assert!(byte_count > 0, "sent_bytes does not count the feed's requests");
     client.put(&other, "value").await.unwrap();
     assert!(wait_for_batch(2).await.is_err());
     assert_eq!(count_sent_bytes(), byte_count);

@@ -57,12 +57,16 @@ impl From<&fs::Metadata> for FileStatus {
 
 impl From<&InputFile> for FileStatus {
     fn from(input: &InputFile) -> Self {
-        let status = Self::from(&input.metadata);
-        if input.has_reliable_timestamps() { status } else { Self { changed_ns: UNRELIABLE_CTIME, ..status } }
+        Self::new(&input.metadata, input.has_reliable_timestamps())
     }
 }
 
 impl FileStatus {
+    pub fn new(metadata: &fs::Metadata, has_reliable_timestamps: bool) -> Self {
+        let status = Self::from(metadata);
+        if has_reliable_timestamps { status } else { Self { changed_ns: UNRELIABLE_CTIME, ..status } }
+    }
+
     /// Returns `metadata` with the attributes of this file.
     pub fn to_metadata(self, checksum: blake3::Hash, mut metadata: Metadata) -> Metadata {
         let entries = [(CHECKSUM_NAME, checksum.to_string()), (MODIFIED_NAME, self.modified_ns.to_string())];

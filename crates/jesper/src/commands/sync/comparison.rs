@@ -38,7 +38,8 @@ impl Comparator {
     }
 
     /// Returns the status of the file at `path` if it has the contents of `info`. It reads the file unless the last
-    /// run did, and the value if that has no checksum.
+    /// run did, and the value if that has no checksum. An unreadable file equals no value, so a download replaces
+    /// it and an upload reports the error.
     pub async fn find_equal_file(
         self: &Arc<Self>,
         path: PathBuf,
@@ -64,7 +65,7 @@ impl Comparator {
         }
         let (comparator, header, runtime) =
             (self.clone(), info.header.clone(), tokio::runtime::Handle::current());
-        run_blocking(file.size, move || {
+        let result = run_blocking(file.size, move || {
             let input = InputFile::open(&path)?;
             let is_equal = match (checksum, object) {
                 (Some(checksum), _) => {
@@ -83,7 +84,8 @@ impl Comparator {
             comparator.record_copy(&status, attributes.content_hash);
             Ok(Some(status))
         })
-        .await
+        .await;
+        result.or_else(|error| if is_file_error(&error) { Ok(None) } else { Err(error) })
     }
 
     fn may_lack_chunks(&self, file: &FileStatus) -> bool {
@@ -101,12 +103,30 @@ impl Comparator {
     }
 }
 
+fn is_file_error(error: &anyhow::Error) -> bool {
+    error.is::<std::io::Error>() || matches!(error.downcast_ref(), Some(ObjectError::Io(_)))
+}
+
 /// A value that cannot be read equals no file, so an upload replaces it and a download reports the error.
 fn ignore_unreadable_value<T>(result: ObjectResult<T>) -> ObjectResult<Option<T>> {
     match result {
-        Err(ObjectError::Malformed { .. } | ObjectError::Missing { .. } | ObjectError::NoDataKey(_)) => {
-            Ok(None)
-        }
+        Err(
+            ObjectError::Malformed { .. }
+            | ObjectError::Missing { .. }
+            | ObjectError::VersionRemoved { .. }
+            | ObjectError::NoDataKey(_),
+        ) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_removed_during_the_comparison_equals_no_file() {
+        let error = ObjectError::VersionRemoved { key: Key::new("raw", "a").unwrap(), version: 1 };
+        assert_eq!(ignore_unreadable_value::<bool>(Err(error)).unwrap(), None);
     }
 }

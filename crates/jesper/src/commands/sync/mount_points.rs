@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use jesper_types::{Hash, hash_object};
 use procfs::process::MountInfo;
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statfs, statx};
 
 use super::paths::Scan;
 use super::state::compute_directory_fingerprint;
@@ -20,7 +20,7 @@ pub struct MountPoint {
     /// The path through which the scan reached it.
     pub scanned_path: PathBuf,
     pub identity: Hash,
-    /// Set for a FUSE file system without a disk, whose volumes can all have one identity.
+    /// Set if another volume can have the same identity: without a UUID, on FUSE or without a birth time and a source.
     pub ambiguous_device: Option<u64>,
     /// The identity in a state file of version 2, which stores it under `scanned_path`.
     pub version_2_identity: Hash,
@@ -30,7 +30,8 @@ pub struct MountPoint {
 
 /// Lists the mount points in and above the source directory and the targets of its links. One can occur twice.
 pub fn list_mount_points(scan: &Scan) -> Result<Vec<MountPoint>> {
-    let table = fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
+    // A chroot can lack /proc. File systems that only their source identifies are then ambiguous.
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     let table = String::from_utf8_lossy(&table);
     let mounts = Vec::from_iter(table.lines().filter_map(|line| MountInfo::from_line(line).ok()));
     let mut mount_points = Vec::new();
@@ -47,17 +48,21 @@ pub fn list_mount_points(scan: &Scan) -> Result<Vec<MountPoint>> {
         }
         let mount =
             status.and_then(|status| mounts.iter().find(|mount| mount.mnt_id as u64 == status.stx_mnt_id));
+        if !has_own_device && mount.is_some_and(|mount| is_bound_to_itself(mount, &mounts)) {
+            return Ok(());
+        }
         let canonical_path =
             path.canonicalize().with_context(|| format!("cannot open {}", path.display()))?;
-        let fields = (identify_root(&canonical_path, metadata), mount.and_then(describe_source));
+        let (uuid, source) = (find_uuid(metadata), mount.and_then(describe_source));
+        let is_fuse = statfs(path).is_ok_and(|status| status.f_type == libc::FUSE_SUPER_MAGIC);
+        let is_ambiguous = uuid.is_none() && (is_fuse || (source.is_none() && metadata.created().is_err()));
+        let fields = (identify_root(&canonical_path, metadata, uuid.as_deref()), source);
         mount_points.push(MountPoint {
             path: canonical_path,
             scanned_path: path.into(),
             identity: hash_object("jesper.sync-mount", &fields),
-            ambiguous_device: mount
-                .filter(|mount| mount.fs_type.split('.').next() == Some("fuse"))
-                .map(|_| metadata.dev()),
-            version_2_identity: identify_root(path, metadata),
+            ambiguous_device: is_ambiguous.then(|| metadata.dev()),
+            version_2_identity: identify_root(path, metadata, uuid.as_deref()),
             is_in_version_2: has_own_device && !is_link_target,
         });
         Ok(())
@@ -75,13 +80,28 @@ pub fn list_mount_points(scan: &Scan) -> Result<Vec<MountPoint>> {
     Ok(mount_points)
 }
 
+/// Returns whether `mount` only shows the directory that it covers, as the read-only mounts of a sandbox do.
+fn is_bound_to_itself(mount: &MountInfo, mounts: &[MountInfo]) -> bool {
+    let parent = mounts.iter().find(|parent| parent.mnt_id == mount.pid && parent.mnt_id != mount.mnt_id);
+    parent.is_some_and(|parent| {
+        let Ok(suffix) = mount.mount_point.strip_prefix(&parent.mount_point) else { return false };
+        mount.majmin == parent.majmin
+            && Path::new(&mount.root) == Path::new(&parent.root).join(suffix)
+            // The covered directory can be a mount point too.
+            && (mount.mount_point != parent.mount_point || is_bound_to_itself(parent, mounts))
+    })
+}
+
 /// The device number can change with each mount. The UUID distinguishes file systems whose root has no birth time.
-fn identify_root(mount_point: &Path, metadata: &Metadata) -> Hash {
+fn identify_root(mount_point: &Path, metadata: &Metadata, uuid: Option<&[u8]>) -> Hash {
+    hash_object("jesper.sync-file-system", &(compute_directory_fingerprint(mount_point, metadata), uuid))
+}
+
+fn find_uuid(metadata: &Metadata) -> Option<Vec<u8>> {
     let mut devices = fs::read_dir("/dev/disk/by-uuid").into_iter().flatten().flatten();
     let device =
         devices.find(|entry| entry.path().metadata().is_ok_and(|device| device.rdev() == metadata.dev()));
-    let uuid = device.map(|entry| entry.file_name().into_vec());
-    hash_object("jesper.sync-file-system", &(compute_directory_fingerprint(mount_point, metadata), uuid))
+    device.map(|entry| entry.file_name().into_vec())
 }
 
 /// Distinguishes FUSE and network file systems, whose roots can be alike. A device's name can change with each boot.

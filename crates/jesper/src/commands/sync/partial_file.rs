@@ -12,6 +12,7 @@ use super::attributes::{FileStatus, ObjectAttributes};
 use super::is_small_file;
 use super::piece_log::PieceLog;
 use crate::exit::ExitCode;
+use crate::input_file::allows_untracked_writes;
 use crate::output_file::{PARTIAL_FILE_PREFIX, inherit_permissions, select_initial_mode};
 
 pub struct PartialFile {
@@ -79,7 +80,7 @@ impl PartialFile {
             fs::remove_file(&self.path)?;
             return Err(error);
         }
-        Ok(FileStatus::from(&self.file.metadata()?))
+        Ok(FileStatus::new(&self.file.metadata()?, !allows_untracked_writes(&self.file)?))
     }
 
     fn verify_and_rename(&self) -> Result<()> {

@@ -71,12 +71,7 @@ pub async fn find_unconfirmed_directories(
         if parents.is_empty() {
             continue;
         }
-        let is_equal = match comparator.find_equal_file(file.path.clone(), file.status, &info).await {
-            // The upload reports a file that cannot be read.
-            Err(error) if error.is::<std::io::Error>() => false,
-            result => result?.is_some(),
-        };
-        if is_equal {
+        if comparator.find_equal_file(file.path.clone(), file.status, &info).await?.is_some() {
             for parent in parents {
                 unconfirmed.remove(parent);
             }

@@ -133,12 +133,34 @@ fn a_download_deletes_nothing_if_an_object_is_unreadable() {
 
 /// Runs `sync` with the directory `disk` bind-mounted at `mount_point`. Both are in the pool's file system.
 fn run_with_mount(pool: &TestPool, disk: &str, mount_point: &str, command_line: &str) -> Output {
+    let [disk, mount_point] = [disk, mount_point].map(|name| pool.get_path(name));
+    run_in_sandbox(pool, &["--bind", disk.to_str().unwrap(), mount_point.to_str().unwrap()], command_line)
+}
+
+pub fn run_in_sandbox(pool: &TestPool, bwrap_arguments: &[&str], command_line: &str) -> Output {
     let mut command = Command::new("bwrap");
     command.current_dir(pool.get_path("")).env("JESPER_CONFIG", pool.get_client_config_path(0));
-    command
-        .args(["--dev-bind", "/", "/", "--bind"])
-        .args([disk, mount_point].map(|name| pool.get_path(name)));
+    command.args(["--dev-bind", "/", "/"]).args(bwrap_arguments);
     run_command(command.arg(EXECUTABLE).args(command_line.split(' ')), &[])
+}
+
+#[test]
+fn a_bind_mount_of_a_directory_on_itself_changes_no_mount_point() {
+    let pool = TestPool::start_with_namespaces();
+    for name in ["disk/a", "disk/b", "disk/c", "source/file", "source/disk/stray"] {
+        write_file(pool.get_path(name), name);
+    }
+    let paths = ["disk", "source", "source/disk"].map(|name| pool.get_path(name));
+    let [disk, source, mount_point] = paths.each_ref().map(|path| path.to_str().unwrap());
+    let (bind_source, bind_disk) = (["--ro-bind", source, source], ["--bind", disk, mount_point]);
+    run_in_sandbox(&pool, &bind_disk, UPLOAD).assert_success();
+    fs::remove_file(pool.get_path("disk/a")).unwrap();
+    run_in_sandbox(&pool, &[bind_source, bind_source, bind_disk, bind_disk].concat(), UPLOAD)
+        .assert_success();
+    run_with_mount(&pool, "source/disk", "source/disk", UPLOAD).assert_failure(1, "is not mounted");
+    fs::remove_file(pool.get_path("disk/b")).unwrap();
+    run_in_sandbox(&pool, &bind_disk, UPLOAD).assert_success();
+    assert_eq!(pool.list_field("ls lab-00:raw", "key"), json!(["disk/c", "file"]));
 }
 
 #[test]

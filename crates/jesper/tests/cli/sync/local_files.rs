@@ -8,6 +8,7 @@ use jesper_client::CHUNK_BYTES;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use serde_json::json;
 
+use super::deletion::run_in_sandbox;
 use super::{read_tree, run_sync, write_file};
 use crate::data::generate_bytes;
 use crate::harness::{TestPool, run_command};
@@ -54,6 +55,34 @@ fn a_repeated_sync_reads_no_unchanged_file() {
         }
         assert_eq!(fs::read(pool.get_path(path)).unwrap(), b"value");
     }
+}
+
+#[test]
+fn a_download_to_tmpfs_is_read_again_in_each_run() {
+    let pool = TestPool::start_with_namespaces();
+    pool.put_value("raw/a", "value");
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let command_line = format!("sync lab-00:raw {}", directory.path().display());
+    pool.run_line(0, &command_line).assert_success();
+    // The fault modifies a file that is read, so the download replaces it.
+    let get_inode = || directory.path().join("a").metadata().unwrap().ino();
+    let first_inode = get_inode();
+    run_command(&mut build_faulty_command(&pool, "read", "*/a", &command_line), &[]).assert_success();
+    assert_ne!(get_inode(), first_inode);
+}
+
+#[test]
+fn an_unreadable_file_is_replaced_by_a_download_and_fails_an_upload() {
+    let pool = TestPool::start_with_namespaces();
+    let path = pool.get_path("copy/a");
+    let run_unprivileged = |command_line| run_in_sandbox(&pool, &["--cap-drop", "ALL"], command_line);
+    pool.put_value("raw/a", "value");
+    write_file(path.clone(), "local");
+    fs::set_permissions(&path, Permissions::from_mode(0o200)).unwrap();
+    run_unprivileged("sync copy lab-00:raw").assert_failure(1, "Permission denied");
+    run_unprivileged("sync lab-00:raw copy").assert_success();
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"value");
 }
 
 #[test]

@@ -1,0 +1,8 @@
+# `sync` missed a write through a mapping on tmpfs
+
+- **Found by:** a model acting as tester.
+- **Symptom:** A modified file was reported as unchanged.
+- **Cause:** On tmpfs a read fault maps the page as writable, so a later write changes no timestamp. Only writers at the time of the run were considered.
+- **Fix:** Timestamps on tmpfs and hugetlbfs are never reliable, in uploads and downloads. An overlay whose upper layer is tmpfs is not recognized.
+- **Cost:** Each run reads those files three times, and downloads again their private or large values that have no checksum.
+- **Tests:** `test_sync_misses_mapped_write_on_tmpfs`, `a_file_on_tmpfs_has_unreliable_timestamps_without_a_writer`, `a_download_to_tmpfs_is_read_again_in_each_run`.
