@@ -104,3 +104,34 @@ def test_uploads_are_listed_until_aborted(s3, bucket):
             complete_upload(s3, upload, parts)
     assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
     assert list_keys(s3, bucket) == []
+
+
+def test_repeated_completion_reports_the_first_result_after_an_overwrite(s3, target):
+    upload = start_upload(s3, target)
+    parts = upload_parts(s3, upload, [b"a", b"b", b"c"])
+    etag = complete_upload(s3, upload, parts[:2], IfNoneMatch="*")["ETag"]
+    s3.put_object(**target, Body=b"later")
+    assert complete_upload(s3, upload, parts[:2], IfNoneMatch="*")["ETag"] == etag
+    for other_parts in [parts, parts[1:]]:
+        with expect_error(404, "NoSuchUpload"):
+            complete_upload(s3, upload, other_parts)
+    with expect_error(400, "InvalidRequest"):
+        complete_upload(s3, upload, parts[:2], MpuObjectSize=3)
+    assert read_object(s3, target) == b"later"
+
+
+def test_multipart_copy_onto_itself_keeps_a_concurrent_write(s3, bucket, target):
+    def start_copy():
+        upload = start_upload(s3, target)
+        etag = s3.upload_part_copy(**upload, PartNumber=1, CopySource=target)["CopyPartResult"]["ETag"]
+        return upload, [{"PartNumber": 1, "ETag": etag}]
+
+    s3.put_object(**target, Body=b"old")
+    complete_upload(s3, *start_copy())
+    upload, parts = start_copy()
+    s3.put_object(**target, Body=b"new")
+    with expect_error(409, "OperationAborted"):
+        complete_upload(s3, upload, parts)
+    s3.abort_multipart_upload(**upload)
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+    assert read_object(s3, target) == b"new"

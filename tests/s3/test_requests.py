@@ -78,6 +78,14 @@ def test_altered_or_truncated_body_is_not_stored(s3, bucket, url, size):
     assert list_keys(s3, bucket) == []
 
 
+@pytest.mark.parametrize("name", ["Content-Type", "Content-Disposition"])
+def test_header_value_that_is_not_utf8_is_refused(s3, bucket, url, name):
+    status, body = send_request("PUT", url, sign_headers("PUT", url) | {name: b"caf\xe9"}, b"data")
+    assert status == 400
+    assert name.lower().encode() in body
+    assert list_keys(s3, bucket) == []
+
+
 def test_key_that_xml_cannot_carry_fails_an_unencoded_listing(gateway, s3, bucket):
     s3.put_object(Bucket=bucket, Key="a\x01")
     url = f"{gateway.endpoint}/{bucket}"

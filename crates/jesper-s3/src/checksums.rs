@@ -156,23 +156,25 @@ pub(crate) fn get_upload_algorithm(attributes: &Attributes) -> Option<Algorithm>
 /// Turns the `attributes` of a multipart upload into those of the object that consists of `parts`.
 /// Returns `None` if a part lacks a digest.
 pub(crate) fn combine_part_digests(mut attributes: Attributes, parts: &[Part]) -> Option<Attributes> {
-    let hash_digests = |name: &'static str, digests: &[Vec<u8>]| {
-        let mut hasher = Hasher::new(&[name]);
-        hasher.update(&digests.concat());
-        format!("{}-{}", hasher.finalize()[name], parts.len())
-    };
     let md5_digests = decode_digests(parts, ETAG, |text| hex::decode(text).ok())?;
-    attributes.insert(ETAG.into(), hash_digests(ETAG, &md5_digests));
+    attributes.insert(ETAG.into(), combine_digests(ETAG, &md5_digests));
     if let Some(algorithm) = get_upload_algorithm(&attributes) {
         let digests = decode_digests(parts, algorithm, |text| BASE64.decode_to_vec(text).ok())?;
         let checksum = match attributes.get(CHECKSUM_TYPE)?.as_str() {
             FULL_OBJECT => combine_crcs(algorithm, &digests, parts)?,
-            _ => hash_digests(algorithm, &digests),
+            _ => combine_digests(algorithm, &digests),
         };
         attributes.insert(algorithm.into(), checksum);
         attributes.remove(CHECKSUM_ALGORITHM);
     }
     Some(attributes)
+}
+
+/// Returns the composite checksum or the ETag, as `name` selects, of parts with `digests`.
+pub(crate) fn combine_digests(name: &'static str, digests: &[Vec<u8>]) -> String {
+    let mut hasher = Hasher::new(&[name]);
+    hasher.update(&digests.concat());
+    format!("{}-{}", hasher.finalize()[name], digests.len())
 }
 
 fn decode_digests(parts: &[Part], name: &str, decode: fn(&str) -> Option<Vec<u8>>) -> Option<Vec<Vec<u8>>> {

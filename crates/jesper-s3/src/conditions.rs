@@ -7,7 +7,7 @@ use jesper_client::{Consistency, ObjectError, ObjectInfo};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, RecordHeader};
 use s3s::dto::{ETag, Timestamp, TimestampFormat};
-use s3s::{S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Result, s3_error};
 
 use crate::attributes::{get_etag, get_header};
 use crate::error::IntoS3Result;
@@ -75,6 +75,24 @@ impl Gateway {
         }
         Ok(if etag == "*" { Condition::Live } else { Condition::Version(info.header.version) })
     }
+}
+
+/// Calls `save` with the condition for a value that was copied from `source_version` of its own key, if that is set.
+/// Such a copy must not restore its source over a concurrent write.
+pub(crate) async fn save_copy<T, F: Future<Output = S3Result<T>>>(
+    condition: Condition,
+    source_version: Option<u64>,
+    save: impl FnOnce(Condition) -> F,
+) -> S3Result<T> {
+    let (Some(version), Condition::Always | Condition::Live) = (source_version, condition) else {
+        return save(condition).await;
+    };
+    save(Condition::Version(version)).await.map_err(|error| match error.code() {
+        S3ErrorCode::PreconditionFailed => {
+            s3_error!(OperationAborted, "the object changed while it was copied onto itself")
+        }
+        _ => error,
+    })
 }
 
 /// `condition` is `*` or a list of ETags. A comma between quotes belongs to its ETag.

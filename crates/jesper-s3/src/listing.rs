@@ -141,10 +141,8 @@ impl Gateway {
         let selection =
             Selection::new(&input.prefix, &input.delimiter, input.max_uploads, &input.encoding_type)?;
         let bucket = self.open_own_bucket(&input.bucket).await?;
-        let mut pending = self.client.list_uploads(Some(&bucket.namespace)).await.map_s3_error()?;
-        pending.retain(|upload| {
-            !upload.is_aborted() && upload.key().name().starts_with(selection.prefix.as_bytes())
-        });
+        let mut pending = self.client.list_open_uploads(&bucket.namespace).await.map_s3_error()?;
+        pending.retain(|upload| upload.key().name().starts_with(selection.prefix.as_bytes()));
         pending.sort_by_cached_key(|upload| (upload.key().clone(), upload.id().to_string()));
         let marker = &*decode_marker(input.key_marker.as_deref().unwrap_or_default());
         let mut page = Page { entries: Vec::new(), next_marker: None };

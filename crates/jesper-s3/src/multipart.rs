@@ -2,29 +2,32 @@
 
 use std::collections::BTreeMap;
 
+use futures::FutureExt;
 use hyper::HeaderMap;
-use jesper_client::{Metadata, Part, PutOptions, Upload};
+use jesper_client::{Metadata, Part, PutOptions, Upload, UploadId};
 use s3s::dto::{
     self, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, CopyPartResult,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
     Part as ListedPart, UploadPartCopyInput, UploadPartCopyOutput, UploadPartInput, UploadPartOutput,
 };
-use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use crate::attributes::{Attributes, build_checksum_headers, collect_metadata, get_stored_etag};
+use crate::attributes::{Attributes, ETAG, build_checksum_headers, collect_metadata, get_stored_etag};
 use crate::body::HashedBody;
 use crate::checksums::{
-    Algorithm, CHECKSUM_TYPE, build_with_checksums, collect_upload_settings, combine_part_digests,
-    get_upload_algorithm, list_checksums, list_requested_algorithms, verify_checksum_type, verify_checksums,
+    Algorithm, CHECKSUM_TYPE, build_with_checksums, collect_upload_settings, combine_digests,
+    combine_part_digests, get_upload_algorithm, list_checksums, list_requested_algorithms,
+    verify_checksum_type, verify_checksums,
 };
+use crate::conditions::save_copy;
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 use crate::listing::parse_page_limit;
 use crate::read::stream_bytes;
 
 const MAX_PART_NUMBER: u32 = 10_000;
-/// The attribute by which a repeated CompleteMultipartUpload recognizes its own result.
-const UPLOAD_ID: &str = "s3-upload-id";
+/// The attribute of a part that was copied from the upload's own key. It holds the version of that key.
+const SOURCE_VERSION: &str = "s3-source-version";
 
 impl Gateway {
     pub async fn start_upload(
@@ -57,7 +60,7 @@ impl Gateway {
         let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
         let algorithms = list_part_algorithms(&upload, &headers)?;
         let body = HashedBody::from_request(input.body, headers, trailing_headers, &algorithms);
-        let digests = save_part(&upload, input.part_number, body).await?;
+        let digests = save_part(&upload, input.part_number, body, None).await?;
         let output = UploadPartOutput { e_tag: get_stored_etag(&digests), ..Default::default() };
         Ok(S3Response::with_headers(output, build_checksum_headers(&digests)))
     }
@@ -78,7 +81,9 @@ impl Gateway {
             }
         };
         let body = HashedBody::new(stream_bytes(&source, bytes), &list_part_algorithms(&upload, &headers)?);
-        let digests = save_part(&upload, input.part_number, body).await?;
+        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), upload.key());
+        let source_version = is_in_place.then_some(source.info.header.version);
+        let digests = save_part(&upload, input.part_number, body, source_version).await?;
         let last_modified = Some(std::time::SystemTime::now().into());
         let result = build_with_checksums!(
             &digests,
@@ -92,12 +97,12 @@ impl Gateway {
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> S3Result<CompleteMultipartUploadOutput> {
         let S3Request { input, headers, .. } = request;
-        let attributes = match self.open_upload(&input.bucket, &input.key, &input.upload_id).await {
-            Ok(upload) => self.commit_parts(&upload, &input, &headers).await?,
-            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {
-                self.find_completed_upload(&input).await?.ok_or(error)?
+        let attributes = match self.commit_parts(&input, &headers).await {
+            // An earlier or concurrent attempt can have ended the upload, removed its parts or changed the key.
+            Err(error) if error.status_code().is_some_and(|status| status.is_client_error()) => {
+                self.find_completed_upload(&input, &headers).await?.ok_or(error)?
             }
-            Err(error) => return Err(error),
+            result => result?,
         };
         Ok(build_with_checksums!(
             &attributes,
@@ -141,53 +146,72 @@ impl Gateway {
 
     pub async fn open_upload(&self, bucket_name: &str, name: &str, upload_id: &str) -> S3Result<Upload> {
         let key = self.build_own_key(bucket_name, name).await?;
-        let id =
-            upload_id.parse().map_err(|_| s3_error!(NoSuchUpload, "{upload_id:?} is not an upload id"))?;
-        self.client.resume_upload(&key, id).await.map_s3_error()
+        self.client.resume_upload(&key, parse_upload_id(upload_id)?).await.map_s3_error()
     }
 
     async fn commit_parts(
         &self,
-        upload: &Upload,
         input: &CompleteMultipartUploadInput,
         headers: &HeaderMap,
     ) -> S3Result<Attributes> {
-        let requested =
-            input.multipart_upload.as_ref().and_then(|list| list.parts.as_deref()).unwrap_or_default();
-        let parts = select_parts(requested, upload.list_parts().await.map_s3_error()?)?;
-        let size: u64 = parts.iter().map(Part::size).sum();
-        if let Some(expected) = input.mpu_object_size.filter(|&expected| expected != size as i64) {
-            return Err(s3_error!(
-                InvalidRequest,
-                "x-amz-mp-object-size is {expected}, but the parts have {size} bytes"
-            ));
-        }
+        let upload = self.open_upload(&input.bucket, &input.key, &input.upload_id).await?;
+        let parts = select_parts(get_requested_parts(input)?, upload.list_parts().await.map_s3_error()?)?;
         let Metadata { user, system } = upload.metadata().clone();
-        let mut system = combine_part_digests(system, &parts)
+        let system = combine_part_digests(system, &parts)
             .ok_or_else(|| s3_error!(InvalidPart, "a part was not uploaded through a gateway"))?;
-        verify_checksum_type(headers, &system)?;
-        verify_checksums(headers, &system)?;
-        system.insert(UPLOAD_ID.into(), input.upload_id.clone());
+        verify_object(input, headers, parts.iter().map(Part::size).sum(), &system)?;
         let condition = self.resolve_write_condition(upload.key(), headers).await?;
-        let options =
-            PutOptions { condition, metadata: Metadata { user, system: system.clone() }, visibility: None };
-        upload.complete(&parts, options).await.map(|_| system).map_s3_error()
+        let source_versions =
+            parts.iter().filter_map(|part| part.metadata.system.get(SOURCE_VERSION)?.parse().ok());
+        let save = |condition| {
+            let metadata = Metadata { user, system: system.clone() };
+            upload
+                .complete(&parts, PutOptions { condition, metadata, visibility: None })
+                .map(IntoS3Result::map_s3_error)
+        };
+        save_copy(condition, source_versions.min(), save).await.map(|_| system)
     }
 
+    /// Returns the attributes of the object that the upload has saved, and fails if `input` describes another one.
     async fn find_completed_upload(
         &self,
         input: &CompleteMultipartUploadInput,
+        headers: &HeaderMap,
     ) -> S3Result<Option<Attributes>> {
-        let key = self.build_own_key(&input.bucket, &input.key).await?;
-        match self.client.get_info(self.client.lab(), &key).await.map_s3_error() {
-            Ok(info) => {
-                Ok(Some(info.metadata.system)
-                    .filter(|system| system.get(UPLOAD_ID) == Some(&input.upload_id)))
-            }
-            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => Ok(None),
-            Err(error) => Err(error),
+        let (key, id) =
+            (self.build_own_key(&input.bucket, &input.key).await?, parse_upload_id(&input.upload_id)?);
+        let Some(info) = self.client.find_completed_upload(&key, id).await.map_s3_error()? else {
+            return Ok(None);
+        };
+        let decode_etag = |part: &CompletedPart| hex::decode(part.e_tag.as_ref()?.as_strong()?).ok();
+        let digests: Option<Vec<_>> = get_requested_parts(input)?.iter().map(decode_etag).collect();
+        let attributes = info.metadata.system;
+        if digests.is_none_or(|digests| attributes.get(ETAG) != Some(&combine_digests(ETAG, &digests))) {
+            return Err(s3_error!(NoSuchUpload, "upload {id} was already completed with other parts"));
         }
+        verify_object(input, headers, info.size, &attributes).map(|()| Some(attributes))
     }
+}
+
+fn parse_upload_id(text: &str) -> S3Result<UploadId> {
+    text.parse().map_err(|_| s3_error!(NoSuchUpload, "{text:?} is not an upload id"))
+}
+
+/// Fails if the request expects another `size` or other checksums than the object's `attributes` have.
+fn verify_object(
+    input: &CompleteMultipartUploadInput,
+    headers: &HeaderMap,
+    size: u64,
+    attributes: &Attributes,
+) -> S3Result<()> {
+    if let Some(expected) = input.mpu_object_size.filter(|&expected| expected != size as i64) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "x-amz-mp-object-size is {expected}, but the parts have {size} bytes"
+        ));
+    }
+    verify_checksum_type(headers, attributes)?;
+    verify_checksums(headers, attributes)
 }
 
 fn list_part_algorithms(upload: &Upload, headers: &HeaderMap) -> S3Result<Vec<Algorithm>> {
@@ -197,23 +221,35 @@ fn list_part_algorithms(upload: &Upload, headers: &HeaderMap) -> S3Result<Vec<Al
         .collect())
 }
 
-async fn save_part(upload: &Upload, number: i32, mut body: HashedBody) -> S3Result<Attributes> {
+async fn save_part(
+    upload: &Upload,
+    number: i32,
+    mut body: HashedBody,
+    source_version: Option<u64>,
+) -> S3Result<Attributes> {
     if !(1..=MAX_PART_NUMBER).contains(&(number as u32)) {
         return Err(s3_error!(InvalidArgument, "partNumber is {number}; expected 1 to {MAX_PART_NUMBER}"));
     }
     let part = upload.stage_part(body.as_reader()).await.map_s3_error()?;
-    let metadata = Metadata { system: body.verify_digests().await?, ..Metadata::default() };
+    let mut metadata = Metadata { system: body.verify_digests().await?, ..Metadata::default() };
+    metadata.system.extend(source_version.map(|version| (SOURCE_VERSION.into(), version.to_string())));
     part.save(number as u32, &metadata).await.map_s3_error()?;
     Ok(metadata.system)
 }
 
-fn select_parts(requested: &[CompletedPart], mut saved_parts: BTreeMap<u32, Part>) -> S3Result<Vec<Part>> {
+fn get_requested_parts(input: &CompleteMultipartUploadInput) -> S3Result<&[CompletedPart]> {
+    let requested =
+        input.multipart_upload.as_ref().and_then(|list| list.parts.as_deref()).unwrap_or_default();
     if requested.is_empty() {
         return Err(s3_error!(MalformedXML, "the request lists no part"));
     }
     if !requested.is_sorted_by(|first, second| first.part_number < second.part_number) {
         return Err(s3_error!(InvalidPartOrder, "the part numbers are not strictly ascending"));
     }
+    Ok(requested)
+}
+
+fn select_parts(requested: &[CompletedPart], mut saved_parts: BTreeMap<u32, Part>) -> S3Result<Vec<Part>> {
     let select_part = |expected: &CompletedPart| {
         let number = expected.part_number.unwrap_or_default();
         let part = saved_parts

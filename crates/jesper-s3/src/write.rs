@@ -8,7 +8,7 @@ use jesper_types::Key;
 use jesper_types::wire::Condition;
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, DeleteObjectsInput, DeleteObjectsOutput,
-    DeletedObject, MetadataDirective, ObjectIdentifier, PutObjectInput, PutObjectOutput,
+    DeletedObject, ETag, MetadataDirective, ObjectIdentifier, PutObjectInput, PutObjectOutput,
 };
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
@@ -19,6 +19,7 @@ use crate::attributes::{
 use crate::body::HashedBody;
 use crate::buckets::Bucket;
 use crate::checksums::{build_with_checksums, list_requested_algorithms};
+use crate::conditions::save_copy;
 use crate::error::IntoS3Result;
 use crate::gateway::Gateway;
 use crate::read::stream_bytes;
@@ -65,20 +66,11 @@ impl Gateway {
             algorithms = list_requested_algorithms(&build_checksum_headers(&source.info.metadata.system))?;
         }
         let body = HashedBody::new(stream_bytes(&source, 0..source.info.size), &algorithms);
-        // A copy onto itself must not restore its source over a concurrent write.
-        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), &key)
-            && matches!(condition, Condition::Always | Condition::Live);
-        let condition = if is_in_place { Condition::Version(source.info.header.version) } else { condition };
+        let is_in_place = (source.info.owner, source.info.key()) == (self.client.lab(), &key);
+        let save =
+            |condition| self.save_body(&key, body, PutOptions { condition, metadata, visibility: None });
         let (saved, digests) =
-            match self.save_body(&key, body, PutOptions { condition, metadata, visibility: None }).await {
-                Err(error) if is_in_place && *error.code() == S3ErrorCode::PreconditionFailed => {
-                    return Err(s3_error!(
-                        OperationAborted,
-                        "the object changed while it was copied onto itself"
-                    ));
-                }
-                result => result?,
-            };
+            save_copy(condition, is_in_place.then_some(source.info.header.version), save).await?;
         let last_modified =
             Some((SystemTime::UNIX_EPOCH + Duration::from_micros(saved.header.modified_at)).into());
         let result = build_with_checksums!(
@@ -134,7 +126,10 @@ impl Gateway {
         }
         let key = bucket.build_key(&object.key)?;
         let condition = match &object.e_tag {
-            Some(etag) => self.resolve_etag_condition(&key, etag.value()).await?,
+            Some(ETag::Strong(etag)) => self.resolve_etag_condition(&key, etag).await?,
+            Some(ETag::Weak(etag)) => {
+                return Err(s3_error!(PreconditionFailed, "the weak ETag W/{etag:?} matches no object"));
+            }
             None => Condition::Always,
         };
         self.delete_key(&key, condition).await

@@ -35,7 +35,7 @@ pub(crate) fn record_xml_body(mut request: HttpRequest<Incoming>) -> HttpRequest
     request.map(|body| Body::http_body(RecordingBody { body, pieces }))
 }
 
-/// Fails if the body of `request` differs from its `Content-MD5`, or has an element outside `element_names`.
+/// Fails if the body of `request` differs from its `Content-MD5`, or has a CDATA section or an element outside `element_names`.
 /// Returns the body's checksums for `algorithms`.
 pub(crate) fn verify_xml_body<T>(
     request: &S3Request<T>,
@@ -66,6 +66,13 @@ fn check_element_names(body: &[u8], element_names: &[&str]) -> S3Result<()> {
                         "the gateway does not support the XML element {name:?}"
                     ));
                 }
+            }
+            // s3s would drop the section's text, and thereby select another key.
+            Event::CData(_) => {
+                return Err(s3_error!(
+                    NotImplemented,
+                    "the gateway does not support CDATA sections; use XML entities"
+                ));
             }
             Event::Eof => return Ok(()),
             _ => {}

@@ -128,7 +128,7 @@ impl Client {
         namespace: &str,
         snapshots: &mut BTreeMap<String, Snapshot>,
     ) -> ObjectResult<bool> {
-        if self.list_uploads(Some(SNAPSHOTS_NAMESPACE)).await?.iter().any(|upload| !upload.is_aborted()) {
+        if !self.list_open_uploads(SNAPSHOTS_NAMESPACE).await?.is_empty() {
             return Ok(false);
         }
         for info in self.list_snapshots(self.lab()).await? {

@@ -28,6 +28,7 @@ impl Client {
 
     pub async fn delete_if(&self, key: &Key, condition: Condition) -> ObjectResult<Saved> {
         require_writable(key)?;
+        self.check_liveness_condition(key, condition).await?;
         Ok(self.write_record(key, Operation::Delete, condition).await?)
     }
 

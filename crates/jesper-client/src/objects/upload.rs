@@ -2,28 +2,31 @@
 //!
 //! The marker is saved before the first chunk. It leaves `Open` through one compare-and-set: to `Closed` by
 //! the uploader, before the manifest is written, or to `Aborted`, before any chunk is removed. A manifest
-//! therefore never refers to collected chunks, however long the uploader pauses.
+//! therefore never refers to collected chunks, however long the uploader pauses. [`completion`] describes what
+//! follows `Closed`.
 
 mod collector;
+mod completion;
 
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
 use jesper_types::{
     Key, KeyRange, Operation, RecordHeader, RequestId, Salt, UPLOADS_NAMESPACE, decode, encode,
 };
 
+use self::completion::find_manifest;
 use super::cipher::RecordCipher;
-use super::envelope::Envelope;
 use super::manifest::ChunkKeys;
-use super::{Client, Metadata, ObjectError, ObjectResult, Part, PutOptions, Saved, UploadId, Visibility};
-use crate::{Error, ReadOptions, WriteOptions};
+use super::{Client, Metadata, ObjectError, ObjectResult, PutOptions, UploadId, Visibility};
+use crate::{Error, ProvedPage, ReadOptions};
 
 /// The version of a marker in the `Open` state.
 const OPEN_VERSION: u64 = 1;
+const MAX_HISTORY_READS_IN_FLIGHT: usize = 32;
 
 /// An unfinished large value. Its parts can be written concurrently, also by several processes.
 #[derive(Clone)]
@@ -55,7 +58,7 @@ struct Marker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum State {
     Open,
-    /// The manifest is written with this id only, so it applies at most once and not after the id expires.
+    /// The manifest is written with this id only, so it applies at most once.
     Closed(RequestId),
     Aborted,
 }
@@ -69,14 +72,11 @@ impl Client {
 
     /// Returns the upload `id` of `key`, unless it is completed or aborted.
     pub async fn resume_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Upload> {
-        let marker_key = build_marker_key(key.namespace(), id);
-        let page = self
-            .upload_records
-            .get_version(self.lab(), &marker_key, OPEN_VERSION, ReadOptions::default())
-            .await?;
-        let marker = page.get_live().and_then(|record| Marker::from_header(&record.header));
-        let marker = marker.filter(|marker| marker.key == *key && marker.state != State::Aborted);
-        let mut upload = self.attach_upload(marker.ok_or(ObjectError::UploadNotOpen(id))?)?;
+        let (page, marker) = self.read_marker(key, id).await?;
+        if self.has_ended(&marker).await? {
+            return Err(ObjectError::UploadNotOpen(id));
+        }
+        let mut upload = self.attach_upload(marker)?;
         let stored =
             page.find_version(OPEN_VERSION).and_then(|record| record.value.clone()).unwrap_or_default();
         upload.metadata =
@@ -84,7 +84,7 @@ impl Client {
         Ok(upload)
     }
 
-    /// Lists this lab's unfinished uploads to `namespace`, or to every namespace.
+    /// Lists this lab's upload markers for `namespace`, or for every namespace. Some can belong to ended uploads.
     pub async fn list_uploads(&self, namespace: Option<&str>) -> ObjectResult<Vec<PendingUpload>> {
         let range = match namespace {
             Some(namespace) => {
@@ -95,6 +95,41 @@ impl Client {
         let headers: Vec<_> = self.list_headers(self.lab(), range, u64::MAX, false).try_collect().await?;
         let parse = |header| Some(PendingUpload { marker: Marker::from_header(&header)?, header });
         Ok(headers.into_iter().filter_map(parse).collect())
+    }
+
+    /// Lists this lab's uploads to `namespace` that are neither completed nor aborted.
+    pub async fn list_open_uploads(&self, namespace: &str) -> ObjectResult<Vec<PendingUpload>> {
+        stream::iter(self.list_uploads(Some(namespace)).await?)
+            .map(|upload| async move { Ok((!self.has_ended(&upload.marker).await?).then_some(upload)) })
+            .buffered(MAX_HISTORY_READS_IN_FLIGHT)
+            .try_filter_map(future::ok)
+            .try_collect()
+            .await
+    }
+
+    async fn has_ended(&self, marker: &Marker) -> ObjectResult<bool> {
+        Ok(match marker.state {
+            State::Open => false,
+            State::Closed(_) => Box::pin(self.find_completed_upload(&marker.key, marker.id)).await?.is_some(),
+            State::Aborted => true,
+        })
+    }
+
+    /// Returns all versions of the open or closed marker of upload `id`, and the latest one.
+    async fn read_marker(&self, key: &Key, id: UploadId) -> ObjectResult<(ProvedPage, Marker)> {
+        let marker_key = build_marker_key(key.namespace(), id);
+        let page = self
+            .upload_records
+            .get_version(self.lab(), &marker_key, OPEN_VERSION, ReadOptions::default())
+            .await?
+            .into_inner();
+        // A version that follows an abort or a deletion does not reopen the upload.
+        let parse = |header| {
+            Marker::from_header(header).filter(|marker| marker.key == *key && marker.state != State::Aborted)
+        };
+        let markers: Option<Vec<_>> = page.records.iter().map(|link| parse(&link.header)).collect();
+        let marker = markers.and_then(|markers| markers.into_iter().next());
+        Ok((page, marker.ok_or(ObjectError::UploadNotOpen(id))?))
     }
 
     pub(crate) async fn open_upload(
@@ -123,11 +158,12 @@ impl Client {
         Ok(Upload { client: self.clone(), chunk_keys, cipher, marker, metadata: Metadata::default() })
     }
 
-    /// Returns false if the marker had already left the `Open` state.
-    async fn leave_open_state(&self, marker: &Marker, state: State) -> ObjectResult<bool> {
-        let operation =
-            Operation::Put { value: Bytes::new(), metadata: encode(&Marker { state, ..marker.clone() }) };
-        match self.write_record(&marker.build_key(), operation, Condition::Version(OPEN_VERSION)).await {
+    /// Returns false if the marker no longer has `version`.
+    async fn replace_marker(&self, marker: &Marker, version: u64, state: State) -> ObjectResult<bool> {
+        // Only an empty value is prepaid. A lab above its quota thus keeps the upload open, and can abort it.
+        let value = if state == State::Aborted { Bytes::new() } else { Bytes::from_static(&[0]) };
+        let operation = Operation::Put { value, metadata: encode(&Marker { state, ..marker.clone() }) };
+        match self.write_record(&marker.build_key(), operation, Condition::Version(version)).await {
             Ok(_) => Ok(true),
             Err(Error::Conflict { .. }) => Ok(false),
             Err(error) => Err(error.into()),
@@ -149,49 +185,10 @@ impl Upload {
         &self.metadata
     }
 
-    /// Saves the concatenation of `parts` under the key, and removes all other parts. A call that failed as
-    /// unavailable can be repeated for ten minutes.
-    pub async fn complete(&self, parts: &[Part], options: PutOptions) -> ObjectResult<Saved> {
-        if parts.iter().any(|part| part.upload_id != self.id()) {
-            return Err(ObjectError::InvalidArgument(format!(
-                "a part does not belong to upload {}",
-                self.id()
-            )));
-        }
-        let envelope = Envelope {
-            size: parts.iter().map(Part::size).sum(),
-            upload_id: Some(self.id()),
-            encryption: self.marker.get_salt().zip(self.cipher.compute_key_commitment()),
-            metadata: options.metadata.encrypt(&self.cipher)?,
-        };
-        let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
-        let references = self.shorten_manifest(references).await?;
-
-        let (request_id, is_retry) = self.close().await?;
-        let operation = Operation::Put { value: encode(&references).into(), metadata: envelope.encode() };
-        let write_options =
-            WriteOptions { condition: options.condition, request_id: Some(request_id), is_retry };
-        let result = self.client.records.write(self.key().clone(), operation, write_options).await;
-        // The collector repeats a clean-up that fails, so its errors do not change the result.
-        let _ = match &result {
-            Ok(_) => self.clean_up(self.marker.is_multipart).await,
-            // Another process can be completing a multipart upload with a different condition.
-            Err(Error::Conflict { .. }) if !self.marker.is_multipart => self.clean_up(true).await,
-            Err(_) => Ok(()),
-        };
-        Ok(result?)
-    }
-
     /// Ends the upload and removes its chunks. Without the purge permission, that is left to the collector.
     pub async fn abort(&self) -> ObjectResult<()> {
-        if !self.client.leave_open_state(&self.marker, State::Aborted).await? {
-            // After a long pause, this process can have saved chunks that no marker leads the collector to.
-            let history = self.client.read_saved_history(&self.marker.build_key()).await?;
-            let mut markers = history.records.iter().filter_map(|link| Marker::from_header(&link.header));
-            if markers.any(|marker| marker.state == State::Aborted) {
-                let _ = self.purge_unreferenced_chunks().await;
-            }
-            return Err(ObjectError::UploadNotOpen(self.id()));
+        if !self.client.replace_marker(&self.marker, OPEN_VERSION, State::Aborted).await? {
+            Box::pin(self.abort_after_open_state()).await?;
         }
         match self.purge_unreferenced_chunks().await {
             Ok(_) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
@@ -214,30 +211,33 @@ impl Upload {
         result
     }
 
-    /// Returns the request id for the manifest, and whether an earlier call may have used it.
-    async fn close(&self) -> ObjectResult<(RequestId, bool)> {
-        let request_id = self.client.records.create_request_id();
-        if self.client.leave_open_state(&self.marker, State::Closed(request_id)).await? {
-            return Ok((request_id, false));
-        }
-        match self.client.resume_upload(self.key(), self.id()).await?.marker.state {
-            State::Closed(request_id) => Ok((request_id, true)),
-            State::Open | State::Aborted => Err(ObjectError::UploadNotOpen(self.id())),
+    /// Cancels the completion of a closed upload. Fails if the upload has already ended.
+    async fn abort_after_open_state(&self) -> ObjectResult<()> {
+        let not_open = ObjectError::UploadNotOpen(self.id());
+        loop {
+            let page = self.client.read_saved_history(&self.marker.build_key()).await?;
+            let mut markers = page.records.iter().map(|link| Marker::from_header(&link.header));
+            let is_closed = markers
+                .clone()
+                .next()
+                .flatten()
+                .is_some_and(|marker| marker.state.get_request_id().is_some());
+            if !is_closed {
+                // After a long pause, this process can have saved chunks that no marker leads the collector to.
+                if markers.any(|marker| marker.is_some_and(|marker| marker.state == State::Aborted)) {
+                    let _ = self.purge_unreferenced_chunks().await;
+                }
+                return Err(not_open);
+            }
+            if let Some(history) = self.client.end_closed_upload(&self.marker, &page).await? {
+                return find_manifest(&history, self.id()).map_or(Ok(()), |_| Err(not_open));
+            }
         }
     }
 
     async fn purge_unreferenced_chunks(&self) -> ObjectResult<u64> {
         let history = self.client.read_saved_history(self.key()).await?;
         self.client.purge_unreferenced_chunks(self.key(), self.id(), &history).await
-    }
-
-    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker.
-    async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
-        if has_unreferenced_records {
-            self.purge_unreferenced_chunks().await?;
-        }
-        self.client.write_record(&self.marker.build_key(), Operation::Purge, Condition::Always).await?;
-        Ok(())
     }
 }
 
@@ -260,12 +260,22 @@ impl PendingUpload {
     }
 }
 
+impl State {
+    fn get_request_id(self) -> Option<RequestId> {
+        if let Self::Closed(request_id) = self { Some(request_id) } else { None }
+    }
+}
+
 impl Marker {
-    /// Returns `None` for a record that has overwritten the result of the compare-and-set.
+    /// Returns `None` for a tombstone, and for a record that no compare-and-set of this module writes.
     fn from_header(header: &RecordHeader) -> Option<Self> {
         let marker = decode::<Self>(&header.metadata).ok()?;
-        let expected_version = OPEN_VERSION + u64::from(marker.state != State::Open);
-        (marker.build_key() == header.key && header.version == expected_version).then_some(marker)
+        let has_expected_version = match marker.state {
+            State::Open => header.version == OPEN_VERSION,
+            State::Closed(_) => header.version > OPEN_VERSION,
+            State::Aborted => header.version == OPEN_VERSION + 1,
+        };
+        (header.is_live && marker.build_key() == header.key && has_expected_version).then_some(marker)
     }
 
     fn build_key(&self) -> Key {

@@ -104,6 +104,22 @@ impl Client {
         records.write(key.clone(), operation, WriteOptions { condition, ..WriteOptions::default() }).await
     }
 
+    /// Fails if a read shows that `condition` on the liveness of `key` does not hold. After a lost attempt, the write
+    /// itself cannot prove that it will never apply.
+    pub(super) async fn check_liveness_condition(&self, key: &Key, condition: Condition) -> ObjectResult<()> {
+        if !matches!(condition, Condition::Live | Condition::NotLive) {
+            return Ok(());
+        }
+        match Box::pin(self.get_header(self.lab(), key)).await {
+            Ok(header) if !condition.is_met(header.as_ref()) => {
+                Err(Error::Conflict { version: header.map_or(0, |header| header.version) }.into())
+            }
+            // The writer decides for a user without the read permission.
+            Ok(_) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     pub(super) async fn resolve_visibility(
         &self,
         key: &Key,
@@ -134,6 +150,7 @@ impl Client {
         options: PutOptions,
     ) -> ObjectResult<Saved> {
         let (value, PutOptions { condition, metadata, .. }) = (&value, &options);
+        self.check_liveness_condition(key, *condition).await?;
         let write = |salt, write_options| async move {
             let salt = (visibility == Visibility::Private).then_some(salt);
             let cipher = self.create_cipher(key, salt.as_ref())?;
@@ -170,6 +187,13 @@ impl StagedValue {
                 client.put_inline(&key, value, visibility, options).await
             }
             Staged::Chunked { upload, part } => {
+                if let Err(error) =
+                    upload.client.check_liveness_condition(upload.key(), options.condition).await
+                {
+                    // If this fails too, the upload expires.
+                    let _ = upload.abort().await;
+                    return Err(error);
+                }
                 upload.abort_on_error(upload.complete(&[part], options).await).await
             }
         }

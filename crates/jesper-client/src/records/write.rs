@@ -6,8 +6,8 @@ use bytes::Bytes;
 use jesper_types::{
     CertifiedHead, Key, MAX_METADATA_BYTES, MAX_VALUE_BYTES, Member, MutationError, Operation,
     RECEIPTS_NAMESPACE, RecordCounter, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard,
-    Timestamp,
-    wire::{Condition, Content, WriteRequest},
+    Timestamp, get_required_receipt_count,
+    wire::{Condition, Content, Refusal, WriteRequest},
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     view::Route,
     watermark::Watermark,
 };
-use crate::{Answer, Error, Result, Verified, Violation};
+use crate::{Answer, Answers, Error, Result, Verified, Violation};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteOptions {
@@ -117,6 +117,22 @@ impl<E: Environment> RecordClient<E> {
         }
     }
 
+    /// Returns the proof of `operation`, which the history of `key` has under `request_id`. It sends no write.
+    pub(crate) async fn confirm_write(
+        &self,
+        key: Key,
+        operation: Operation,
+        request_id: RequestId,
+    ) -> Result<Verified<SavedWrite>> {
+        let (shard, condition) = Default::default();
+        let request = WriteRequest { shard, key, operation, request_id, condition, searched_counter: None };
+        let outcome = self.confirm_outcome(&request, true, &mut None, self.compute_deadline()).await?;
+        let saved = outcome.and_then(require_receipts);
+        saved
+            .map(Verified::new)
+            .map_err(|answer| Error::OutcomeUnknown(Answers(vec![("this client".into(), answer)])))
+    }
+
     /// Verifies that `saved` certifies `request`, and returns the head of its commit.
     pub(super) async fn verify_saved(
         &self,
@@ -186,6 +202,16 @@ impl<E: Environment> RecordClient<E> {
         }
         Ok(Err(Answer::UnconfirmedConflict))
     }
+}
+
+/// Fewer than three replicas can certify a forced seal. The successor's first commit saves the write.
+pub(super) fn require_receipts(saved: SavedWrite) -> Result<SavedWrite, Answer> {
+    if saved.list_receipt_replicas().len() < get_required_receipt_count() - 1 {
+        return Err(Answer::Refused(Refusal::OutcomeUnknown(
+            "fewer than three replicas have receipted it".into(),
+        )));
+    }
+    Ok(saved)
 }
 
 fn check_sizes(operation: &Operation) -> Result<(), MutationError> {

@@ -51,10 +51,6 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         if arguments.recursive || arguments.dry_run {
             return remove_matches(&arguments, context, &client).await;
         }
-        if !arguments.purge && arguments.if_version.is_none() {
-            // After a lost attempt, a conditional delete cannot prove that it will never apply. A read can.
-            client.get_info(client.lab(), &arguments.address.key).await?;
-        }
         let saved = remove_key(&arguments, &client, &arguments.address.key).await?;
         print_saved(context, &client, arguments.get_action(), &saved)
     })

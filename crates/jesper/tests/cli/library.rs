@@ -6,10 +6,12 @@ use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use jesper_client::{
     CHUNK_BYTES, Client, DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, Metadata, ObjectError, ObjectInfo, PutOptions,
-    WriteOptions,
+    Upload, WriteOptions,
 };
 use jesper_types::wire::Condition;
-use jesper_types::{CHUNKS_NAMESPACE, Key, Operation};
+use jesper_types::{
+    CHUNKS_NAMESPACE, Key, Operation, REQUEST_ID_RETENTION_US, RequestId, UPLOADS_NAMESPACE, encode,
+};
 
 use crate::data::generate_bytes;
 use crate::harness::TestPool;
@@ -242,4 +244,86 @@ async fn an_overwritten_chunk_stays_readable() {
     // This advances the watermark of chunk reads past the overwrite.
     client.create_upload(&key, PutOptions::default()).await.unwrap();
     assert!(client.get(client.lab(), &key).await.unwrap().read_all().await.unwrap() == value);
+}
+
+/// Leaves `upload` as a process does that dies between closing it with `request_id` and writing the manifest.
+async fn close_marker(client: &Client, upload: &Upload, request_id: RequestId) {
+    let key = Key::new(UPLOADS_NAMESPACE, format!("to/notes/{}", upload.id())).unwrap();
+    let mut metadata = client.get_info(client.lab(), &key).await.unwrap().header.metadata;
+    *metadata.last_mut().unwrap() = 1;
+    metadata.extend(encode(&request_id));
+    let operation = Operation::Put { value: Default::default(), metadata };
+    client.records().write(key, operation, WriteOptions::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_interrupted_completion_is_repeated_or_aborted_and_its_manifest_never_applies() {
+    let (pool, admin, _) = start_client().await;
+    let user = Client::connect(pool.add_user("alice", "--namespace notes")).await.unwrap();
+    for (has_value, is_aborted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let key = Key::new("notes", format!("{has_value}-{is_aborted}")).unwrap();
+        if has_value {
+            user.put(&key, "old").await.unwrap();
+        }
+        let upload = user.create_upload(&key, PutOptions::default()).await.unwrap();
+        let parts = [upload.write_part(&b"new"[..]).await.unwrap()];
+        let mut request_id = user.records().create_request_id();
+        request_id.created_at -= if is_aborted { 0 } else { 2 * REQUEST_ID_RETENTION_US };
+        close_marker(&user, &upload, request_id).await;
+        if is_aborted {
+            upload.abort().await.unwrap();
+            let result = upload.complete(&parts, PutOptions::default()).await;
+            assert!(matches!(result, Err(ObjectError::UploadNotOpen(_))), "{result:?}");
+        } else {
+            upload.complete(&parts, PutOptions::default()).await.unwrap();
+        }
+        assert!(user.list_uploads(Some("notes")).await.unwrap().is_empty());
+        let options = WriteOptions { request_id: Some(request_id), ..WriteOptions::default() };
+        let manifest = Operation::Put { value: "delayed".into(), metadata: Vec::new() };
+        assert!(user.records().write(key.clone(), manifest, options).await.is_err());
+    }
+    admin.collect_uploads(Duration::ZERO).await.unwrap();
+    assert_eq!(count_chunks(&admin).await, 2);
+    for (name, expected) in [("false-false", "new"), ("true-false", "new"), ("true-true", "old")] {
+        let object = admin.get(admin.lab(), &Key::new("notes", name).unwrap()).await.unwrap();
+        assert_eq!(object.read_all().await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_refused_put_without_the_purge_permission_leaves_no_open_upload() {
+    let (pool, admin, key) = start_client().await;
+    let user = Client::connect(pool.add_user("alice", "--namespace notes")).await.unwrap();
+    let options = PutOptions { condition: Condition::Version(5), ..Default::default() };
+    let result = user.put_with(&key, generate_bytes(1, CHUNK_BYTES), options).await;
+    assert!(matches!(result, Err(ObjectError::Record(Error::Conflict { version: 0 }))), "{result:?}");
+    assert!(admin.list_uploads(None).await.unwrap().is_empty());
+    admin.collect_uploads(Duration::ZERO).await.unwrap();
+    assert_eq!(count_chunks(&admin).await, 0);
+}
+
+#[tokio::test]
+async fn concurrent_completions_and_an_abort_agree_on_one_outcome() {
+    let (_pool, client, _) = start_client().await;
+    let metadata = Metadata { user: [("site".into(), "north".into())].into(), ..Metadata::default() };
+    let options = PutOptions { metadata, ..PutOptions::default() };
+    for index in 0..20 {
+        let key = Key::new("notes", index.to_string()).unwrap();
+        let upload = client.create_upload(&key, PutOptions::default()).await.unwrap();
+        let parts = [upload.write_part(&b"value"[..]).await.unwrap()];
+        close_marker(&client, &upload, client.records().create_request_id()).await;
+        let complete = || upload.complete(&parts, options.clone());
+        let (first, second, aborted) = tokio::join!(complete(), complete(), upload.abort());
+        for error in [first.as_ref().err(), second.as_ref().err(), aborted.as_ref().err()].iter().flatten() {
+            assert!(matches!(error, ObjectError::UploadNotOpen(_)), "{error:?}");
+        }
+        assert_eq!(first.is_ok() || second.is_ok(), aborted.is_err());
+        match client.get(client.lab(), &key).await {
+            Ok(object) if aborted.is_err() => assert_eq!(object.read_all().await.unwrap(), "value"),
+            Err(ObjectError::Missing { .. }) if aborted.is_ok() => {}
+            result => {
+                panic!("the abort returned {aborted:?}, and the read {:?}", result.map(|object| object.info))
+            }
+        }
+    }
 }

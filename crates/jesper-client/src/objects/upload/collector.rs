@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use jesper_types::fault_injection::{Rule, is_enforced};
+use futures::{TryStreamExt, future};
 use jesper_types::wire::Condition;
-use jesper_types::{Key, Operation, RequestId};
+use jesper_types::{Key, Operation, RecordHeader, UPLOADS_NAMESPACE};
 
-use super::{ChunkKeys, PendingUpload, State};
-use crate::{AgeVerifier, Client, Environment, Error, ObjectResult, ProvedPage, WriteOptions};
+use super::completion::has_request;
+use super::{ChunkKeys, Marker, OPEN_VERSION, State};
+use crate::{AgeVerifier, Client, Environment, ObjectResult};
 
-/// How long the completion of an upload can be repeated, and chunks can be in flight.
+/// How long a manifest or a chunk can be in flight.
 const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 
 /// The ages at which the steps of a clean-up are due.
@@ -30,48 +30,53 @@ impl Client {
             closed_marker: AgeVerifier::new(&self.records, IN_FLIGHT_TIMEOUT),
             aborted_marker: AgeVerifier::new(&self.records, aborted_age),
         };
+        let range = Key::get_namespace_range(UPLOADS_NAMESPACE);
+        let headers = self.list_headers(self.lab(), range, u64::MAX, true);
+        let headers: Vec<_> =
+            headers.try_filter(|header| future::ready(!header.is_purge())).try_collect().await?;
         let mut results = Vec::new();
-        for upload in self.list_uploads(None).await? {
-            results.push(self.collect_upload(&upload, &ages).await);
+        for header in headers {
+            results.push(self.collect_upload(&header, &ages).await);
         }
         results.into_iter().sum()
     }
 
-    /// Advances the clean-up of `upload`. Returns the bytes removed.
-    async fn collect_upload(&self, upload: &PendingUpload, ages: &UploadAges<'_>) -> ObjectResult<u64> {
-        let PendingUpload { marker, header } = upload;
+    /// Advances the clean-up of the upload whose marker has the latest `header`. Returns the bytes removed.
+    async fn collect_upload(&self, header: &RecordHeader, ages: &UploadAges<'_>) -> ObjectResult<u64> {
+        let latest = Marker::from_header(header);
+        let has_ended =
+            !header.is_live || latest.as_ref().is_some_and(|marker| marker.state == State::Aborted);
         let is_idle = ages.idle.has_min_age(header).await?;
-        if !is_idle && marker.state != State::Aborted {
+        if !has_ended && (!is_idle || latest.is_none()) {
             return Ok(0);
         }
-        if marker.state == State::Open
+        let page = self.read_saved_history(&header.key).await?;
+        let marker = page.records.iter().find_map(|link| Marker::from_header(&link.header));
+        let is_unchanged = page.get_latest().is_some_and(|latest| latest.header.version == header.version);
+        let Some(marker) = marker.filter(|_| is_unchanged) else { return Ok(0) };
+        let is_open = header.version == OPEN_VERSION;
+        if is_open
             && !(self.are_chunks_idle(&ChunkKeys::new(&marker.key, marker.id), &ages.idle).await?
-                && self.leave_open_state(marker, State::Aborted).await?)
+                && self.replace_marker(&marker, OPEN_VERSION, State::Aborted).await?)
         {
             return Ok(0);
         }
         let mut history = self.read_saved_history(&marker.key).await?;
-        while let State::Closed(request_id) = marker.state
-            && history.records.iter().all(|link| link.header.request_id != request_id)
-        {
+        if let State::Closed(request_id) = marker.state {
             // Writers refuse an id from the future.
             let is_from_future = request_id.created_at > self.records.environment().get_wall_time();
-            if is_from_future || !ages.closed_marker.has_min_age(header).await? {
+            if !has_request(&history, request_id)
+                && (is_from_future || !(has_ended || ages.closed_marker.has_min_age(header).await?))
+            {
                 return Ok(0);
             }
-            if !is_enforced(Rule::CancelManifest) {
-                break;
-            }
-            self.cancel_request(&marker.key, request_id, &history).await?;
-            history = self.read_saved_history(&marker.key).await?;
+            let Some(final_history) = self.end_closed_upload(&marker, &page).await? else { return Ok(0) };
+            history = final_history;
         }
         let byte_count = self.purge_unreferenced_chunks(&marker.key, marker.id, &history).await?;
         // A newly aborted marker stays for another period, which covers chunks that were still in flight.
-        let is_marker_expired = match marker.state {
-            State::Open => false,
-            State::Closed(_) => true,
-            State::Aborted => is_idle && ages.aborted_marker.has_min_age(header).await?,
-        };
+        let is_marker_expired =
+            if has_ended { is_idle && ages.aborted_marker.has_min_age(header).await? } else { !is_open };
         if is_marker_expired {
             self.write_record(&marker.build_key(), Operation::Purge, Condition::Always).await?;
         }
@@ -93,26 +98,5 @@ impl Client {
             }
         }
         Ok(true)
-    }
-
-    /// Uses `request_id` for a write to `key` that changes no value. An id applies at most once, so a delayed
-    /// manifest then never does. A concurrent write can prevent that, so the caller must read the history again.
-    async fn cancel_request(
-        &self,
-        key: &Key,
-        request_id: RequestId,
-        history: &ProvedPage,
-    ) -> ObjectResult<()> {
-        let (operation, condition) = match history.get_latest() {
-            Some(_) => (Operation::Expire { versions: Vec::new(), byte_count: 0 }, Condition::Always),
-            None => (Operation::Delete, Condition::Version(0)),
-        };
-        debug_assert!(condition.is_cancellation(&operation));
-        let options = WriteOptions { condition, request_id: Some(request_id), is_retry: true };
-        match self.records.write(key.clone(), operation, options).await {
-            Ok(_) => Ok(()),
-            Err(Error::Conflict { version: 1.. }) if condition != Condition::Always => Ok(()),
-            Err(error) => Err(error.into()),
-        }
     }
 }

@@ -9,7 +9,7 @@ mod large_values;
 use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
-    NodeId, Operation, RecordCounter, Timestamp, get_required_receipt_count,
+    NodeId, Operation, RecordCounter, Timestamp,
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
@@ -20,6 +20,7 @@ use super::{
     exchange::{Event, Exchange},
     view::Route,
     window::Permit,
+    write::require_receipts,
 };
 use crate::{Answer, Answers, Error, Result, Violation};
 
@@ -165,13 +166,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                 Ok(response) => self.handle_response(node, response).await?,
                 Err(answer) => Err(answer),
             };
-            match result {
-                // Fewer than three replicas can certify a forced seal. The successor's first commit saves the write.
-                Ok(saved) if saved.list_receipt_replicas().len() < get_required_receipt_count() - 1 => {
-                    let refusal =
-                        Refusal::OutcomeUnknown("fewer than three replicas have receipted it".into());
-                    self.handle_failure(node, Answer::Refused(refusal))?
-                }
+            match result.and_then(require_receipts) {
                 Ok(saved) => return Ok(Some(saved)),
                 Err(answer) => self.handle_failure(node, answer)?,
             }

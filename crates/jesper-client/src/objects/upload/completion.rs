@@ -1,0 +1,210 @@
+//! The outcome of a closed upload. The key's history decides it, not the marker.
+//!
+//! A closed marker names the only request id with which the manifest is written. That id appears in the key's history
+//! at most once: with the manifest, or with a cancellation. After a cancellation, one compare-and-set on the marker
+//! either names a new id or deletes the marker, and only the deletion permits the removal of chunks.
+
+use bytes::Bytes;
+use jesper_types::fault_injection::{Rule, is_enforced};
+use jesper_types::wire::Condition;
+use jesper_types::{Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, encode};
+
+use super::{Marker, OPEN_VERSION, State, Upload};
+use crate::objects::Envelope;
+use crate::{
+    Client, Error, Metadata, ObjectError, ObjectInfo, ObjectResult, Part, ProvedPage, PutOptions, Saved,
+    UploadId, WriteOptions,
+};
+
+/// An older request id is replaced, because writers could refuse it before the manifest arrives.
+const MAX_REQUEST_ID_AGE_US: u64 = REQUEST_ID_RETENTION_US / 10 * 9;
+
+enum CloseOutcome {
+    Pending { request_id: RequestId, is_retry: bool },
+    Completed(Box<RecordHeader>),
+}
+
+impl Upload {
+    /// Saves the concatenation of `parts` under the key, and removes all other parts. A call that failed can be
+    /// repeated. After [`ObjectError::UploadNotOpen`], [`Client::find_completed_upload`] shows whether another
+    /// call has saved a value.
+    pub async fn complete(&self, parts: &[Part], options: PutOptions) -> ObjectResult<Saved> {
+        if parts.iter().any(|part| part.upload_id != self.id()) {
+            return Err(ObjectError::InvalidArgument(format!(
+                "a part does not belong to upload {}",
+                self.id()
+            )));
+        }
+        let envelope = Envelope {
+            size: parts.iter().map(Part::size).sum(),
+            upload_id: Some(self.id()),
+            encryption: self.marker.get_salt().zip(self.cipher.compute_key_commitment()),
+            metadata: options.metadata.encrypt(&self.cipher)?,
+        };
+        let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
+        let manifest = Bytes::from(encode(&self.shorten_manifest(references).await?));
+
+        let (request_id, is_retry) = match Box::pin(self.close()).await? {
+            CloseOutcome::Pending { request_id, is_retry } => (request_id, is_retry),
+            CloseOutcome::Completed(header) => {
+                return Box::pin(self.confirm_completion(*header, manifest, &options.metadata)).await;
+            }
+        };
+        let operation = Operation::Put { value: manifest.clone(), metadata: envelope.encode() };
+        let write_options =
+            WriteOptions { condition: options.condition, request_id: Some(request_id), is_retry };
+        let result = self.client.records.write(self.key().clone(), operation, write_options).await;
+        // The collector repeats a clean-up that fails, so its errors do not change the result.
+        let _ = match &result {
+            Ok(_) => self.clean_up(self.marker.is_multipart).await,
+            Err(Error::InvalidArgument(_)) => {
+                let history = self.client.read_saved_history(self.key()).await?;
+                if let Some(header) = find_manifest(&history, self.id()) {
+                    return Box::pin(self.confirm_completion(header.clone(), manifest, &options.metadata))
+                        .await;
+                }
+                if has_request(&history, request_id) {
+                    // Another process has cancelled this attempt, to abort the upload or to complete it.
+                    return Box::pin(self.complete(parts, options)).await;
+                }
+                Ok(())
+            }
+            // Another process can be completing a multipart upload with the same request id.
+            Err(Error::Conflict { .. } | Error::QuotaExceeded(_) | Error::PermissionDenied(_))
+                if !self.marker.is_multipart =>
+            {
+                self.clean_up(true).await
+            }
+            Err(_) => Ok(()),
+        };
+        Ok(result?)
+    }
+
+    /// Selects the request id for the manifest, unless the key's history already has the manifest.
+    async fn close(&self) -> ObjectResult<CloseOutcome> {
+        let (client, mut version) = (&self.client, OPEN_VERSION);
+        loop {
+            let request_id = client.records.create_request_id();
+            if client.replace_marker(&self.marker, version, State::Closed(request_id)).await? {
+                return Ok(CloseOutcome::Pending { request_id, is_retry: false });
+            }
+            let (page, marker) = client.read_marker(self.key(), self.id()).await?;
+            let State::Closed(current_id) = marker.state else {
+                return Err(ObjectError::UploadNotOpen(self.id()));
+            };
+            let age = request_id.created_at.saturating_sub(current_id.created_at);
+            let mut unusable_ids = list_request_ids(&page);
+            unusable_ids.retain(|&id| id != current_id || age > MAX_REQUEST_ID_AGE_US);
+            let history = client.cancel_requests(self.key(), &unusable_ids).await?;
+            if let Some(header) = find_manifest(&history, self.id()) {
+                return Ok(CloseOutcome::Completed(Box::new(header.clone())));
+            }
+            if !has_request(&history, current_id) {
+                return Ok(CloseOutcome::Pending { request_id: current_id, is_retry: true });
+            }
+            version = page.get_latest().map_or(version, |latest| latest.header.version);
+        }
+    }
+
+    /// Returns the proof of the version `header` of this upload, if it has `manifest` and `metadata`.
+    async fn confirm_completion(
+        &self,
+        header: RecordHeader,
+        manifest: Bytes,
+        metadata: &Metadata,
+    ) -> ObjectResult<Saved> {
+        // Each encryption of the metadata has another nonce, so the envelopes of two calls differ.
+        let saved_metadata = Metadata::decrypt(Envelope::from_header(&header).metadata, &self.cipher);
+        if !header.matches_value(&manifest) || saved_metadata.as_ref() != Some(metadata) {
+            return Err(ObjectError::UploadNotOpen(self.id()));
+        }
+        let operation = Operation::Put { value: manifest, metadata: header.metadata };
+        let saved = self.client.records.confirm_write(header.key, operation, header.request_id).await?;
+        let _ = self.clean_up(self.marker.is_multipart).await;
+        Ok(saved)
+    }
+
+    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. Without the purge
+    /// permission it deletes the marker, which ends the upload and leaves the chunks to the collector.
+    async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
+        let result = if has_unreferenced_records { self.purge_unreferenced_chunks().await } else { Ok(0) };
+        let operation = match result {
+            Err(ObjectError::Record(Error::PermissionDenied(_))) => Operation::Delete,
+            result => result.map(|_| Operation::Purge)?,
+        };
+        self.client.write_record(&self.marker.build_key(), operation, Condition::Always).await?;
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Returns the version of `key` that upload `id` has saved, also if it has since been replaced or removed.
+    pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
+        let history = self.read_saved_history(key).await?;
+        Ok(find_manifest(&history, id).map(|header| self.describe_header(self.lab(), header.clone())))
+    }
+
+    /// Makes sure that no further manifest follows for the closed `marker`, whose record has the history `page`.
+    /// Returns the history of its key, or `None` if the marker has changed since `page` was read.
+    pub(super) async fn end_closed_upload(
+        &self,
+        marker: &Marker,
+        page: &ProvedPage,
+    ) -> ObjectResult<Option<ProvedPage>> {
+        let request_ids = if is_enforced(Rule::CancelManifest) { list_request_ids(page) } else { Vec::new() };
+        let history = self.cancel_requests(&marker.key, &request_ids).await?;
+        if let Some(latest) = page.get_latest().map(|latest| &latest.header).filter(|latest| latest.is_live)
+            && find_manifest(&history, marker.id).is_none()
+        {
+            // Unlike a put, this write is accepted above the quota.
+            match self.write_record(&latest.key, Operation::Delete, Condition::Version(latest.version)).await
+            {
+                Err(Error::Conflict { .. }) => return Ok(None),
+                result => result?,
+            };
+        }
+        Ok(Some(history))
+    }
+
+    /// Returns a history of `key` that has each of `request_ids`. An unused id is used for a write that changes no
+    /// value. An id applies at most once, so a delayed manifest then never does.
+    async fn cancel_requests(&self, key: &Key, request_ids: &[RequestId]) -> ObjectResult<ProvedPage> {
+        let mut history = self.read_saved_history(key).await?;
+        while let Some(&request_id) = request_ids.iter().find(|&&id| !has_request(&history, id)) {
+            let (operation, condition) = match history.get_latest() {
+                Some(_) => (Operation::Expire { versions: Vec::new(), byte_count: 0 }, Condition::Always),
+                None => (Operation::Delete, Condition::Version(0)),
+            };
+            debug_assert!(condition.is_cancellation(&operation));
+            let options = WriteOptions { condition, request_id: Some(request_id), is_retry: true };
+            let error = match self.records.write(key.clone(), operation, options).await {
+                Ok(_) => None,
+                Err(Error::Conflict { version: 1.. }) if condition != Condition::Always => None,
+                // The manifest can have used the id first.
+                Err(error @ Error::InvalidArgument(_)) => Some(error),
+                Err(error) => return Err(error.into()),
+            };
+            history = self.read_saved_history(key).await?;
+            if let Some(error) = error.filter(|_| !has_request(&history, request_id)) {
+                return Err(error.into());
+            }
+        }
+        Ok(history)
+    }
+}
+
+/// Returns the first version in `history` that refers to upload `id`.
+pub(super) fn find_manifest(history: &ProvedPage, id: UploadId) -> Option<&RecordHeader> {
+    let mut headers = history.records.iter().rev().map(|link| &link.header);
+    headers.find(|header| !header.is_amendment && Envelope::from_header(header).upload_id == Some(id))
+}
+
+pub(super) fn has_request(history: &ProvedPage, request_id: RequestId) -> bool {
+    history.records.iter().any(|link| link.header.request_id == request_id)
+}
+
+/// Returns the request ids that the versions of a marker in `page` have named.
+fn list_request_ids(page: &ProvedPage) -> Vec<RequestId> {
+    let markers = page.records.iter().filter_map(|link| Marker::from_header(&link.header));
+    markers.filter_map(|marker| marker.state.get_request_id()).collect()
+}
