@@ -92,7 +92,11 @@ impl Workload {
         let read = async { self.client.get_with(self.client.lab(), &key, options).await?.read_all().await };
         let value = match read.await {
             Ok(value) => Some(value),
-            Err(ObjectError::Missing { .. } | ObjectError::Malformed { .. }) => None,
+            Err(
+                ObjectError::Missing { .. }
+                | ObjectError::VersionRemoved { .. }
+                | ObjectError::Malformed { .. },
+            ) => None,
             Err(error) => return Err(error),
         };
         self.model.lock().record_read((key, version), value.as_deref(), get_time(&self.client));
