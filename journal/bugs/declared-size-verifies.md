@@ -5,4 +5,4 @@
 - **Cause:** Only decryption checked the size in the envelope, which the owner writes.
 - **Fix:** An inline value's size follows from `value_size` in every interface. An export checks the length of each encrypted chunk.
   A proof holds no chunks, so it prints a chunked size as declared. There is no cost.
-- **Tests:** `tests/regressions/leads/test_declared_size_verifies.py` and `crates/jesper-client/tests/records/proof_files/mutations/`.
+- **Tests:** `test_declared_size_verifies` and `crates/jesper-client/tests/records/proof_files/mutations/`.

@@ -8,4 +8,4 @@
 - **Fix:** A page starts at most 512 seals above the known shard, and the listing continues at the nearest answer that makes
   progress.
 - **Cost:** One more request per 512 seals of a deep lineage.
-- **Tests:** `tests/regressions/operator/test_deep_lineage_hides_shards.py`, `crates/jesper-client/tests/records/routes.rs`.
+- **Tests:** `test_deep_lineage_hides_shards`, `crates/jesper-client/tests/records/routes.rs`.

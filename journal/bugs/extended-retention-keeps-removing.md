@@ -9,4 +9,4 @@
   slower. Not measured.
 - **Attempts:** The removals in flight (128 keys, 32 uploads) still finish. The period and the keys are in different shards, and
   no write can have a condition on another shard.
-- **Tests:** `tests/regressions/leads/test_extended_retention_keeps_removing.py`.
+- **Tests:** `test_extended_retention_keeps_removing`.

@@ -7,4 +7,4 @@
   invisible characters and quotes an address with a space.
 - **Cost:** bounds such as a namespace's end print as `raw\x01`, also in JSON.
 - **Rejected:** doubling backslashes. An escaped key would then equal another valid key's name in a program that compares addresses.
-- **Tests:** `tests/regressions/keys/test_forged_absence_verifies.py`, `crates/jesper-client/tests/records/proof_files/mutations/` and the unit tests in `commands/locate.rs`.
+- **Tests:** `test_forged_absence_verifies`, `crates/jesper-client/tests/records/proof_files/mutations/` and the unit tests in `commands/locate.rs`.

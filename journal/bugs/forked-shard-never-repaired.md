@@ -9,5 +9,5 @@
 - **Rejected:** A move's seal on a stopped shard would have to select a branch, which only the owner may do.
 - **Cost:** Learners join no quorum and hold only certified commits. With two replicas retired, tallies can report the shard as
   unread until its owner resumes it or is removed, and the resumption can be a possible loss.
-- **Tests:** `tests/regressions/known/test_forked_shard_never_repaired.py`, `crates/jesper-sim/src/scenarios/last_copies.rs`,
+- **Tests:** `test_forked_shard_never_repaired`, `crates/jesper-sim/src/scenarios/last_copies.rs`,
   `crates/jesper/src/commands/node_drain/copies.rs`.

@@ -6,5 +6,5 @@
   later purge could reach them either.
 - **Fix:** A transfer erases the values of every chain that it replaces.
 - **Cost:** After such a transfer, the node compacts the segments that still hold those values.
-- **Tests:** `tests/regressions/storage/test_former_writer_keeps_purged_value.py` and
+- **Tests:** `test_former_writer_keeps_purged_value` and
   `crates/jesper-store/tests/store/reclaiming.rs`.

@@ -5,5 +5,5 @@
 - **Cause:** `deliver_results` took all results and returned at the first Python exception.
 - **Fix:** It resolves every future, and then raises the first exception.
 - **Cost:** None.
-- **Tests:** `tests/regressions/leads/test_interrupt_drops_other_results.py`,
+- **Tests:** `test_interrupt_drops_other_results`,
   `test_an_interrupted_delivery_resolves_the_other_futures`.

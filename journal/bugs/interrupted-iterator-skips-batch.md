@@ -8,5 +8,5 @@
 - **Fix:** The native call appends the batch to the iterator's deque. An item leaves by indexing and `del`, after which CPython
   runs no handler before the return.
 - **Cost:** None.
-- **Tests:** `tests/regressions/connectors/test_interrupted_iterator_skips_batch.py`,
+- **Tests:** `test_interrupted_iterator_skips_batch`,
   `test_an_interrupted_iterator_loses_no_item`.

@@ -6,4 +6,4 @@
 - **Fix:** The header records the purge before any chunk goes: see [purge-applies-twice.md](purge-applies-twice.md). An export
   still fails if a value is purged while its chunks are being copied, and then succeeds when it is repeated.
 - **Cost:** None beyond that fix.
-- **Tests:** `tests/regressions/leads/test_partly_purged_value_fails_export.py`.
+- **Tests:** `test_partly_purged_value_fails_export`.

@@ -9,4 +9,4 @@
   last three used to skip keys without retained bytes.
 - **Cost:** A purge lists the chunks of every earlier removed upload of its key again (16 listings each), and `rm -r --purge`
   reads the history of each purged key in its range. The chunks of an interrupted purge stay until the command is repeated.
-- **Tests:** `tests/regressions/objects/test_purge_applies_twice.py` and `crates/jesper/tests/cli/retention/purge.rs`.
+- **Tests:** `test_purge_applies_twice` and `crates/jesper/tests/cli/retention/purge.rs`.

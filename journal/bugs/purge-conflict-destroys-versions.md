@@ -5,4 +5,4 @@
 - **Cause:** The condition was checked by a read, and enforced by a write only after the chunks were removed.
 - **Fix:** The conditional write comes first: see [purge-applies-twice.md](purge-applies-twice.md).
 - **Cost:** None beyond that fix.
-- **Tests:** `tests/regressions/objects/test_purge_conflict_destroys_versions.py`.
+- **Tests:** `test_purge_conflict_destroys_versions`.

@@ -9,4 +9,4 @@
 - **Cost:** A purge walks the expired links too, and can compact more segments.
 - **Attempts:** A walk of the whole chain would also erase what release 0.2.0 left, but n purges of one key would then cost every
   replica n² reads, ahead of the erasures of other owners.
-- **Tests:** `tests/regressions/storage/test_purge_skips_expired_versions.py` and `crates/jesper-store/tests/store/reclaiming.rs`.
+- **Tests:** `test_purge_skips_expired_versions` and `crates/jesper-store/tests/store/reclaiming.rs`.

@@ -11,4 +11,4 @@
   counts would differ between nodes.
 - **Cost:** A removal can lower the tiers of honest labs, which refuses new writes but deletes nothing. Nodes keep one more cache
   file.
-- **Tests:** `tests/regressions/operator/test_removed_lab_receipts_lost.py`, `crates/jesper/tests/cli/jobs/tiers.rs`.
+- **Tests:** `test_removed_lab_receipts_lost`, `crates/jesper/tests/cli/jobs/tiers.rs`.

@@ -7,4 +7,4 @@
 - **Fix:** That key now has the outcome `Purged`. Purges no longer leave this state, but a concurrent or interrupted retention
   pass can.
 - **Cost:** None.
-- **Tests:** `tests/regressions/objects/test_restore_stops_at_removed_value.py` and `crates/jesper/tests/cli/retention/purge.rs`.
+- **Tests:** `test_restore_stops_at_removed_value` and `crates/jesper/tests/cli/retention/purge.rs`.

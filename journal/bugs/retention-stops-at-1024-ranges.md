@@ -9,5 +9,5 @@
 - **Cost:** None.
 - **Attempts:** A higher limit was considered and not built: it only moves the bound, and every later header of the key copies 16
   bytes per range and is charged for them for ever. No limit needs another header format.
-- **Tests:** `tests/regressions/objects/test_retention_stops_at_1024_ranges.py` and the unit test in
+- **Tests:** `test_retention_stops_at_1024_ranges` and the unit test in
   `crates/jesper-client/src/maintenance/retention.rs`.

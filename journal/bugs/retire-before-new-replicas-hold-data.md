@@ -10,5 +10,5 @@
   about to become a replica.
 - **Rejected:** Five reports would let one lab block every drain, and three could include a liar.
 - **Cost:** A drain waits while two new replicas of a shard are down. Each check asks those replicas for their status.
-- **Tests:** `tests/regressions/operator/test_retire_before_new_replicas_hold_data.py`,
+- **Tests:** `test_retire_before_new_replicas_hold_data`,
   `crates/jesper/src/commands/node_drain/copies.rs`.

@@ -6,4 +6,4 @@
   `readinto` and iteration do the same.
 - **Fix:** Each read method of `ObjectReader` restores its position after an exception.
 - **Cost:** A Python call and a lock per read, which slows iteration over short lines.
-- **Tests:** `tests/regressions/connectors/test_retried_read_skips_bytes.py`, `test_a_failed_read_keeps_its_position`.
+- **Tests:** `test_retried_read_skips_bytes`, `test_a_failed_read_keeps_its_position`.

@@ -12,4 +12,4 @@
 - **Cost:** the proof of a stale read at such a base does not verify. No format changes.
 - **Rejected:** witnesses that sign the seal. They hold no copy, so they would sign a first seal with an invented tree too, and the
   witnesses of stored seals must stay valid.
-- **Tests:** `tests/regressions/leads/test_reused_witnesses_forge_history.py` and `base_of_a_forced_seal_needs_a_replica_and_reports_the_loss`.
+- **Tests:** `test_reused_witnesses_forge_history` and `base_of_a_forced_seal_needs_a_replica_and_reports_the_loss`.

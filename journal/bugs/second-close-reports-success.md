@@ -6,5 +6,5 @@
 - **Cause:** The writer kept no error.
 - **Fix:** It keeps the error, and every later `close` raises it.
 - **Cost:** None.
-- **Tests:** `tests/regressions/leads/test_second_close_reports_success.py`, `test_close_repeats_the_failure_of_a_writer`,
+- **Tests:** `test_second_close_reports_success`, `test_close_repeats_the_failure_of_a_writer`,
   `test_commit_repeats_the_failure_of_an_fsspec_file`.

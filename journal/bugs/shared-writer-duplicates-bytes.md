@@ -5,4 +5,4 @@
 - **Cause:** The buffer was cleared after a wait that released the GIL.
 - **Fix:** `write` and `close` hold a lock, and the buffer is replaced before it is sent.
 - **Cost:** A lock per call.
-- **Tests:** `tests/regressions/connectors/test_shared_writer_duplicates_bytes.py`, `test_threads_share_a_writer`.
+- **Tests:** `test_shared_writer_duplicates_bytes`, `test_threads_share_a_writer`.

@@ -8,4 +8,4 @@
 - **Cost:** an export and its verification check each cut up to twice more.
 - **Not refused:** two cuts on both sides of the reserved namespaces. Release 0.2.0 created those honestly, and a forger could imitate any
   marker of an old snapshot, so the result reports `has_two_shard_states`.
-- **Tests:** `tests/regressions/leads/test_snapshot_omits_key_and_verifies.py` and `crates/jesper-client/tests/records/proof_files/mutations/`.
+- **Tests:** `test_snapshot_omits_key_and_verifies` and `crates/jesper-client/tests/records/proof_files/mutations/`.

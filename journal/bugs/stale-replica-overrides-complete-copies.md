@@ -12,6 +12,6 @@
 - **Cost:** The seal waits for a node with a new disk that is down, until it returns or is retired, or the owner runs `repair
   --force`. A donor that reports a real later head and withholds its values blocks the seal until it is retired. A silent
   learner delays it by 3 s.
-- **Tests:** `tests/regressions/partial/test_stale_replica_overrides_complete_copies.py`,
+- **Tests:** `test_stale_replica_overrides_complete_copies`,
   `crates/jesper-sim/src/scenarios/last_copies.rs`. The scenario `abandon_write_on_intact_disks` relied on the bug, and now cuts
   the holders off from the owner and forces the seal.

@@ -5,4 +5,4 @@
 - **Cause:** Only the exact buffer format `O` was refused.
 - **Fix:** A format with a pointer type at any depth is refused, also those of ctypes.
 - **Cost:** None.
-- **Tests:** `tests/regressions/leads/test_structured_array_saves_pointers.py`, `test_a_value_with_pointers_is_refused`.
+- **Tests:** `test_structured_array_saves_pointers`, `test_a_value_with_pointers_is_refused`.

@@ -5,4 +5,4 @@
 - **Cause:** The offender builds the file, and no file can prove that no evidence exists. No offline check is possible.
 - **Fix:** With `--config` and without `--pool`, `verify` asks its lab for the penalties, which costs one request. Otherwise the statement says that
   the file cannot exclude a penalty.
-- **Tests:** `tests/regressions/known/test_tier_claim_omits_fork_penalty.py`.
+- **Tests:** `test_tier_claim_omits_fork_penalty`.

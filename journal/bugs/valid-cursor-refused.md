@@ -8,4 +8,4 @@
   same page again with the higher mark was rejected: that mark can belong to a sibling shard, whose counter this shard may never
   reach. The same rule ends a page before a part that needs an earlier `changed_since`.
 - **Cost:** One more read per such part, only from a lagging replica.
-- **Tests:** `tests/regressions/history/test_valid_cursor_refused.py`.
+- **Tests:** `test_valid_cursor_refused`.

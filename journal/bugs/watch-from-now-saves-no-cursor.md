@@ -7,5 +7,5 @@
 - **Fix:** With `WatchStart::Now`, the first batch is the empty one that has caught up. `watch` saves its cursor before it
   returns.
 - **Cost:** One file write in `watch`.
-- **Tests:** `tests/regressions/connectors/test_watch_from_now_saves_no_cursor.py`,
+- **Tests:** `test_watch_from_now_saves_no_cursor`,
   `test_from_now_saves_its_start_and_no_unreceived_change`.

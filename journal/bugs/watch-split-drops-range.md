@@ -5,5 +5,5 @@
 - **Cause:** The next page came from the right child, and no task was spawned for the assigned keys before that shard.
 - **Fix:** `spawn_next_scans` spawns a scan for those keys, so the tasks always tile the range.
 - **Cost:** None.
-- **Tests:** `tests/regressions/objects/test_watch_split_drops_range.py`,
+- **Tests:** `test_watch_split_drops_range`,
   `a_feed_follows_both_children_of_a_split_between_two_pages`.

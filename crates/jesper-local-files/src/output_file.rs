@@ -2,6 +2,7 @@
 
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -33,11 +34,14 @@ pub struct DurableFile {
 
 impl OutputFile {
     /// As [`Self::create_replacement`], for a `path` that the user named: follows a symbolic link, and
-    /// writes a device or pipe directly.
+    /// writes a device, a pipe, or a link to this process's stdout or stderr directly.
     pub fn create(path: &Path, mode: u32) -> io::Result<Self> {
         match path.metadata() {
             Ok(existing) if !existing.is_file() => Ok(Self { file: File::create(path)?, mode, rename: None }),
-            Ok(_) => Self::create_replacement(path.canonicalize()?, mode),
+            Ok(existing) => match find_standard_stream(&existing).filter(|_| path.is_symlink()) {
+                Some(file) => Ok(Self { file, mode, rename: None }),
+                None => Self::create_replacement(path.canonicalize()?, mode),
+            },
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             Err(_) => match path.read_link() {
                 Ok(target) => Self::create(&get_parent_directory(path).join(target), mode),
@@ -72,6 +76,14 @@ impl OutputFile {
         sync_and_close(self.file)?;
         Ok(self.rename.map(|(temporary_path, destination)| DurableFile { temporary_path, destination }))
     }
+}
+
+/// Returns a duplicate of stdout or stderr if it is redirected to the file `target`. It shares the stream's offset.
+fn find_standard_stream(target: &Metadata) -> Option<File> {
+    let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
+    streams.into_iter().flatten().map(File::from).find(|stream| {
+        stream.metadata().is_ok_and(|status| (status.dev(), status.ino()) == (target.dev(), target.ino()))
+    })
 }
 
 /// Makes the entries of the directories at `paths` durable.

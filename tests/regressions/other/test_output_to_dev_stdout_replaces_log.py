@@ -5,8 +5,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -23,7 +21,6 @@ def check_output(pool, is_control):
     return [f"expected 'before\\n12.5\\nafter\\n' or an error; got exit code 0 and {path.read_text()!r}"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_output_to_dev_stdout_replaces_log(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -1,7 +1,7 @@
 """`sync --delete` must keep the keys of a mount point of an earlier run that is not mounted now.
 
 The mount is a bind mount within one file system, and the directory below it holds one placeholder file.
-`--control` bind-mounts a directory of another file system. Needs root and a private mount namespace (run_isolated).
+`--control` bind-mounts a directory of another file system.
 """
 
 import subprocess
