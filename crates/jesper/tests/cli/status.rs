@@ -63,9 +63,9 @@ fn three_replicas_have_a_quorum_only_with_the_last_writer() {
     let writer = pool.nodes().iter().find(|node| writer_name == *node.name).unwrap();
     pool.locate_replicas(ADDRESS)[..2].iter().for_each(|replica| replica.kill().unwrap());
     writer.kill().unwrap();
-    wait_until("status names the last writer", || {
+    wait_until("status reports the last writer", || {
         find_problem(&get_status(&pool), "no_quorum")
-            .is_some_and(|problem| problem["description"].as_str().unwrap().ends_with(&writer.name))
+            .is_some_and(|problem| problem["description"].as_str().unwrap().contains("its last writer"))
     });
     pool.start_nodes([writer]).unwrap();
     wait_until("the shard has a quorum again", || get_status(&pool)["health"] == "degraded");

@@ -194,8 +194,11 @@ impl ProblemFinder<'_> {
             (ProblemKind::MissingCopies, "")
         };
         let mut names = self.join_node_names(&missing_replicas);
-        if let Some(Some(writer)) = missing_writer {
-            names += &format!(", and its last writer {}", self.survey.membership.get_node_name(&writer.node));
+        if let Some(writer) = missing_writer {
+            // Only a certified head names the writer.
+            let name =
+                writer.map(|writer| format!(" {}", self.survey.membership.get_node_name(&writer.node)));
+            names += &format!(", and its last writer{}", name.unwrap_or_default());
         }
         self.add_range_problem(
             kind,

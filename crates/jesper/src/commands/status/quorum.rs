@@ -46,6 +46,7 @@ async fn find_last_writer(client: &RecordClient, survey: &Survey, shard: &Shard)
     survey.list_member_reports(shard).find_map(|(_, report)| report.certified_counter)?;
     let options =
         ReadOptions { consistency: Consistency::AllowStale, headers_only: true, include_deleted: true };
-    let page = client.read_range(descriptor.owner, &descriptor.range, 1, options).await.ok()?;
+    // Without the writer, the replicas may lack the certificate of this session's watermark.
+    let page = client.new_session().read_range(descriptor.owner, &descriptor.range, 1, options).await.ok()?;
     Some(page.head.head.signer)
 }
