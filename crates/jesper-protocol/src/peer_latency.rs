@@ -1,4 +1,4 @@
-//! Times replicas' receipts, and this node's own timer, for metrics and `status`. No decision depends on it.
+//! Times replicas' receipts, and this node's own timer and disk, for metrics and `status`. No decision depends on it.
 //!
 //! Each peer has at most one timed commit in flight. Its samples therefore never overlap, and their sum is the
 //! time for which this node has waited for it, whatever the number of shards.
@@ -24,6 +24,8 @@ const MIN_SLOW_SAMPLE_COUNT: u64 = 3;
 const MIN_SLOW_TIME: u64 = 2 * SECOND;
 /// The share of the measured time that slow samples must take.
 const MIN_SLOW_PERCENT: u64 = 60;
+/// A log sync that is still pending after this time is a stall. It causes no late receipt, because it causes none.
+const MAX_SYNC_DURATION: u64 = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct PeerLatencies {
@@ -31,6 +33,9 @@ pub(crate) struct PeerLatencies {
     ticked_at: Option<Timestamp>,
     window_started_at: Timestamp,
     has_new_slow_sample: bool,
+    /// The log position that this node's oldest statement waits for, and since when.
+    awaited_position: Option<(u64, Timestamp)>,
+    disk_stall: Option<SlowNode>,
 }
 
 #[derive(Default)]
@@ -85,6 +90,20 @@ impl PeerLatencies {
         self.nodes.entry(peer).and_modify(|node| node.timed_commit = None);
     }
 
+    pub fn record_awaited_position(&mut self, own_node: NodeId, position: Option<u64>, now: Timestamp) {
+        let unchanged = self.awaited_position.filter(|(awaited, _)| Some(*awaited) == position);
+        self.awaited_position = unchanged.or(position.map(|position| (position, now)));
+        let latency_us = unchanged.map_or(0, |(_, since)| now.saturating_sub(since));
+        let stall = (latency_us > MAX_SYNC_DURATION).then_some(SlowNode { node: own_node, latency_us });
+        if stall.is_some() && self.disk_stall.is_none() {
+            tracing::warn!(
+                stall_ms = latency_us / MILLISECOND,
+                "this node is slow: a log sync does not return"
+            );
+        }
+        self.disk_stall = stall;
+    }
+
     pub fn handle_tick(&mut self, own_node: NodeId, membership: &Membership, now: Timestamp) {
         let gap = self.ticked_at.replace(now).map_or(0, |time| now.saturating_sub(time)).min(WINDOW_LENGTH);
         let has_stalled = gap > ALWAYS_SLOW_LATENCY;
@@ -121,7 +140,9 @@ impl PeerLatencies {
             Some(SlowNode { node, latency_us: latency.get_slow_latency()? })
         };
         let mut slow_nodes = Vec::from_iter(self.nodes.iter().filter_map(find_slow_node));
-        slow_nodes.sort_unstable_by_key(|slow| slow.node);
+        slow_nodes.extend(self.disk_stall.clone());
+        slow_nodes.sort_by_key(|slow| slow.node);
+        slow_nodes.dedup_by_key(|slow| slow.node);
         slow_nodes
     }
 
@@ -193,6 +214,19 @@ mod tests {
     fn a_constant_latency_is_slow_only_beyond_any_distance() {
         assert_eq!(simulate_writer(20, |_| 300 * MILLISECOND, |_| true), [false, false]);
         assert_eq!(simulate_writer(20, |_| 800 * MILLISECOND, |_| true), [false, true]);
+    }
+
+    #[test]
+    fn a_node_reports_itself_only_while_one_log_sync_is_overdue() {
+        let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
+        let mut latencies = PeerLatencies::default();
+        let results = [(Some(1), 0), (Some(2), 9), (Some(2), 18), (Some(2), 20), (None, 21)].map(
+            |(position, seconds)| {
+                latencies.record_awaited_position(node, position, seconds * SECOND);
+                latencies.list_slow_nodes().len()
+            },
+        );
+        assert_eq!(results, [0, 0, 0, 1, 0]);
     }
 
     #[test]

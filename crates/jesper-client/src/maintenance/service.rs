@@ -15,17 +15,36 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const UPLOAD_PASS_INTERVAL: Duration = Duration::from_secs(60);
 /// A pass is followed by a pause at least this many times as long.
 const PAUSE_FACTOR: u32 = 10;
+/// The intervals of a standby directory node are this many times as long.
+const STANDBY_INTERVAL_FACTOR: u32 = 10;
+const MIN_STANDBY_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Applies retention and collects abandoned uploads for the lab of `node` until the future is dropped.
-/// Every node runs it, but only the lab's first reachable directory node does any work.
+/// Every node runs it, but only directory nodes do any work. The first reachable one does most of it. The others
+/// run rare passes, because a node that answers can have a wrong clock or no route to other labs.
 pub async fn run_maintenance_service(client: Client, node: NodeId) {
     let mut schedule = Schedule::default();
     loop {
         tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
-        if is_responsible(&client, node).await
-            && let Err(error) = run_due_passes(&client, &mut schedule).await
+        if let Some(role) = determine_role(&client, node).await
+            && let Err(error) = run_due_passes(&client, &mut schedule, role).await
         {
             tracing::debug!(%error, "cannot read the namespace settings for maintenance");
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Primary,
+    Standby,
+}
+
+impl Role {
+    fn scale_interval(self, interval: Duration) -> Duration {
+        match self {
+            Self::Primary => interval,
+            Self::Standby => MIN_STANDBY_INTERVAL.max(interval * STANDBY_INTERVAL_FACTOR),
         }
     }
 }
@@ -59,7 +78,7 @@ impl Schedule {
     }
 }
 
-async fn run_due_passes(client: &Client, schedule: &mut Schedule) -> ObjectResult<()> {
+async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) -> ObjectResult<()> {
     for namespace in client.list_namespaces(client.lab()).await? {
         let Some(retention) = namespace.retention else { continue };
         let pass = async {
@@ -77,23 +96,24 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule) -> ObjectResul
         schedule
             .run_if_due(
                 format!("retention of {}", namespace.name),
-                MAX_PASS_INTERVAL.min(retention / 10),
+                role.scale_interval(MAX_PASS_INTERVAL.min(retention / 10)),
                 pass,
             )
             .await;
     }
     let pass = client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT);
-    schedule.run_if_due("upload collection".into(), UPLOAD_PASS_INTERVAL, pass).await;
+    schedule.run_if_due("upload collection".into(), role.scale_interval(UPLOAD_PASS_INTERVAL), pass).await;
     Ok(())
 }
 
-async fn is_responsible(client: &Client, node: NodeId) -> bool {
+/// Returns `None` if `node` is no directory node.
+async fn determine_role(client: &Client, node: NodeId) -> Option<Role> {
     let candidates = client.records().get_membership().list_directory_nodes(&node.lab);
-    let Some(rank) = candidates.iter().position(|candidate| *candidate == node) else { return false };
+    let rank = candidates.iter().position(|candidate| *candidate == node)?;
     for &candidate in &candidates[..rank] {
         if client.records().get_node_status(candidate).await.is_ok() {
-            return false;
+            return Some(Role::Standby);
         }
     }
-    true
+    Some(Role::Primary)
 }

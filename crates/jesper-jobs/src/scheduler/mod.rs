@@ -6,7 +6,15 @@ mod job;
 mod task;
 mod workers;
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -44,6 +52,7 @@ pub(crate) struct Scheduler {
     validator_slots: Semaphore,
     running_jobs: Mutex<HashMap<JobId, RunningJob>>,
     queue_changed: Notify,
+    has_queue_read_failed: AtomicBool,
 }
 
 struct RunningJob {
@@ -82,6 +91,7 @@ impl Scheduler {
             validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),
             running_jobs: Mutex::default(),
             queue_changed: Notify::new(),
+            has_queue_read_failed: AtomicBool::new(false),
         })
     }
 
@@ -107,7 +117,12 @@ impl Scheduler {
         self.reload_queue();
     }
 
+    /// A node that cannot read the queue may be cut off, so it lets another one start its jobs. It keeps running
+    /// them, because the queue may be unreadable for all nodes.
     pub fn get_progress(&self, job: JobId) -> Option<JobProgress> {
+        if self.has_queue_read_failed.load(Ordering::Relaxed) {
+            return None;
+        }
         self.running_jobs.lock().get(&job).map(|running| running.progress.lock().clone())
     }
 
@@ -115,7 +130,14 @@ impl Scheduler {
     async fn reconcile_jobs(self: &Arc<Self>, queue: &mut Vec<(JobId, u64)>) -> Result<()> {
         let nodes = self.store.client.records().get_membership().list_directory_nodes(&self.node.lab);
         let current = if nodes.contains(&self.node) {
-            self.store.list_job_ids(JobRecord::Queue).await?
+            let result = self.store.list_job_ids(JobRecord::Queue).await;
+            // After an outage of the queue, the current schedulers get one poll interval to read it too.
+            if self.has_queue_read_failed.swap(result.is_err(), Ordering::Relaxed) && result.is_ok() {
+                tokio::time::sleep(ACTIVE_POLL_INTERVAL).await;
+                self.store.list_job_ids(JobRecord::Queue).await?
+            } else {
+                result?
+            }
         } else {
             Vec::new()
         };

@@ -293,6 +293,11 @@ impl Core {
         let mut peers = BTreeSet::from_iter(last_heads.map(|head| head.signer.node));
         peers.extend(self.shards.values().flat_map(|local| local.list_peers(context)));
         peers.remove(&context.me.node);
+        let unsynced_shards =
+            BTreeSet::from_iter(context.statements.iter().filter_map(|(_, statement)| match statement {
+                Statement::Receipt { shard, .. } => Some(*shard),
+                Statement::Promise(_) => None,
+            }));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             peers: peers.into_iter().collect(),
@@ -304,7 +309,11 @@ impl Core {
             is_disk_full: !context.ledger.has_space(1),
             quarantine: context.ledger.list_quarantined_data(),
             has_clone: self.has_clone,
-            shards: self.shards.values().map(|local| local.get_status(context)).collect(),
+            shards: self
+                .shards
+                .values()
+                .map(|local| local.get_status(context, unsynced_shards.contains(&local.shard.id)))
+                .collect(),
             usage: self.gossip.list_usage(),
             evidence: self.list_evidence().map(|(evidence, time)| (evidence.compute_id(), time)).collect(),
             suspicions,
@@ -335,6 +344,8 @@ impl Core {
         self.gossip.handle_tick(context);
         context.receipt_cache.remove_expired(context.now);
         self.rollback.handle_tick(context);
+        let awaited_position = context.statements.front().map(|(position, _)| *position);
+        context.peer_latencies.record_awaited_position(context.me.node, awaited_position, context.now);
         context.peer_latencies.handle_tick(context.me.node, &context.membership, context.now);
         self.change_waiters.handle_tick(context, &self.shards);
         self.ages.handle_tick(context, &self.shards);

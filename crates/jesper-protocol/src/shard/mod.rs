@@ -221,7 +221,8 @@ impl LocalShard {
         context.ledger.delete_metadata(&rejoin::get_metadata_key(id));
     }
 
-    pub fn get_status(&self, context: &Context) -> ShardStatus {
+    /// `awaits_sync` says that a receipt for this shard waits for the disk.
+    pub fn get_status(&self, context: &Context, awaits_sync: bool) -> ShardStatus {
         let summary = context.ledger.get_summary(&self.shard.id);
         let role = match (self.is_owner(context), self.role.is_writer(), self.get_replica_index(context)) {
             (true, true, _) => ShardRole::Writer,
@@ -229,14 +230,24 @@ impl LocalShard {
             (false, _, Some(_)) => ShardRole::Replica,
             (false, _, None) => ShardRole::Learner,
         };
+        let mut last_counter = self.get_last_counter(context);
+        // A replica's copy counts only as far as it is durable.
+        if awaits_sync && role == ShardRole::Replica {
+            let base = self.shard.base().filter(|_| self.is_base_durable(context)).map(|base| base.counter);
+            last_counter =
+                last_counter.min(self.tail.last_receipt.as_ref().map(|(counter, _)| *counter).max(base));
+        }
+        let certified_counter = self.get_certified_counter(context);
+        let certified_counter =
+            if awaits_sync { certified_counter.min(last_counter) } else { certified_counter };
         ShardStatus {
             id: self.shard.id,
             owner: self.descriptor().owner,
             range: self.descriptor().range.clone(),
             role,
-            last_counter: self.get_last_counter(context),
+            last_counter,
             // A drain ends on this report.
-            certified_counter: self.get_certified_counter(context).filter(|_| self.is_base_durable(context)),
+            certified_counter: certified_counter.filter(|_| self.is_base_durable(context)),
             live_count: summary.live_count,
             byte_count: summary.byte_count,
             is_catching_up: role != ShardRole::Standby
