@@ -33,6 +33,14 @@ pub enum Decision {
         site: String,
         admission: Box<Admission>,
     },
+    /// As the other admissions, in which every first replica has incarnation 0, if one of them has a later disk.
+    #[serde(rename = "admit_with_incarnations")]
+    AdmitWithIncarnations {
+        site: Option<String>,
+        #[serde(with = "super::hex_encoding")]
+        incarnations: [u64; REPLICA_COUNT],
+        admission: Box<Admission>,
+    },
 }
 
 /// A decision with its sponsors' root key signatures. It takes effect with `sponsor_count` of them.
@@ -53,18 +61,43 @@ impl Decision {
     pub fn get_site(&self) -> Option<&str> {
         match self {
             Self::AdmitInSite { site, .. } => Some(site),
+            Self::AdmitWithIncarnations { site, .. } => site.as_deref(),
             Self::Admit(_) | Self::Remove(_) => None,
         }
+    }
+
+    /// Returns the incarnations of the first replicas of the lab that this decision admits.
+    pub fn get_incarnations(&self) -> [u64; REPLICA_COUNT] {
+        match self {
+            Self::AdmitWithIncarnations { incarnations, .. } => *incarnations,
+            Self::Admit(_) | Self::AdmitInSite { .. } | Self::Remove(_) => [0; REPLICA_COUNT],
+        }
+    }
+
+    /// Returns whether both decisions give an admitted lab the same first replicas. One incarnation may differ, or a
+    /// node could block every admission by announcing new ones.
+    pub fn has_same_first_replicas(&self, other: &Self) -> bool {
+        let get_nodes = |decision: &Self| match decision {
+            Self::Admit(admission)
+            | Self::AdmitInSite { admission, .. }
+            | Self::AdmitWithIncarnations { admission, .. } => Some(admission.first_replicas),
+            Self::Remove(_) => None,
+        };
+        let pairs = self.get_incarnations().into_iter().zip(other.get_incarnations());
+        get_nodes(self) == get_nodes(other) && pairs.filter(|(left, right)| left != right).count() <= 1
     }
 }
 
 impl Admission {
-    pub fn build_first_descriptor(&self) -> Descriptor {
+    pub fn build_first_descriptor(&self, incarnations: [u64; REPLICA_COUNT]) -> Descriptor {
         Descriptor {
             owner: self.lab.compute_lab_id(),
             range: KeyRange::full(),
             slot: Slot::default(),
-            replicas: self.first_replicas.map(|node| Member { node, incarnation: 0 }),
+            replicas: std::array::from_fn(|index| Member {
+                node: self.first_replicas[index],
+                incarnation: incarnations[index],
+            }),
             origin: None,
         }
     }

@@ -91,12 +91,16 @@ impl Lab {
         site: Option<&str>,
         certificate: Option<Arc<SponsorCertificate>>,
     ) -> Self {
+        let incarnations = certificate
+            .as_ref()
+            .map(|certificate| certificate.decision.get_incarnations())
+            .unwrap_or_default();
         let mut lab = Self {
             id: admission.lab.compute_lab_id(),
             name: admission.lab.name.clone(),
             site: site.map(String::from),
             weight_cap: admission.weight_cap,
-            first_descriptor: admission.build_first_descriptor(),
+            first_descriptor: admission.build_first_descriptor(incarnations),
             nodes: Vec::new(),
             weight: 0,
             key_rings: KeyRings::default(),

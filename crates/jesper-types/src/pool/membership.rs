@@ -10,7 +10,7 @@ use super::{
 use crate::{Descriptor, FileFormat, Incarnation, LabId, Member, NodeId, PoolId, Signed, Verifier, decode};
 
 /// Version 1 has no header.
-const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 2 };
+const UPDATES_FORMAT: FileFormat = FileFormat { magic: b"jesper-updates", version: 3 };
 
 #[derive(Clone, Debug)]
 pub struct Membership {

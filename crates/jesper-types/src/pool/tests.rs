@@ -71,6 +71,27 @@ fn admission_needs_a_majority_of_valid_signatures_on_the_same_decision() {
 }
 
 #[test]
+fn an_admitted_lab_starts_on_the_current_incarnations() {
+    let (mut pool, verifier) = create_pool();
+    let applicant = GeneratedLab::new(1, 7, 1);
+    let mut decisions = vec![propose_admission(&pool, &applicant)];
+    let Decision::Admit(admission) = decisions[0].clone() else { panic!("all incarnations are 0") };
+    for node in &admission.first_replicas[..2] {
+        let notice = Incarnation { member: Member { node: *node, incarnation: u64::MAX } };
+        let notice = pool.get_node_key(node).sign(&pool.config.id, notice);
+        pool.membership.apply_update(&MembershipUpdate::Incarnation(notice.into()), &verifier).unwrap();
+        decisions.push(propose_admission(&pool, &applicant));
+    }
+    assert!(decisions[2].has_same_first_replicas(&decisions[1]));
+    assert!(!decisions[2].has_same_first_replicas(&decisions[0]));
+
+    let text = toml::to_string(&sign_decision(&pool, &decisions[2], 4)).unwrap();
+    pool.membership.apply_update(&create_update(toml::from_str(&text).unwrap()), &verifier).unwrap();
+    let replicas = pool.membership.get_lab(&applicant.id).unwrap().first_descriptor.replicas;
+    assert_eq!(replicas, admission.first_replicas.map(|node| pool.membership.get_member(&node)));
+}
+
+#[test]
 fn removal_retires_nodes_and_revokes_users_for_good() {
     let (mut pool, verifier) = create_pool();
     let removal = create_update(sign_decision(&pool, &Decision::Remove(pool.labs[6].id), 4));

@@ -194,7 +194,11 @@ impl Membership {
             first_replicas,
             lab: list,
         });
+        let incarnations = admission.first_replicas.map(|node| self.get_member(&node).incarnation);
         Ok(match site {
+            _ if incarnations.iter().any(|&incarnation| incarnation > 0) => {
+                Decision::AdmitWithIncarnations { site: site.map(String::from), incarnations, admission }
+            }
             Some(site) => Decision::AdmitInSite { site: site.into(), admission },
             None => Decision::Admit(admission),
         })
@@ -228,7 +232,9 @@ impl Membership {
         }
         self.verify_sponsors(certificate, verifier)?;
         match &certificate.decision {
-            Decision::Admit(admission) | Decision::AdmitInSite { admission, .. } => {
+            Decision::Admit(admission)
+            | Decision::AdmitInSite { admission, .. }
+            | Decision::AdmitWithIncarnations { admission, .. } => {
                 let site = certificate.decision.get_site();
                 site.map_or(Ok(()), |site| validate_name("site", site))?;
                 admission.lab.validate()?;

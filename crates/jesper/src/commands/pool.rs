@@ -190,12 +190,14 @@ async fn sign_certificate(
 /// Checks that a sponsor should sign `decision` in the present pool, and returns its description.
 fn check_decision(decision: &Decision, membership: &Membership) -> Result<String> {
     match decision {
-        Decision::Admit(admission) | Decision::AdmitInSite { admission, .. } => {
+        Decision::Admit(admission)
+        | Decision::AdmitInSite { admission, .. }
+        | Decision::AdmitWithIncarnations { admission, .. } => {
             let site = decision.get_site();
             let expected =
                 membership.propose_admission(admission.lab.clone(), Some(admission.weight_cap), site)?;
             ensure!(
-                expected == *decision,
+                expected.has_same_first_replicas(decision),
                 "the first replicas differ from the pool's present placement; start again with `jesper pool admit`"
             );
             let site_suffix = site.map_or(String::new(), |site| format!(" in site {site}"));

@@ -229,22 +229,23 @@ fn files_have_format_version_2_and_a_later_version_is_refused() {
     let mut paths = entries.map(|entry| entry.unwrap().path());
     let watermark_path = paths.find(|path| path.extension() == Some("head".as_ref())).unwrap();
     pool.add_user("alice", "");
-    for (path, magic, command, exit_code) in [
-        (pool.get_path("proof"), "jesper-proof", "verify proof", 6),
-        (pool.get_path("export"), "jesper-snapshot", "verify export", 6),
-        (watermark_path, "jesper-watermark", "get lab-00:raw/a", 1),
+    for (path, magic, version, command, exit_code) in [
+        (pool.get_path("proof"), "jesper-proof", 3, "verify proof", 6),
+        (pool.get_path("export"), "jesper-snapshot", 3, "verify export", 6),
+        (watermark_path, "jesper-watermark", 2, "get lab-00:raw/a", 1),
         (
             pool.get_lab_directory(0).join("pool.updates"),
             "jesper-updates",
+            3,
             "user list --lab-dir pool/lab-00",
             1,
         ),
     ] {
         let original = std::fs::read(&path).unwrap();
-        let body = original.strip_prefix(format!("{magic}\x02").as_bytes()).expect(magic);
-        std::fs::write(&path, [magic.as_bytes(), &[3], body].concat()).unwrap();
-        pool.run_line(0, command)
-            .assert_failure(exit_code, "format version 3, but this build reads versions 1 to 2");
+        let body = original.strip_prefix(&[magic.as_bytes(), &[version]].concat()[..]).expect(magic);
+        std::fs::write(&path, [magic.as_bytes(), &[version + 1], body].concat()).unwrap();
+        let message = format!("format version {}, but this build reads versions 1 to {version}", version + 1);
+        pool.run_line(0, command).assert_failure(exit_code, &message);
         std::fs::write(&path, original).unwrap();
         pool.run_line(0, command).assert_success();
     }
