@@ -25,8 +25,12 @@ impl JobClient {
     /// Purges the job's outputs, logs and specification, and the files that no other job uses. It needs the
     /// purge permission.
     pub async fn delete_job(&self, id: JobId) -> Result<()> {
-        self.mark_as_deleted(id).await?;
-        self.store.purge_results(id).await?;
+        let marking = self.mark_as_deleted(id).await;
+        // Far above its quota a lab can only free space, after which a repeated call saves the mark.
+        if matches!(marking, Ok(()) | Err(JobError::Pool(ObjectError::Record(Error::QuotaExceeded(_))))) {
+            self.store.purge_results(id).await?;
+        }
+        marking?;
         self.store.purge_unused_files(id).await?;
         self.client().purge(&JobRecord::Spec(id).to_key()).await?;
         Ok(())

@@ -187,8 +187,8 @@ impl Remover<'_> {
 
     async fn is_period_extended(&self) -> ObjectResult<bool> {
         if !self.is_extended.load(Ordering::Relaxed) {
-            let current = self.client.get_namespace(self.client.lab(), self.namespace).await?;
-            let is_extended = current.retention.is_none_or(|period| period > self.retention);
+            let current = self.client.read_retention(self.namespace).await?;
+            let is_extended = current.is_none_or(|period| period > self.retention);
             self.is_extended.fetch_or(is_extended, Ordering::Relaxed);
         }
         Ok(self.is_extended.load(Ordering::Relaxed))

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, future, stream};
 pub use jesper_types::Visibility;
 use jesper_types::wire::{Condition, Record};
@@ -20,7 +21,7 @@ use crate::{Consistency, Environment, Error, ProvedPage, ReadOptions, Verified};
 /// How long a client relies on the existence of a namespace.
 const EXISTENCE_CACHE_US: u64 = 5_000_000;
 /// Writes continue after this time if the settings of their known namespace are unavailable.
-const EXISTENCE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+const EXISTENCE_CHECK_TIMEOUT_US: u64 = 1_000_000;
 const MAX_READS_IN_FLIGHT: usize = 32;
 
 /// A visibility never changes, but its namespace can be deleted.
@@ -95,7 +96,7 @@ impl Client {
         .await
     }
 
-    /// Deletes a namespace that has no live key.
+    /// Deletes a namespace that has no live key. Its retention period still applies to its old versions.
     pub async fn delete_namespace(&self, name: &str) -> ObjectResult<()> {
         self.require_no_live_key(name).await?;
         // A record with a period needs the purge permission, so the period stays in the previous version only.
@@ -127,6 +128,22 @@ impl Client {
         reads.buffered(MAX_READS_IN_FLIGHT).try_filter_map(future::ok).try_collect().await
     }
 
+    /// Returns this lab's namespaces that have a retention period, including deleted ones.
+    pub async fn list_retention_namespaces(&self) -> ObjectResult<Vec<Namespace>> {
+        let reads = stream::iter(self.list_settings_records(self.lab()).await?).map(|record| async move {
+            let settings = self.read_undeleted_settings(self.lab(), &record).await?;
+            Ok(settings.retention_seconds.map(|_| Namespace::new(&get_name(&record), settings)))
+        });
+        reads.buffered(MAX_READS_IN_FLIGHT).try_filter_map(future::ok).try_collect().await
+    }
+
+    /// Returns the retention period of one of this lab's namespaces, also of a deleted one.
+    pub(crate) async fn read_retention(&self, name: &str) -> ObjectResult<Option<Duration>> {
+        let page = self.read_settings_page(self.lab(), name).await?;
+        let record = page.get_live().ok_or_else(|| ObjectError::NamespaceNotFound(name.into()))?;
+        Ok(self.read_undeleted_settings(self.lab(), record).await?.retention_seconds.map(Duration::from_secs))
+    }
+
     /// Returns the visibility of one of this lab's namespaces. It notices a deletion after a few seconds.
     pub async fn get_visibility(&self, name: &str) -> ObjectResult<Visibility> {
         let cached = self.visibilities.read().get(name).cloned();
@@ -146,8 +163,12 @@ impl Client {
 
     /// Returns whether a known namespace is provably deleted, and updates the cache.
     async fn check_deletion(&self, name: &str, visibility: Visibility) -> bool {
-        let read = tokio::time::timeout(EXISTENCE_CHECK_TIMEOUT, self.get_namespace(self.lab(), name));
-        let is_deleted = matches!(read.await, Ok(Err(ObjectError::NamespaceNotFound(_))));
+        let environment = self.records.environment();
+        let timer = environment.sleep_until(environment.get_time() + EXISTENCE_CHECK_TIMEOUT_US);
+        let is_deleted = matches!(
+            future::select(Box::pin(self.get_namespace(self.lab(), name)), timer).await,
+            Either::Left((Err(ObjectError::NamespaceNotFound(_)), _))
+        );
         if is_deleted {
             self.visibilities.write().remove(name);
         } else {

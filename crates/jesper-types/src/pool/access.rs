@@ -177,7 +177,10 @@ impl Membership {
                 user.require_permission(Permission::Manage)?;
                 user.require_permission(Permission::Purge).and(user.require_namespace(&namespace))
             }
-            _ if namespace.starts_with(JOB_NAMESPACE_PREFIX) => user.require_permission(Permission::Jobs),
+            _ if namespace.starts_with(JOB_NAMESPACE_PREFIX) => {
+                user.require_permission(Permission::Jobs)?;
+                if permission == Permission::Purge { user.require_permission(permission) } else { Ok(()) }
+            }
             _ if namespace.starts_with('_') => user.require_permission(Permission::Admin),
             _ => user.require_permission(permission).and(user.require_namespace(&namespace)),
         }

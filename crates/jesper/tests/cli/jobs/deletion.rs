@@ -10,6 +10,16 @@ fn count_records(pool: &JobPool, kind: &str) -> usize {
 }
 
 #[test]
+fn job_deletion_needs_the_purge_permission() {
+    let pool = JobPool::start(|_| {});
+    pool.add_user("bob", "--allow read,jobs");
+    pool.write_file("fit.sh", "echo result");
+    pool.run_as_user("bob", "job submit fit.sh --name fit --wait").assert_success();
+    pool.run_as_user("bob", "job delete fit").assert_failure(8, "purge permission");
+    assert_eq!(pool.run_line("job results fit").into_text(), "result\n");
+}
+
+#[test]
 fn interrupted_deletions_show_as_deleted_and_release_their_shared_file() {
     let pool = JobPool::start(|layout| layout.node_options.jobs.allow_native = false);
     pool.write_file("fit.sh", "echo result");
