@@ -71,6 +71,16 @@ impl ChunkKeys {
         Self { namespace: key.namespace().to_owned(), upload_hash, stripe_hashes }
     }
 
+    pub(crate) fn upload_hash(&self) -> &str {
+        &self.upload_hash
+    }
+
+    /// Returns the namespace and the upload hash in the `key` of any upload's record.
+    pub(crate) fn parse_upload(key: &Key) -> Option<(&str, &str)> {
+        let mut segments = str::from_utf8(key.name()).ok()?.split('/');
+        Some((segments.nth(1).filter(|namespace| Key::new(namespace, "").is_ok())?, segments.next()?))
+    }
+
     pub(crate) fn build_key(&self, stripe: u8, suffix: impl fmt::Display) -> Key {
         let stripe_hash = self.stripe_hashes[usize::from(stripe)];
         let name = format!("{stripe_hash:08x}/{}/{}/{suffix}", self.namespace, self.upload_hash);

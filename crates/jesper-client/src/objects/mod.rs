@@ -8,6 +8,7 @@ mod cipher;
 mod comparison;
 mod envelope;
 mod error;
+mod interrupted_purges;
 mod key_generations;
 mod lost_generations;
 mod manifest;

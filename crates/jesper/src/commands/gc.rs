@@ -21,7 +21,7 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
     block_on_io(async {
         let client = context.connect()?;
         require_permissions(context, client.records()).await?;
-        let upload_bytes =
+        let mut upload_bytes =
             client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
         let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
         for namespace in client.list_namespaces(client.lab()).await? {
@@ -48,6 +48,11 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
                     namespace.name
                 );
             }
+        }
+        // It reads every namespace that has chunks, so its failure must not prevent retention.
+        match client.finish_purges().await {
+            Ok(byte_count) => upload_bytes += byte_count,
+            Err(error) => last_error = last_error.or(Some(error.into())),
         }
         let text = format!(
             "removed {expired_count} expired versions ({}) and {} of abandoned uploads",

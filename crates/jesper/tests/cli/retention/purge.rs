@@ -56,6 +56,29 @@ async fn a_repeated_command_finishes_an_interrupted_purge() {
 }
 
 #[tokio::test]
+async fn a_dry_run_lists_an_interrupted_purge_and_gc_finishes_it() {
+    let (pool, client) = start_client().await;
+    let [replaced, purged] =
+        [("raw", "a"), ("notes", "b")].map(|(namespace, name)| Key::new(namespace, name).unwrap());
+    for key in [&replaced, &purged] {
+        client.put(key, "old").await.unwrap();
+        purge_record(&client, key).await;
+    }
+    client.put(&replaced, "new").await.unwrap();
+    client.create_snapshot("first", None).await.unwrap();
+    purge_record(&client, &Key::new(SNAPSHOTS_NAMESPACE, "first").unwrap()).await;
+    let dry_run = "rm -r --purge --dry-run lab-00:notes";
+    assert_eq!(pool.list_field(dry_run, "key"), json!(["b"]));
+    client.delete_namespace("notes").await.unwrap();
+    assert_eq!(list_chunk_keys(&client).await.len(), 4);
+
+    pool.run_line(0, "gc").assert_success();
+    assert_eq!(list_chunk_keys(&client).await.len(), 1);
+    assert_eq!(pool.run_line(0, "get lab-00:raw/a").into_text(), "new");
+    pool.run_line(0, dry_run).assert_exit_code(3);
+}
+
+#[tokio::test]
 async fn a_repeated_snapshot_deletion_removes_the_remaining_chunks() {
     let (pool, client) = start_client().await;
     client.create_snapshot("first", None).await.unwrap();

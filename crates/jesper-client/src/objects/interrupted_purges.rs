@@ -1,0 +1,73 @@
+//! Finds the chunks that an interrupted purge has left. They belong to a removed version, and have no marker.
+
+use std::collections::{BTreeMap, HashSet};
+
+use futures::{TryStreamExt, future};
+use jesper_types::{CHUNKS_NAMESPACE, Key, RecordHeader};
+
+use super::manifest::ChunkKeys;
+use super::references::{list_retained_uploads, list_uploads_by_removal};
+use super::{Client, ObjectResult};
+
+const MAX_KEYS_IN_FLIGHT: usize = 64;
+
+impl Client {
+    /// Returns whether a removed version of `key` still has chunks, which [`Self::finish_purge`] removes.
+    pub async fn has_interrupted_purge(&self, key: &Key) -> ObjectResult<bool> {
+        let history = self.read_saved_history(key).await?;
+        let retained_ids: HashSet<_> =
+            list_retained_uploads(&history).into_iter().map(|(_, id)| id).collect();
+        for (_, id) in list_uploads_by_removal(&history, true) {
+            if !retained_ids.contains(&id)
+                && self.list_chunks(&ChunkKeys::new(key, id)).try_next().await?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// As [`Self::finish_purge`] for every key of this lab, also in deleted and reserved namespaces.
+    pub async fn finish_purges(&self) -> ObjectResult<u64> {
+        let mut byte_count = 0;
+        for (namespace, upload_hashes) in self.list_stored_uploads().await? {
+            byte_count += self
+                .list_headers(self.lab(), Key::get_namespace_range(&namespace), u64::MAX, true)
+                .try_filter(|header| future::ready(!header.removed.is_empty()))
+                .map_ok(|header| self.purge_stored_uploads(header, &upload_hashes))
+                .try_buffer_unordered(MAX_KEYS_IN_FLIGHT)
+                .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+                .await?;
+        }
+        Ok(byte_count)
+    }
+
+    /// Returns the hashes of the uploads that have a chunk, by namespace. That saves a search for each removed one.
+    async fn list_stored_uploads(&self) -> ObjectResult<BTreeMap<String, HashSet<String>>> {
+        let mut uploads = BTreeMap::<_, HashSet<_>>::new();
+        let mut chunks =
+            self.list_headers(self.lab(), Key::get_namespace_range(CHUNKS_NAMESPACE), u64::MAX, false);
+        while let Some(chunk) = chunks.try_next().await? {
+            if let Some((namespace, upload_hash)) = ChunkKeys::parse_upload(&chunk.key) {
+                uploads.entry(namespace.to_owned()).or_default().insert(upload_hash.to_owned());
+            }
+        }
+        Ok(uploads)
+    }
+
+    /// Purges the chunks of those removed versions of the key of `latest` whose upload is in `upload_hashes`.
+    async fn purge_stored_uploads(
+        &self,
+        latest: RecordHeader,
+        upload_hashes: &HashSet<String>,
+    ) -> ObjectResult<u64> {
+        let history = self.read_saved_history(&latest.key).await?;
+        let (retained, mut byte_count) = (list_retained_uploads(&history), 0);
+        for (_, id) in list_uploads_by_removal(&history, true) {
+            if upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash()) {
+                byte_count += self.purge_chunks_except(&latest.key, id, &retained).await?;
+            }
+        }
+        Ok(byte_count)
+    }
+}
