@@ -6,9 +6,9 @@ use std::io::{self, BufWriter, Stdout, Write};
 
 use anyhow::Result;
 use jesper_client::{AuthorNames, Client, ObjectInfo, SavedWrite, Version, format_key};
-use jesper_types::{PublicKey, RecordCounter};
+use jesper_types::{Key, PublicKey, RecordCounter};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::output::{StdoutClosed, convert_stdout_error, escape_control_characters};
@@ -43,10 +43,9 @@ pub struct RowPrinter {
 
 impl<'a> ObjectRow<'a> {
     pub fn new(info: &'a ObjectInfo) -> Self {
-        let key = String::from_utf8_lossy(info.key().name());
         Self {
-            key_hex: matches!(key, Cow::Owned(_)).then(|| hex::encode(info.key().name())),
-            key,
+            key: String::from_utf8_lossy(info.key().name()),
+            key_hex: encode_key_hex(info.key()),
             size: info.size,
             counter: convert_counter(info.header.counter),
             version: info.header.version,
@@ -108,7 +107,6 @@ pub fn print_saved(context: &Context, client: &Client, action: &str, saved: &Sav
     );
     let header = &saved.header;
     let result = json!({
-        "key": String::from_utf8_lossy(header.key.name()),
         "counter": convert_counter(header.counter),
         "version": header.version,
         "receipts": Vec::from_iter(receipts),
@@ -120,7 +118,20 @@ pub fn print_saved(context: &Context, client: &Client, action: &str, saved: &Sav
         header.counter,
         Vec::from_iter(nodes.iter().map(|node| membership.get_node_name(node))).join(", "),
     );
-    context.print_result(&result, escape_control_characters(&text))
+    context.print_result(&add_key_fields(&header.key, result), escape_control_characters(&text))
+}
+
+/// Adds `key` to the JSON object `row`, in the form of an [`ObjectRow`].
+pub fn add_key_fields(key: &Key, mut row: Value) -> Value {
+    row["key"] = String::from_utf8_lossy(key.name()).into();
+    if let Some(key_hex) = encode_key_hex(key) {
+        row["key_hex"] = key_hex.into();
+    }
+    row
+}
+
+fn encode_key_hex(key: &Key) -> Option<String> {
+    str::from_utf8(key.name()).is_err().then(|| hex::encode(key.name()))
 }
 
 /// Treats a closed stdout as success, for commands that must finish their work regardless.

@@ -15,7 +15,7 @@ use crate::connection::list_recursive_ranges;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::escape_control_characters;
-use crate::rows::{ignore_closed_stdout, print_saved};
+use crate::rows::{add_key_fields, ignore_closed_stdout, print_saved};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -127,7 +127,7 @@ fn print_restoration(
     match saved {
         Some(saved) => print_saved(context, client, &action, saved),
         None => context.print_result(
-            &json!({ "key": String::from_utf8_lossy(key.name()), "source_version": source_version, "dry_run": true }),
+            &add_key_fields(key, json!({ "source_version": source_version, "dry_run": true })),
             format!("would {planned_action} {}", escape_control_characters(&format_key(key))),
         ),
     }

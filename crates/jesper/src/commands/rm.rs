@@ -11,7 +11,7 @@ use crate::connection::list_recursive_ranges;
 use crate::context::{Context, block_on_io};
 use crate::exit::ExitCode;
 use crate::output::escape_control_characters;
-use crate::rows::print_saved;
+use crate::rows::{add_key_fields, print_saved};
 
 const MAX_DELETES_IN_FLIGHT: usize = 4096;
 /// Each purge holds its key's history in memory.
@@ -87,15 +87,18 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
         if arguments.recursive { list_recursive_ranges(key)? } else { vec![KeyRange::point(key.as_bytes())] };
     let headers = futures::stream::iter(ranges)
         .flat_map(|range| client.list_headers(client.lab(), range, u64::MAX, arguments.purge))
-        .try_filter(|header| {
-            future::ready(header.has_values() || (!arguments.dry_run && !header.removed.is_empty()))
-        })
+        .try_filter(|header| future::ready(header.has_values() || !header.removed.is_empty()))
         .map_err(anyhow::Error::from);
     let Arguments { dry_run, purge, .. } = *arguments;
     // Each removal is a task, because listing and printing already occupy this thread.
     let removals = headers.map_ok(|header| async move {
         if dry_run {
-            return Ok((header.key, Removal::Planned));
+            let is_selected =
+                header.has_values() || Box::pin(client.has_interrupted_purge(&header.key)).await?;
+            return Ok((
+                header.key,
+                if is_selected { Removal::Planned } else { Removal::Finished { byte_count: 0 } },
+            ));
         }
         let (client, has_values, key) = (client.clone(), header.has_values(), header.key);
         let task = tokio::spawn(async move {
@@ -122,7 +125,7 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
                 print_saved(context, client, action, &saved).or_else(crate::rows::ignore_closed_stdout)?
             }
             Removal::Planned => context.print_result(
-                &json!({ "key": String::from_utf8_lossy(key.name()), "dry_run": true }),
+                &add_key_fields(&key, json!({ "dry_run": true })),
                 format!("would be {action}: {}", escape_control_characters(&format_key(&key))),
             )?,
         }
