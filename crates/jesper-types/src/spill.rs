@@ -1,6 +1,10 @@
 //! Keeps rarely used values in an unnamed temporary file instead of memory. Nothing in it survives the process.
+//! The file holds each page twice, so that one corrupt or unreadable page stops no node.
 
-use std::{collections::BTreeMap, fs::File, hash::BuildHasher, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap, fs::File, hash::BuildHasher, io, ops::Range, os::unix::fs::FileExt, path::Path,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,6 +12,10 @@ use crate::{decode, encode};
 
 /// Values occupy whole blocks, so that a freed extent fits later values of a similar size.
 const BLOCK_BYTES: u32 = 256;
+const PAGE_BYTES: u64 = 4096;
+const COPY_COUNT: u64 = 2;
+/// The reads of each copy, because an error can be transient.
+const READ_ATTEMPT_COUNT: u64 = 4;
 
 /// The default has no file, and keeps every value in memory.
 #[derive(Default)]
@@ -36,16 +44,23 @@ impl SpillFile {
     }
 
     /// # Panics
-    /// If the file no longer holds the value. It was verified only once, so the process must not continue.
+    /// If no copy of the value is intact. It was verified only once, so the process must not continue.
     pub fn load_value<T: BorshDeserialize>(&self, stored: &Spillable<T>) -> Arc<T> {
         match *stored {
             Spillable::Resident(ref value) => value.clone(),
             Spillable::Spilled { first_block, byte_count, checksum } => {
                 let mut bytes = vec![0; byte_count as usize];
                 let file = self.file.as_ref().expect("a spilled value has a file");
-                file.read_exact_at(&mut bytes, compute_offset(first_block))
-                    .expect("cannot read the spill file");
-                assert_eq!(compute_checksum(&bytes), checksum, "the spill file is corrupt");
+                let mut copy_indexes = (0..COPY_COUNT * READ_ATTEMPT_COUNT).map(|index| index % COPY_COUNT);
+                let intact_index = copy_indexes.find(|&copy_index| {
+                    list_parts(first_block, bytes.len(), copy_index)
+                        .all(|(range, offset)| file.read_exact_at(&mut bytes[range], offset).is_ok())
+                        && compute_checksum(&bytes) == checksum
+                });
+                if intact_index.expect("the spill file is corrupt or unreadable") > 0 {
+                    // If this fails, the next read uses the second copy again.
+                    let _ = write_copy(file, first_block, &bytes, 0);
+                }
                 Arc::new(decode(&bytes).expect("the spill file holds the encoded value"))
             }
         }
@@ -65,14 +80,30 @@ impl SpillFile {
         let first_block =
             self.free_extents.get_mut(&block_count).and_then(Vec::pop).unwrap_or(self.block_count);
         let end_block = first_block.checked_add(block_count)?;
-        file.write_all_at(&bytes, compute_offset(first_block)).ok()?;
+        (0..COPY_COUNT).try_for_each(|copy_index| write_copy(file, first_block, &bytes, copy_index)).ok()?;
         self.block_count = self.block_count.max(end_block);
         Some(Spillable::Spilled { first_block, byte_count, checksum: compute_checksum(&bytes) })
     }
 }
 
-fn compute_offset(block: u32) -> u64 {
-    u64::from(block) * u64::from(BLOCK_BYTES)
+fn write_copy(file: &File, first_block: u32, bytes: &[u8], copy_index: u64) -> io::Result<()> {
+    list_parts(first_block, bytes.len(), copy_index)
+        .try_for_each(|(range, offset)| file.write_all_at(&bytes[range], offset))
+}
+
+/// Splits a value at page boundaries. Returns each part's range in the value, and its offset in the file.
+fn list_parts(
+    first_block: u32,
+    byte_count: usize,
+    copy_index: u64,
+) -> impl Iterator<Item = (Range<usize>, u64)> {
+    let start = u64::from(first_block) * u64::from(BLOCK_BYTES);
+    let end = start + byte_count as u64;
+    (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page| {
+        let part = start.max(page * PAGE_BYTES)..end.min((page + 1) * PAGE_BYTES);
+        let offset = (page * COPY_COUNT + copy_index) * PAGE_BYTES + part.start % PAGE_BYTES;
+        ((part.start - start) as usize..(part.end - start) as usize, offset)
+    })
 }
 
 fn compute_checksum(bytes: &[u8]) -> u32 {
@@ -108,11 +139,29 @@ mod tests {
     }
 
     #[test]
+    fn any_corrupt_page_is_replaced_by_its_copy() {
+        let values =
+            [300, 9000, 5000].map(|length| Arc::new(Vec::from_iter((0..length).map(|index| index as u8))));
+        for page in 0..8 {
+            let mut spill_file = SpillFile::new(&std::env::temp_dir());
+            let stored = values.each_ref().map(|value| spill_file.store_value(value));
+            // A read restores the first copy, which must then suffice.
+            for corrupt_page in [page, page | 1] {
+                let file = spill_file.file.as_ref().unwrap();
+                file.write_all_at(&[1; PAGE_BYTES as usize], corrupt_page * PAGE_BYTES).unwrap();
+                assert_eq!(stored.each_ref().map(|stored| spill_file.load_value(stored)), values);
+            }
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "the spill file is corrupt")]
     fn corrupt_value_is_not_returned() {
         let mut spill_file = SpillFile::new(&std::env::temp_dir());
         let stored = spill_file.store_value(&Arc::new(7u32));
-        spill_file.file.as_ref().unwrap().write_all_at(&[8], 0).unwrap();
+        for offset in [0, PAGE_BYTES] {
+            spill_file.file.as_ref().unwrap().write_all_at(&[8], offset).unwrap();
+        }
         spill_file.load_value(&stored);
     }
 }
