@@ -18,7 +18,7 @@ pub struct Arguments {
 pub fn run(_: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
-        let mut shard_count = 0;
+        let (mut shard_count, mut errors) = (0, Vec::new());
         for shard in client.list_shards(client.lab(), &KeyRange::full()).await? {
             let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
             if let Err(Error::Unavailable(_)) =
@@ -26,9 +26,17 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
             {
                 // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
                 // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
-                resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await?;
+                let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
+                // A shard that only lacks a quorum must not keep the later ones from their repair.
+                errors.extend(result.err());
                 shard_count += 1;
             }
+        }
+        let failed_count = errors.len();
+        if let Some(error) = errors.into_iter().next() {
+            return Err(
+                error.context(format!("cannot repair {failed_count} of {shard_count} unavailable shard(s)"))
+            );
         }
         context.print_result(
             &json!({ "unavailable_shard_count": shard_count }),

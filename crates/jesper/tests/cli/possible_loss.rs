@@ -75,6 +75,18 @@ fn retired_replicas_that_restart_stop_serving_their_old_state() {
     });
 }
 
+#[test]
+fn repair_continues_past_a_shard_that_only_lacks_a_quorum() {
+    let pool = TestPool::start_with(&DevLayout::new(6, 1));
+    run_line(&pool, 0, "namespace create raw --shared").assert_success();
+    run_line(&pool, 0, "put - lab-00:raw/key").assert_success();
+    split_shard(&pool);
+    pool.locate_replicas("lab-00:raw/key")[..3].iter().for_each(|node| node.kill().unwrap());
+    wait_until("the repair has tried both shards", || {
+        run_line(&pool, 0, "repair --force --timeout 2s").stderr.contains("cannot repair 2 of 2")
+    });
+}
+
 /// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
 fn start_pool_with_lost_writes() -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
@@ -116,14 +128,19 @@ fn assert_dependent_commands_are_refused(pool: &TestPool) {
     }
 }
 
-/// Splits the owner's shard between its two first keys, and moves both halves off one replica.
-fn split_and_move_shard(pool: &TestPool) {
+/// Splits the owner's shard before `raw/created`.
+fn split_shard(pool: &TestPool) {
     let config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = RecordClient::new(config.load_membership().unwrap(), config.lab, &config.secret_key);
         let shards = client.list_shards(config.lab, &KeyRange::full()).await.unwrap();
         client.split_shard(&shards[0], Some(Key::new("raw", "created").unwrap().as_bytes())).await.unwrap();
     });
+}
+
+/// Splits the owner's shard between its two first keys, and moves both halves off one replica.
+fn split_and_move_shard(pool: &TestPool) {
+    split_shard(pool);
     let drained = pool.locate_replicas("lab-00:raw/changed")[0];
     run_line(pool, 0, &format!("node drain {} --lab-dir pool/{}", drained.name, drained.lab_name))
         .assert_success();
