@@ -26,6 +26,7 @@ impl MemoryDisk {
             capacity: u64::MAX,
             remaining_operations: None,
             fails_next_sync: false,
+            fails_reads: false,
         })))
     }
 
@@ -129,6 +130,15 @@ impl MemoryDisk {
         self.0.lock().fails_next_sync = true;
     }
 
+    /// While `fails_reads` is true, every read fails with an error that is no media error.
+    pub fn set_read_failure(&self, fails_reads: bool) {
+        self.0.lock().fails_reads = fails_reads;
+    }
+
+    pub(super) fn check_read(&self) -> io::Result<()> {
+        if self.0.lock().fails_reads { Err(ErrorKind::OutOfMemory.into()) } else { Ok(()) }
+    }
+
     pub(super) fn take_sync_failure(&self) -> bool {
         std::mem::take(&mut self.0.lock().fails_next_sync)
     }
@@ -222,6 +232,7 @@ struct DiskState {
     capacity: u64,
     remaining_operations: Option<u64>,
     fails_next_sync: bool,
+    fails_reads: bool,
 }
 
 impl DiskState {

@@ -108,6 +108,7 @@ pub(super) struct MemoryFile {
 
 impl DiskFile for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.disk.check_read()?;
         let mut inode = self.inode.lock();
         inode.check_blocks(offset..offset + buffer.len() as u64)?;
         inode.cache_sectors(offset as usize..offset as usize + buffer.len());

@@ -35,6 +35,8 @@ pub(super) struct DamageSearch {
     successors: Box<[Cell<RecordLocation>]>,
     /// The locations of failed reads, each with a possible successor.
     failed_reads: RefCell<BTreeMap<RecordLocation, RecordLocation>>,
+    /// The intact links with corrupt values that have not joined `damaged_links` yet.
+    reported_links: RefCell<Vec<ChainLink>>,
     unsearched_locations: BTreeSet<RecordLocation>,
     searched_locations: BTreeSet<RecordLocation>,
     /// The shards whose leaves are yet to be compared with `searched_locations`, each with its next key.
@@ -49,6 +51,7 @@ impl Default for DamageSearch {
             failed_read_count: Cell::new(0),
             successors: vec![Cell::new(0); SUCCESSOR_SLOT_COUNT as usize].into(),
             failed_reads: RefCell::default(),
+            reported_links: RefCell::default(),
             unsearched_locations: BTreeSet::new(),
             searched_locations: BTreeSet::new(),
             remaining_shards: Vec::new(),
@@ -72,8 +75,19 @@ impl DamageSearch {
         }
     }
 
+    pub fn report_link(&self, link: ChainLink) {
+        let mut reported_links = self.reported_links.borrow_mut();
+        if reported_links.len() + self.damaged_links.len() < MAX_DAMAGED_LINKS
+            && !reported_links.contains(&link)
+            && !self.damaged_links.contains(&link)
+        {
+            reported_links.push(link);
+        }
+    }
+
     /// Call it when the shard's chains may be about to be freed.
     pub fn forget_shard(&mut self, shard_id: &ShardId) {
+        self.reported_links.get_mut().retain(|link| link.shard_id != *shard_id);
         for links in [&mut self.walks, &mut self.damaged_links] {
             links.retain(|link| link.shard_id != *shard_id);
         }
@@ -84,6 +98,7 @@ impl Ledger {
     /// Returns the links that must be fetched from another replica, one per call and in turn.
     pub fn select_damaged_link(&mut self) -> Option<ChainLink> {
         let links = &mut self.damage_search.damaged_links;
+        links.extend(self.damage_search.reported_links.take());
         links.pop_front().inspect(|link| links.push_back(link.clone()))
     }
 

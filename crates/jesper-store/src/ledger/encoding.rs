@@ -10,6 +10,7 @@ use jesper_types::{
     Signed, Term, VersionRange,
 };
 
+use super::recovery::DamagedShards;
 use super::shard::{StoredBody, TailCommit};
 use super::{Ledger, RecordLocation, StoredRecord};
 use crate::StoreError;
@@ -123,11 +124,19 @@ pub(super) fn encode_put_commit(
 
 impl Ledger {
     /// Decodes the entry at `location` as the next commit of its shard.
-    pub(super) fn decode_put_commit(&self, location: u64, payload: &[u8]) -> Result<TailCommit, StoreError> {
+    pub(super) fn decode_put_commit(
+        &self,
+        location: u64,
+        payload: &[u8],
+        damaged: &mut DamagedShards,
+    ) -> Result<TailCommit, StoreError> {
         let (mut commit, only_record) =
             self.parse_put_commit(location, payload).ok_or_else(|| describe_undecodable_entry(location))?;
-        if let Some(record) = only_record {
-            let digest = self.load_record(record)?.header.compute_hash();
+        if let Some(location) = only_record
+            && let Some(record) =
+                damaged.filter_damage(&commit.head.shard, &commit, self.read_record_entry(location))?
+        {
+            let digest = record.header.compute_hash();
             commit.head.payload.batch_root = MerkleLog::from_iter([digest]).get_root();
         }
         Ok(commit)

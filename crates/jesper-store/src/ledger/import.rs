@@ -17,7 +17,7 @@ use super::head_log::HeadLog;
 use super::link_validation::{LinkSummary, check_fields, validate_link, validate_predecessor};
 use super::record::{append_record, append_value, create_leaf};
 use super::release::{Release, ReleaseWork, RemovedVersions};
-use super::shard::set_last_head;
+use super::shard::{ShardState, set_last_head};
 use super::{Ledger, RecordLocation, ResumePoint, TransferItem, TransferPage};
 use crate::{ImportError, ReadError};
 
@@ -27,6 +27,8 @@ pub(super) struct Import {
     scope: TransferScope,
     resume_point: ResumePoint,
     is_suspended: bool,
+    /// The import starts from an empty state instead of the settled one.
+    is_replacing: bool,
     /// The proved entries whose chains have not been started, with the leaves that they replace.
     proved_entries: VecDeque<(ProvedEntry, Option<Leaf>)>,
     chain: Option<Chain>,
@@ -77,13 +79,37 @@ impl Ledger {
     /// Starts to import the changes from the settled head to `target`, whose tree has `tree_root`.
     /// It continues a suspended import if the source does.
     pub fn begin_import(&mut self, shard_id: &ShardId, target: Arc<CertifiedHead>, tree_root: Hash) {
-        let (next_sequence, sequence) =
-            (self.state.shards[shard_id].get_tail_start(), target.head.counter.sequence);
-        if !self.get_resume_point(shard_id).is_some_and(|point| point.is_usable(next_sequence, sequence)) {
+        self.start_import(shard_id, target, tree_root, false);
+    }
+
+    /// As [`Self::begin_import`], for the whole state of a `target` that need not extend the settled head.
+    pub fn begin_replacing_import(
+        &mut self,
+        shard_id: &ShardId,
+        target: Arc<CertifiedHead>,
+        tree_root: Hash,
+    ) {
+        self.start_import(shard_id, target, tree_root, true);
+    }
+
+    fn start_import(
+        &mut self,
+        shard_id: &ShardId,
+        target: Arc<CertifiedHead>,
+        tree_root: Hash,
+        is_replacing: bool,
+    ) {
+        let next_sequence = if is_replacing { 0 } else { self.state.shards[shard_id].get_tail_start() };
+        let sequence = target.head.counter.sequence;
+        if !self.get_resume_point(shard_id).is_some_and(|point| point.is_usable(next_sequence, sequence))
+            || self.imports[shard_id].is_replacing != is_replacing
+        {
             self.abort_import(shard_id);
         }
         self.log_settles();
-        let shard = &self.state.shards[shard_id];
+        let held = &self.state.shards[shard_id];
+        let empty = is_replacing.then(|| ShardState::new(held.descriptor.clone(), held.keeps_values));
+        let shard = empty.as_ref().unwrap_or(held);
         let mut scope = TransferScope::new(next_sequence, shard.keeps_values, target.head.timestamp);
         let (ranges, imported) = if let Some(suspended) = self.imports.remove(shard_id) {
             (suspended.resume_point.ranges, ImportedState { target, ..suspended.imported })
@@ -108,6 +134,7 @@ impl Ledger {
             scope,
             resume_point: ResumePoint { sequence, ranges },
             is_suspended: false,
+            is_replacing,
             proved_entries: VecDeque::new(),
             chain: None,
             updates: Vec::new(),
@@ -148,6 +175,12 @@ impl Ledger {
             });
         }
         if result.is_ok() && is_last {
+            if import.is_replacing {
+                let shard = &self.state.shards[shard_id];
+                let (descriptor, keeps_values) = (shard.descriptor.clone(), shard.keeps_values);
+                self.record_event(Event::ReplaceShard { parent_id: *shard_id, successors: Vec::new() });
+                self.record_event(Event::CreateShard { descriptor, keeps_values });
+            }
             self.record_event(Event::FinishImport { shard_id: *shard_id, imported: import.imported });
         } else {
             self.imports.insert(*shard_id, import);

@@ -69,6 +69,12 @@ impl Ledger {
         let (hash, damaged_links) = (header.compute_hash(), &mut self.damage_search.damaged_links);
         let index = damaged_links.iter().position(|link| (link.shard_id, link.hash) == (*shard_id, hash));
         let Some(damaged) = index.and_then(|index| damaged_links.remove(index)) else { return false };
+        if let Ok(stored) = self.read_record_entry(damaged.location)
+            && let Some(value_location) = stored.value_location
+            && self.read_value(&stored).is_err()
+        {
+            return self.restore_value(damaged, value_location, &links[0]);
+        }
         // The walk reports whatever is still missing.
         self.damage_search.walks.push_back(damaged.clone());
         let latest = match self.locate_settled_record(shard_id, damaged.key.as_bytes()) {
@@ -108,6 +114,21 @@ impl Ledger {
             && self.find_record(shard_id, &link.header.key).ok().flatten().is_some_and(|latest| {
                 self.get_repair_scope(shard_id).includes_value(&latest.header, &link.header)
             })
+    }
+
+    /// Overwrites the corrupt value of the intact link `damaged`, whose header `record` has.
+    fn restore_value(&mut self, damaged: ChainLink, value_location: u64, record: &Record) -> bool {
+        let latest = self.find_record(&damaged.shard_id, &damaged.key).ok().flatten();
+        if latest.is_none_or(|latest| latest.header.is_removed(record.header.version)) {
+            return false;
+        }
+        let value = record.value.as_ref().filter(|value| record.header.matches_value(value));
+        let is_repaired = value.is_some_and(|value| {
+            self.log.restore_entry(value_location, EntryKind::Value, value).unwrap_or(false)
+        });
+        self.background.statistics.repaired_value_count += u64::from(is_repaired);
+        self.damage_search.damaged_links.extend((!is_repaired).then_some(damaged));
+        is_repaired
     }
 
     fn get_repair_scope(&self, shard_id: &ShardId) -> TransferScope {

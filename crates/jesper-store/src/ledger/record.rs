@@ -101,13 +101,17 @@ impl Ledger {
 
     /// Reads the records of one commit.
     pub(super) fn load_records(&self, extent: &Extent) -> Result<Vec<StoredRecord>, StoreError> {
+        self.read_record_entries(extent).inspect_err(|error| self.note_damage(error))
+    }
+
+    /// As [`Self::load_records`], but an error does not count as damage.
+    pub(super) fn read_record_entries(&self, extent: &Extent) -> Result<Vec<StoredRecord>, StoreError> {
         if extent.is_empty() {
             return Ok(Vec::new());
         }
-        let records = self.log.read_entries(extent.clone(), EntryKind::Record, |location, payload| {
+        self.log.read_entries(extent.clone(), EntryKind::Record, |location, payload| {
             self.decode_record(location, payload)
-        });
-        records.inspect_err(|error| self.note_damage(error))
+        })
     }
 
     pub(super) fn decode_record(&self, location: RecordLocation, payload: &[u8]) -> Option<StoredRecord> {

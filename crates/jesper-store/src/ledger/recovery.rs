@@ -3,16 +3,19 @@
 //! Replay builds no tree version per settled commit. It collects their leaves and inserts them in large
 //! batches, and builds the versions of the remaining tails at the end.
 
+mod damaged_shards;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use jesper_tree::{Forest, Leaf, Root};
 use jesper_types::{Hash, Head, RecordHeader, ShardId};
 
+pub(super) use self::damaged_shards::DamagedShards;
 use super::background::Background;
 use super::checkpoint::load_checkpoint;
 use super::event::Event;
-use super::record::create_leaf;
+use super::record::{RECORD_FRAME_HINT, create_leaf};
 use super::{DurableState, Ledger, StoredRecord};
 use crate::log::identity::{ROLLBACK_FILE, read_identity};
 use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_undecodable_entry, format_disk};
@@ -48,8 +51,8 @@ impl Ledger {
         Self::open(disk, config)
     }
 
-    /// Recovers the ledger on `disk`. All recovered state is durable. If the last batch is damaged, the ledger
-    /// keeps the rest under a new incarnation. A store that is damaged elsewhere or undecodable stays unchanged.
+    /// Recovers the ledger on `disk`. All recovered state is durable. If the last batch is damaged, or a record that
+    /// it must replay, the ledger keeps the rest under a new incarnation. A store that is damaged elsewhere or undecodable stays unchanged.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
         let identity = read_identity(&*disk)?;
         let initial_state = DurableState { incarnation: identity.incarnation, ..Default::default() };
@@ -77,12 +80,20 @@ impl Ledger {
             work_meter: Default::default(),
             damage: Default::default(),
         };
-        ledger.replay_events(checkpoint.position)?;
-        ledger.rebuild_tails()?;
+        let mut damaged = DamagedShards::default();
+        ledger.replay_events(checkpoint.position, &mut damaged)?;
+        ledger.rebuild_tails(&mut damaged)?;
         ledger.load_relocations()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.log.finish_recovery(recovery)?;
-        ledger.list_shards().iter().for_each(|shard_id| ledger.abort_import(shard_id));
+        let importing_ids = Vec::from_iter(ledger.state.import_extents.keys().copied());
+        importing_ids.iter().for_each(|shard_id| ledger.abort_import(shard_id));
+        if !damaged.is_empty() {
+            ledger.quarantine_damaged_shards(&damaged)?;
+            disk.create_file(ROLLBACK_FILE)?;
+            disk.sync_directory()?;
+            ledger.drop_damaged_shards(damaged);
+        }
         if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
             ledger.replace_incarnation(&*disk)?;
         }
@@ -109,15 +120,17 @@ impl Ledger {
         Ok(())
     }
 
-    fn replay_events(&mut self, mut position: u64) -> Result<(), StoreError> {
+    fn replay_events(&mut self, mut position: u64, damaged: &mut DamagedShards) -> Result<(), StoreError> {
         let mut cursor = ReplayCursor::new(position);
         let mut pending = PendingLeaves::default();
         while let Some((extent, kind, payload)) = cursor.read_next(&mut self.log)? {
             let mut event = match kind {
-                EntryKind::PutCommit => Event::AppendCommit(self.decode_put_commit(extent.start, payload)?),
+                EntryKind::PutCommit => {
+                    Event::AppendCommit(self.decode_put_commit(extent.start, payload, damaged)?)
+                }
                 _ => borsh::from_slice(payload).map_err(|_| describe_undecodable_entry(extent.start))?,
             };
-            self.collect_leaves(&mut event, &mut pending)?;
+            self.collect_leaves(&mut event, &mut pending, damaged)?;
             self.apply_event(event);
             position = extent.end;
         }
@@ -128,12 +141,18 @@ impl Ledger {
     }
 
     /// Collects the leaves that `event` settles, and makes it keep the shard's current tree.
-    fn collect_leaves(&mut self, event: &mut Event, pending: &mut PendingLeaves) -> Result<(), StoreError> {
+    fn collect_leaves(
+        &mut self,
+        event: &mut Event,
+        pending: &mut PendingLeaves,
+        damaged: &mut DamagedShards,
+    ) -> Result<(), StoreError> {
         match event {
             Event::Settle { shard_id, sequence, .. } => {
                 let last_index = (*sequence - self.state.shards[shard_id].get_tail_start()) as usize;
                 for index in 0..=last_index {
-                    for record in self.load_records(&self.state.shards[shard_id].tail[index].records)? {
+                    let commit = &self.state.shards[shard_id].tail[index];
+                    for record in self.load_intact_records(shard_id, commit, damaged)? {
                         self.collect_leaf(shard_id, record, pending)?;
                     }
                 }
@@ -142,11 +161,19 @@ impl Ledger {
             }
             Event::FinishImport { shard_id, imported } => {
                 for &location in &imported.leaf_locations {
-                    self.collect_leaf(shard_id, self.load_record(location)?, pending)?;
+                    let extent = location..location + RECORD_FRAME_HINT as u64;
+                    if let Some(record) =
+                        damaged.filter_damage_in(shard_id, extent, self.read_record_entry(location))?
+                    {
+                        self.collect_leaf(shard_id, record, pending)?;
+                    }
                 }
                 imported.root = self.forest.retain(self.state.shards[shard_id].settled_root);
             }
-            Event::ReplaceShard { .. } => self.insert_leaves(std::mem::take(pending))?,
+            Event::ReplaceShard { parent_id, successors } => {
+                damaged.replace_shard(parent_id, successors);
+                self.insert_leaves(std::mem::take(pending))?;
+            }
             _ => {}
         }
         Ok(())
@@ -179,22 +206,26 @@ impl Ledger {
         Ok(())
     }
 
-    fn rebuild_tails(&mut self) -> Result<(), StoreError> {
+    fn rebuild_tails(&mut self, damaged: &mut DamagedShards) -> Result<(), StoreError> {
         for shard_id in self.list_shards() {
             let shard = &self.state.shards[&shard_id];
             let mut root = shard.settled_root;
             // A head that is inherited from the parent covers a wider range.
-            if let Some(settled) = shard.settled().filter(|settled| settled.head.shard == shard_id) {
+            if let Some(settled) = shard.settled().filter(|settled| settled.head.shard == shard_id)
+                && !damaged.contains(&shard_id)
+            {
                 self.verify_root(root, &settled.head)?;
             }
             for index in 0..shard.tail.len() {
                 let commit = &self.state.shards[&shard_id].tail[index];
-                let records = self.load_records(&commit.records)?;
+                let records = self.load_intact_records(&shard_id, commit, damaged)?;
                 let updates = Vec::from_iter(
                     records.iter().map(|record| create_update(record, record.header.compute_hash())),
                 );
                 root = self.forest.update(root, &updates)?;
-                self.verify_root(root, &commit.head)?;
+                if !damaged.contains(&shard_id) {
+                    self.verify_root(root, &commit.head)?;
+                }
                 self.state.get_shard_mut(&shard_id).tail[index].root = root;
             }
         }

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use jesper_types::{RecordHeader, ShardId};
 
-use super::{Ledger, RecordLocation, StoredRecord};
+use super::{ChainLink, Ledger, RecordLocation, StoredRecord};
 use crate::ReadError;
 use crate::log::EntryKind;
 
 /// Further corrupt values are reported by a later pass.
 const MAX_CORRUPT_VALUES: usize = 1024;
+/// Half of the link bytes that a lookup by address reads, so that the two kinds of repair overlap.
+const DEEP_VALUE_BYTES: u64 = 2 << 20;
 /// What a link costs beyond its value's size: two random disk reads.
 const LINK_COST_BYTES: i64 = 8 << 10;
 /// The budget for at most this time accumulates while the scrubber waits for the disk.
@@ -62,6 +64,9 @@ impl Ledger {
         record: &StoredRecord,
     ) -> Result<bytes::Bytes, ReadError> {
         self.read_value(record).inspect_err(|error| {
+            if !error.is_deferred() {
+                self.report_deep_value(shard_id, record);
+            }
             let mut corrupt_values = self.scrubber.corrupt_values.borrow_mut();
             let report = (*shard_id, record.header.clone());
             if !error.is_deferred()
@@ -71,6 +76,22 @@ impl Ledger {
                 corrupt_values.push(report);
             }
         })
+    }
+
+    /// A repair by a value's address searches only the recent links, so an older value is fetched with its link.
+    fn report_deep_value(&self, shard_id: &ShardId, record: &StoredRecord) {
+        let location = self.locate_settled_record(shard_id, record.header.key.as_bytes());
+        let latest = location.and_then(|location| self.read_record_entry(location).ok());
+        let distance_bytes =
+            latest.and_then(|latest| latest.header.chain_bytes.checked_sub(record.header.chain_bytes));
+        if record.value_location.is_some() && distance_bytes >= Some(DEEP_VALUE_BYTES) {
+            self.damage_search.report_link(ChainLink {
+                shard_id: *shard_id,
+                key: record.header.key.clone(),
+                hash: record.header.compute_hash(),
+                location: record.location(),
+            });
+        }
     }
 
     /// Ends the pause between two passes, or adds the budget for `elapsed`.

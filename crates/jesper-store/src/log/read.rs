@@ -86,6 +86,22 @@ impl SegmentLog {
         Ok(entries)
     }
 
+    /// Returns the locations of the entries of `kind` among those that fill `extent`. It checks only frame headers.
+    pub(crate) fn list_entry_locations(
+        &self,
+        extent: Extent,
+        kind: EntryKind,
+    ) -> Result<Vec<u64>, StoreError> {
+        let (mut location, mut locations, mut frame) = (extent.start, Vec::new(), Vec::new());
+        while location < extent.end {
+            self.read_bytes(location, FRAME_HEADER_BYTES, &mut frame)?;
+            let header = decode_header(&frame, location)?;
+            locations.extend((header.kind == kind).then_some(location));
+            location += header.get_frame_length() as u64;
+        }
+        Ok(locations)
+    }
+
     /// Overwrites a corrupt entry with its original `payload`. Returns false if no file holds it.
     /// The write is not synced: if it is lost, the corruption is found again.
     pub fn restore_entry(&self, location: u64, kind: EntryKind, payload: &[u8]) -> std::io::Result<bool> {

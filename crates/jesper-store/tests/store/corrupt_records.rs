@@ -1,9 +1,11 @@
 //! A corrupt record is replaced by another replica's copy, and the store stays in use.
 
+use jesper_store::Disk;
 use jesper_types::wire::Record;
 use jesper_types::{Operation, ShardId, hash_value};
 
 use crate::harness::*;
+use crate::quarantine::read_files;
 
 const VERSION_COUNT: u64 = 40;
 /// From a record's value hash, this many bytes reach past its links.
@@ -95,4 +97,59 @@ fn a_restart_corrects_a_flipped_bit_in_a_replayed_record() {
     assert_eq!((node.verify_contents(), node.ledger.incarnation()), (expected, 0));
     node.run_for_seconds(1);
     assert!(node.disk.contains_bytes(&hash_value(b"value")));
+}
+
+#[test]
+fn a_corrupt_replayed_record_costs_only_its_own_shard() {
+    for (is_settled, is_split) in [(false, false), (true, false), (true, true)] {
+        let (mut node, intact_id) = TestNode::with_shard(true);
+        node.commit(&intact_id, vec![create_put("key", "unrelated")]);
+        let expected = node.verify_contents();
+        let damaged_id = node.create_shard(1, true);
+        node.commit(&damaged_id, vec![create_put("first", "earlier value")]);
+        let mutations = vec![create_put("second", "corrupt header"), create_put("third", "intact header")];
+        let commit = node.append(&damaged_id, mutations).unwrap();
+        if is_settled {
+            node.ledger.settle(&damaged_id, certify_head(&commit.head));
+        }
+        if is_split {
+            node.ledger.derive_successors(&damaged_id, &node.plan_split(&damaged_id).unwrap());
+        }
+        node.flush();
+        node.ledger.put_metadata(b"a later batch", Vec::new());
+        node.flush();
+        assert!(node.disk.overwrite_bytes(&hash_value(b"corrupt header"), 8));
+
+        node.restart_after_power_loss();
+        let incarnation = node.ledger.incarnation();
+        assert!(incarnation > 0);
+        let directories = node.disk.list_subdirectories("quarantine").unwrap();
+        let archives = directories.iter().map(|name| read_files(&node.disk, &format!("quarantine/{name}")));
+        let bytes = Vec::from_iter(archives.flat_map(|files| files["records.tar"].clone()));
+        for value in ["earlier value", "corrupt header", "intact header"] {
+            assert!(bytes.windows(value.len()).any(|window| window == value.as_bytes()), "{value}");
+        }
+        for seconds in [0, 5] {
+            node.run_for_seconds(seconds);
+            node.restart_after_power_loss();
+            assert_eq!((&node.verify_contents(), node.ledger.incarnation()), (&expected, incarnation));
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_value_far_back_in_its_chain_is_fetched_with_its_link() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.commit(&shard_id, vec![create_put("key", generate_value(0, 400))]);
+    for _ in 0..10 {
+        let operation = Operation::Put { value: "later".into(), metadata: vec![0; 4000] };
+        node.commit(&shard_id, vec![create_mutation("key", operation); 60]);
+    }
+    node.run_for_seconds(3);
+    let mut source = TestNode::open(node.disk.copy_disk()).unwrap();
+    assert!(node.disk.overwrite_bytes(&generate_value(0, 400), 8));
+    node.run_for_seconds(20);
+    assert!(!repair_link(&mut node, &source, |links| links[0].value = Some(generate_value(1, 400))));
+    assert!(repair_link(&mut node, &source, |_| ()));
+    assert_eq!(node.verify_contents(), source.verify_contents());
 }
