@@ -30,15 +30,41 @@ impl LocalShard {
         }
         let settled = self.get_state(context).settled();
         if !self.has_head(context, head)
-            && settled.is_some_and(|settled| succession.seal.may_abandon(settled.head.counter))
+            && settled.is_some_and(|settled| {
+                // A forced seal can adopt a later term's head below an ancestor's uncertified one.
+                succession.seal.may_abandon(settled.head.counter)
+                    || !self.has_base(context) && settled.head.counter.sequence >= head.counter.sequence
+            })
         {
             self.discard_copy(context);
         }
         // The seal certifies every earlier head of its term, so a log that lacks the seal still keeps those.
         let last = self.get_state(context).last_head().filter(|last| last.precedes_in_term(head));
+        let last = last.or_else(|| self.find_possibly_saved_head(context, succession));
         if let Some(head) = Some(head).filter(|head| self.has_head(context, head)).or(last).cloned() {
             context.ledger.settle(&self.shard.id, Arc::new(CertifiedHead { head, receipts: Vec::new() }));
         }
+    }
+
+    /// Returns the last tail head of an earlier term that the seal may extend. Only another node's log can show whether
+    /// it does, and this tail may be the last copy of saved writes.
+    fn find_possibly_saved_head<'a>(
+        &self,
+        context: &'a Context,
+        succession: &Succession,
+    ) -> Option<&'a Signed<Head>> {
+        let may_be_saved = |head: &&Signed<Head>| {
+            precedes_across_terms(head, succession.certificate.head())
+                && !head.is_sealed()
+                && !succession.seal.may_abandon(head.counter)
+                && self.find_fork(head.counter.term).is_none()
+        };
+        self.list_tail_heads(context).take_while(may_be_saved).last().filter(|_| !self.is_owner(context))
+    }
+
+    /// Returns whether this copy holds an ancestor's head without a certificate, which `later_term` may have abandoned.
+    pub(super) fn may_hold_abandoned_ancestor(&self, context: &Context, later_term: Term) -> bool {
+        self.find_uncertified_ancestor_term(context).is_some_and(|term| term < later_term)
     }
 
     /// Stores, for each successor that the settled log does not reach, the proof of the state that it inherits.
@@ -65,7 +91,8 @@ impl LocalShard {
         decode(bytes).ok()
     }
 
-    /// Verifies that `target` is a certified head of this shard or an ancestor, and returns this shard's tree root.
+    /// Verifies that `target` is a head of this shard or an ancestor, and returns this shard's tree root. An ancestor's
+    /// head needs no certificate if it is in the term of that ancestor's seal, or if the base may be lost.
     pub(super) fn verify_transfer_target(
         &self,
         context: &Context,
@@ -80,7 +107,10 @@ impl LocalShard {
             if let [_, right] = creation.seal.successors.as_slice() {
                 splits.push((right.range.start.clone(), usize::from(shard.descriptor == *right)));
             }
-            precedes_seal = certified.head.precedes_in_term(creation.certificate.head());
+            let seal_head = creation.certificate.head();
+            precedes_seal = certified.head.precedes_in_term(seal_head)
+                || precedes_across_terms(&certified.head, seal_head)
+                    && self.are_base_holders_removed(context);
             shard = context.directory.get_shard(&creation.parent()).ok_or(VerifyError::WrongShard)?;
         }
         if precedes_seal {
@@ -101,11 +131,15 @@ impl LocalShard {
 
     /// Returns whether this copy holds an ancestor's head of the forked `term` that has no certificate of its own.
     pub(super) fn may_hold_forked_ancestor(&self, context: &Context, term: Term) -> bool {
-        !self.has_base(context)
-            && !self.is_sealed(context)
-            && self.get_transfer_target(context).is_some_and(|target| {
-                target.certified.receipts.len() < QUORUM_SIZE && target.certified.head.counter.term == term
-            })
+        self.find_uncertified_ancestor_term(context) == Some(term)
+    }
+
+    fn find_uncertified_ancestor_term(&self, context: &Context) -> Option<Term> {
+        if self.has_base(context) || self.is_sealed(context) {
+            return None;
+        }
+        let certified = self.get_transfer_target(context)?.certified;
+        (certified.receipts.len() < QUORUM_SIZE).then_some(certified.head.counter.term)
     }
 
     /// Returns whether the owner signed `head` in an ancestor of this shard, before the base.
@@ -131,6 +165,10 @@ impl LocalShard {
             .filter_map(|receipt| predecessors.get(usize::from(receipt.member_index)))
             .all(|holder| is_permanently_removed(context, holder))
     }
+}
+
+fn precedes_across_terms(head: &Head, later: &Head) -> bool {
+    head.counter.term < later.counter.term && head.counter.sequence < later.counter.sequence
 }
 
 /// Returns the replicas of the parent of `shard`.

@@ -33,6 +33,8 @@ pub(super) struct AntiEntropy {
     pub has_lost_receipted_head: bool,
     sent_at: Timestamp,
     probed_all_at: Timestamp,
+    pub offered_at: Timestamp,
+    pub donor_search_started_at: Option<Timestamp>,
     sent_counter: Option<Counter>,
     /// The certified counter in the previous period.
     certified_counter: Option<Counter>,
@@ -50,6 +52,8 @@ impl AntiEntropy {
             has_lost_receipted_head: false,
             sent_at: 0,
             probed_all_at: 0,
+            offered_at: 0,
+            donor_search_started_at: None,
             sent_counter: None,
             certified_counter: None,
             period_count: 0,
@@ -136,7 +140,7 @@ impl LocalShard {
         if !self.is_member_node(&from)
             && !self.list_learners().contains(&from)
             && !is_predecessor(context, &self.shard, &from)
-            && !self.list_donors(context).contains(&from)
+            && !self.may_have_lost_values(context)
         {
             return;
         }
@@ -200,6 +204,7 @@ impl LocalShard {
     }
 
     pub(super) fn tick_anti_entropy(&mut self, context: &mut Context) {
+        self.offer_copy(context);
         // All shards of a group have the same periods and select the same peer, so their reports share a packet.
         let phase =
             u64::from(context.me.node.key.0[0] ^ self.descriptor().slot.id as u8) * ROTATION_INTERVAL / 16;
@@ -388,7 +393,12 @@ impl LocalShard {
             return None;
         }
         self.shard.verify_head(certified, &context.membership, &context.verifier).ok()?;
-        if counter.sequence < self.get_settled_length(context) && self.find_fork(counter.term).is_none() {
+        // A failed read of the settled head's hash shows no divergence.
+        let settled_hash = context.ledger.get_head_hash(&self.shard.id, counter.sequence);
+        if counter.sequence < self.get_settled_length(context)
+            && settled_hash.is_some_and(|hash| hash != certified.head.compute_hash())
+            && self.find_fork(counter.term).is_none()
+        {
             context.record_divergence(self.shard.id, None);
         }
         // A candidate drops its own commits to force a seal or to resume after a fork.

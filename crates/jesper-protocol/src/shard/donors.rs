@@ -11,8 +11,9 @@ use super::{
 };
 use crate::{SECOND, context::Context, message::Report};
 
-/// A node that answers pings but not probes delays a campaign for this long, unless it is a required donor.
+/// A campaign waits this long for the donors' offers and reports, and longer only for a required donor.
 const DONOR_TIMEOUT: u64 = 3 * SECOND;
+const OFFER_INTERVAL: u64 = SECOND;
 
 impl LocalShard {
     /// Returns the other nodes that may hold a copy, if the remaining replicas may lack a saved write.
@@ -49,15 +50,35 @@ impl LocalShard {
             Some(promises) => promises.iter().filter_map(|promise| promise.get_last_counter()).max(),
         };
         let is_later = |report: &Report| {
-            self.find_settled_head(report).map(|head| head.counter) > adopted
-                && report.certified.as_ref().is_none_or(|certified| {
-                    self.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
-                })
+            self.find_settled_head(report).is_some_and(|head| {
+                Some(head.counter) > adopted
+                    && match &report.certified {
+                        Some(certified) => {
+                            self.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
+                        }
+                        None => self.is_ancestor_head(context, head),
+                    }
+            })
         };
         let is_forced = self.resume_requests.find_forced().is_some();
         let mut donors = self.list_donors(context);
+        let mut offering = BTreeSet::new();
+        if self.may_have_lost_values(context) {
+            let others = context.membership.list_nodes().filter(|node| node.lab != self.descriptor().owner);
+            offering.extend(others.filter(|node| !donors.contains(node) && self.can_be_donor(context, node)));
+        }
+        // Competing candidates restart their campaigns, so this wait starts with the first one.
+        let started_at = self.anti_entropy.donor_search_started_at;
+        if !offering.is_empty() && started_at.is_none_or(|time| !context.has_elapsed(time, DONOR_TIMEOUT)) {
+            return true;
+        }
         // Only the operator can give up a copy that may return.
         donors.retain(|donor| !(is_forced && context.is_down(donor)));
+        offering.retain(|node| !(is_forced && context.is_down(node)));
+        let mut offers = offering.iter().filter_map(|node| self.anti_entropy.reports.get(node));
+        if offers.any(|(report, _)| is_later(report)) {
+            return true;
+        }
         donors.iter().any(|donor| {
             let report = self.anti_entropy.reports.get(donor);
             let is_silent = report.is_none_or(|(_, received_at)| *received_at < election.started_at());
@@ -68,8 +89,30 @@ impl LocalShard {
         })
     }
 
+    /// Reports this copy to the nodes that may need it. Placement changes, so they cannot derive every former learner.
+    pub(super) fn offer_copy(&mut self, context: &mut Context) {
+        if self.is_owner(context)
+            || self.get_replica_index(context).is_some()
+            || self.get_state(context).settled().is_none()
+            || !context.poll_interval(&mut self.anti_entropy.offered_at, OFFER_INTERVAL)
+            || !self.may_have_lost_values(context)
+        {
+            return;
+        }
+        let members = self.place_members(context, self.list_exclusions(), &[]).into_iter();
+        let nodes = members.chain(self.list_remaining_replicas(context)).map(|member| member.node);
+        for node in BTreeSet::from_iter(nodes.chain(context.membership.list_writers(self.descriptor()))) {
+            if node != context.me.node {
+                self.send_report(context, node);
+            }
+        }
+    }
+
     /// Requests the reports that show which donors hold a later state.
-    pub(super) fn probe_donors(&self, context: &mut Context) {
+    pub(super) fn probe_donors(&mut self, context: &mut Context) {
+        if self.may_have_lost_values(context) {
+            self.anti_entropy.donor_search_started_at.get_or_insert(context.now);
+        }
         for node in self.list_donors(context) {
             context.probe_node(node);
             self.send_probe(context, node);

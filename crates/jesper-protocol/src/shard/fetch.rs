@@ -19,6 +19,7 @@ use crate::{
     context::Context,
     gossip::Gossip,
     message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
+    unlogged_heads::HeadSource,
     work_shares::{Account, WorkClass},
 };
 
@@ -117,6 +118,11 @@ impl LocalShard {
         !self.is_owner(context) && !self.has_base(context)
     }
 
+    /// Returns whether a transfer starts from an empty state. The copy stays until that transfer is complete.
+    fn is_replacing_copy(&self, context: &Context) -> bool {
+        self.catch_up.needs_replacement && !self.has_base(context)
+    }
+
     fn record_request(&mut self, context: &mut Context, id: u64, source: NodeId, page_index: u64) {
         self.catch_up.record_request(context.now, id, source, page_index);
         if self.needs_whole_copy(context) {
@@ -151,7 +157,11 @@ impl LocalShard {
         self.settle_tail(context);
         let request = FetchRequest {
             id: context.rng.random(),
-            settled_length: self.get_settled_length(context),
+            settled_length: if self.is_replacing_copy(context) {
+                0
+            } else {
+                self.get_settled_length(context)
+            },
             last_entry: self.get_last_entry(context),
             with_values: !self.is_owner(context),
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
@@ -172,6 +182,7 @@ impl LocalShard {
         let Some(requested_index) = self.catch_up.find_requested_page(id, from) else { return };
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
+        let was_refused = matches!(reply, FetchReply::Refused);
         let result = match reply {
             FetchReply::Refused => Err("the source refused the fetch".to_owned()),
             FetchReply::Page { index, .. } if index != requested_index => return,
@@ -232,6 +243,11 @@ impl LocalShard {
             {
                 self.forward_head(context, head);
             }
+            let reported =
+                self.anti_entropy.reports.get(&from).and_then(|(report, _)| report.get_last_counter());
+            self.catch_up.needs_replacement |= !was_refused
+                && context.ledger.get_resume_point(&self.shard.id).is_none()
+                && reported.is_some_and(|counter| self.may_hold_abandoned_ancestor(context, counter.term));
             self.catch_up.record_failure(context.now, from);
         } else if was_transfer {
             return self.continue_fetch(context, from);
@@ -296,8 +312,11 @@ impl LocalShard {
             }
             self.compare_head(context, gossip, head);
             // Within one term, a certified head replaces even a longer tail: that tail is a branch of a fork.
-            if self.get_last_counter(context).is_some_and(|last| last.term > counter.term)
+            let (last_counter, is_replacing) =
+                (self.get_last_counter(context), self.is_replacing_copy(context));
+            if last_counter.is_some_and(|last| last.term > counter.term)
                 || counter.sequence < self.get_settled_length(context)
+                    && !(is_replacing && last_counter < Some(counter))
             {
                 return Err(Rejection::Conflict.to_string());
             }
@@ -305,7 +324,15 @@ impl LocalShard {
                 store_ancestor_state(context, &self.shard.id, &target);
             }
             self.catch_up.record_transfer(counter);
-            context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
+            if is_replacing {
+                // The replaced head may be one side of a fork.
+                if let Some(last) = self.get_state(context).last_head().cloned() {
+                    context.keep_head(&last, HeadSource::Log);
+                }
+                context.ledger.begin_replacing_import(&self.shard.id, target.certified, tree_root);
+            } else {
+                context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
+            }
         }
         context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
         context.counters.transferred_bytes += page.byte_count() as u64;
@@ -320,6 +347,7 @@ impl LocalShard {
         }
         if is_complete {
             self.disk_space.failed_import = None;
+            self.catch_up.needs_replacement = false;
             self.tail = Default::default();
             self.receipt_last_head(context);
         }

@@ -1,4 +1,4 @@
-//! Scenarios in which stored record headers are corrupt.
+//! Scenarios in which stored record headers are corrupt or reads fail.
 
 use jesper_types::Operation;
 
@@ -42,5 +42,18 @@ pub fn overwrite_record_headers(
         ensure!(counters.repaired_values > 0, Durability, "Node({index}) has repaired no record");
         simulation.restart_immediately(index)?;
     }
+    simulation.finish_run()
+}
+
+/// A returning replica reports a head whose hash another replica has only on its disk, which fails reads for a while.
+pub fn fail_reads_of_old_heads(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    simulation.run_for(15 * SECOND)?;
+    simulation.crash_node(replicas[0], false);
+    (0..530).try_for_each(|_| simulation.require_put().map(drop))?;
+    simulation.run_for(15 * SECOND)?;
+    simulation.nodes[replicas[1]].disk.set_read_failure(true);
+    simulation.start_node(replicas[0])?;
+    simulation.run_for(SECOND)?;
+    simulation.nodes[replicas[1]].disk.set_read_failure(false);
     simulation.finish_run()
 }

@@ -4,7 +4,7 @@ use jesper_client::{Consistency, ReadOptions};
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{Membership, NodeState, REPLICA_COUNT};
 
-use super::{Roles, forks::select_target};
+use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Read},
@@ -69,6 +69,58 @@ pub fn drain_all_holders_of_forked_shard(simulation: &mut Simulation, roles: Rol
         publish_and_wait(simulation)?;
     }
     read_and_resume(simulation)
+}
+
+/// One replica holds a saved write but no certificate, and misses a failover and a split. The others lose their disks.
+pub fn keep_uncertified_tail_through_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    simulation.retry_calls(0, simulation.pool.labs[0].id, &[create_key(1)], Simulation::create_put_action)?;
+    simulation.crash_node(replicas[0], false);
+    simulation.heal_network();
+    simulation.restart_immediately(writers[0])?;
+    simulation.run_for(10 * SECOND)?;
+    writers.into_iter().try_for_each(|index| split_first_shard(simulation, index))?;
+    replicas[1..].iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.start_node(replicas[0])?;
+    publish_and_wait(simulation)?;
+    simulation.require_forced_seal()
+}
+
+/// One replica misses a failover that abandons its last commit, and a split. It must still get the successors' base.
+pub fn replace_abandoned_tail_after_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[0]]);
+    let action = simulation.create_put_action(create_key(1));
+    simulation.run_call(0, simulation.pool.labs[0].id, action)?;
+    [writers[0], replicas[0]].into_iter().for_each(|index| simulation.crash_node(index, false));
+    simulation.heal_network();
+    simulation.require_put()?;
+    split_first_shard(simulation, writers[1])?;
+    simulation.finish_run()
+}
+
+/// New nodes displace the only learner from the placement. The remaining replicas then lose their disks.
+pub fn displace_last_learner(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    simulation.run_for(3 * SECOND)?;
+    writers.into_iter().for_each(|index| simulation.crash_node(index, false));
+    replace_and_wait(simulation, replicas[0], NodeState::Retired)?;
+    let learners =
+        Vec::from_iter(list_holders(simulation).into_iter().filter(|index| !replicas.contains(index)));
+    ensure!(!learners.is_empty(), Durability, "no learner has copied the shard");
+    replicas[1..].iter().for_each(|&index| simulation.crash_node(index, false));
+    learners.iter().for_each(|&index| simulation.crash_node(index, false));
+    for _ in 0..4 {
+        learners.iter().try_for_each(|&index| simulation.grow_lab(simulation.nodes[index].lab))?;
+    }
+    replicas[1..].iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    learners.into_iter().chain(writers).try_for_each(|index| simulation.start_node(index))?;
+    publish_and_wait(simulation)?;
+    simulation.require_forced_seal()
 }
 
 /// No later step overwrites the key, so the checkers notice its loss.

@@ -42,6 +42,8 @@ pub(super) struct CatchUp {
     suspended_at: Option<Timestamp>,
     /// True during the replay of commits that another replica has accepted.
     pub is_replaying_replica_tail: bool,
+    /// A later term's log did not extend the ancestor's state that this copy holds.
+    pub needs_replacement: bool,
 }
 
 /// The node from which to fetch a gap.
