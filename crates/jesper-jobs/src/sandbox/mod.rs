@@ -1,6 +1,7 @@
 //! The two sandboxes. A task sees its read-only mounts and nothing else of the node: no network,
 //! no keys and no data. Its standard output is the result and its standard error is the log.
 
+mod background;
 mod compiler;
 mod listing;
 mod module_cache;
@@ -118,6 +119,10 @@ impl Capture {
         let mut output = self.output.lock();
         output.take_if(|output| (output.len() + bytes.len()) as u64 > self.output_limit);
         output.as_mut().map(|output| output.extend_from_slice(bytes)).ok_or(TaskError::OutputLimit)
+    }
+
+    fn get_output_length(&self) -> usize {
+        self.output.lock().as_ref().map_or(0, Vec::len)
     }
 
     fn append_log(&self, bytes: &[u8]) -> Result<(), TaskError> {

@@ -5,6 +5,7 @@ use std::{
     fs::File,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
+    pin::pin,
     process::Command,
     time::Duration,
 };
@@ -13,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use super::{
     AppendFunction, Capture, Execution, FIXED_FILE_TIME_SECONDS, Invocation, TaskError, TaskLimits,
+    background::BackgroundMonitor,
     process_tree::measure_process_tree,
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
@@ -49,9 +51,14 @@ const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns
 const LAUNCH_SCRIPT: &str = r#"read -r pipe || exit; unset PWD; umask 022
     exec 3<"$0" 4<"$1" 5>&1 >/dev/null 6<"$pipe"; shift; exec "$@""#;
 /// The sandbox ends with this script. After the program succeeds, the script waits until the node has read the output
-/// to its end, because a child such as `tee` may still write. The traps keep it from ending at a task's `kill 0`.
+/// to its end, because a child such as `tee` may still write, or until [`BackgroundMonitor`] finds the task idle.
+/// The traps keep it from ending at a task's `kill 0`.
 const SUPERVISOR_SCRIPT: &str = r#"signals='HUP INT QUIT TERM USR1 USR2'; trap : $signals
     "$@" >&5 5>&- 6<&- || exit; trap '' $signals; exec 5>&-; read -r _ <&6; exit 0"#;
+const IDLE_OUTPUT_MESSAGE: &str = "jesper: killed sleeping background processes that had standard output open; \
+    end the script with `wait` if they write results\n";
+const OPEN_OUTPUT_MESSAGE: &str = "jesper: the program exited with 0, but a background process kept standard output \
+    open; end that process, or redirect its output, as with `>&2`\n";
 
 pub(crate) const DEFAULT_PATH: &str = "/env/bin:/usr/bin:/bin";
 
@@ -114,12 +121,21 @@ impl NativeSandbox {
         let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
         let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
             process.map_err(|error| TaskError::Start(error.to_string()))?;
+        let monitor = BackgroundMonitor::new(pid, MAX_SANDBOX_THREADS, &stdin, &stdout, &exit_pipe)
+            .map_err(|error| TaskError::Start(error.to_string()))?;
         let write_stdin = async move {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
-        let read_stdout =
-            async move { copy_pipe(stdout, capture, Capture::append_output).await.map(|()| drop(exit_pipe)) };
+        let read_stdout = async move {
+            let mut copy = pin!(copy_pipe(stdout, capture, Capture::append_output));
+            tokio::select! {
+                result = &mut copy => return result.map(|()| drop(exit_pipe)),
+                () = monitor.wait_until_idle(|| capture.get_output_length()) => drop(exit_pipe),
+            }
+            capture.append_log(IDLE_OUTPUT_MESSAGE.as_bytes())?;
+            copy.await
+        };
         let run = async {
             tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
             match exit_code.await.ok() {
@@ -127,10 +143,18 @@ impl NativeSandbox {
                 status => Err(TaskError::Exit(status.unwrap_or(-1))),
             }
         };
+        // The check must precede the drop of `run`, which closes the exit pipe and so ends the supervisor.
+        let time_out = async {
+            tokio::time::sleep(invocation.limits.get_timeout()).await;
+            if monitor.has_program_succeeded() {
+                capture.append_log(OPEN_OUTPUT_MESSAGE.as_bytes())?;
+            }
+            Err(TaskError::TimeLimit)
+        };
         tokio::select! {
             status = run => status,
             error = wait_for_excess_usage(pid, invocation.limits.memory_bytes) => Err(error),
-            () = tokio::time::sleep(invocation.limits.get_timeout()) => Err(TaskError::TimeLimit),
+            status = time_out => status,
         }
     }
 

@@ -1,13 +1,16 @@
 //! Measures a process and its descendants through procfs. Resource limits apply per process, and
 //! an unprivileged node has no control group, so the totals of a task are polled.
 
-use std::fs;
+use std::{fs, path::Path};
 
 #[derive(Default)]
 pub(super) struct TreeUsage {
     /// Anonymous and shared memory, with each page counted once.
     pub memory_bytes: u64,
     pub thread_count: usize,
+    /// Whether a thread is neither sleeping nor a zombie.
+    pub has_active_thread: bool,
+    pub pids: Vec<u32>,
 }
 
 /// Stops early once `thread_count` exceeds `max_threads`.
@@ -20,9 +23,11 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
             let read_file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
             usage.thread_count += 1;
-            pending.extend(
-                read_file("children").split_whitespace().filter_map(|child| child.parse::<u32>().ok()),
-            );
+            pending.extend(list_children(&thread.path()));
+            // The state follows the name, which can contain any character.
+            usage.has_active_thread |= !read_file("stat")
+                .rsplit_once(") ")
+                .is_some_and(|(_, fields)| fields.starts_with(['S', 'Z']));
             if memory_bytes == 0 {
                 memory_bytes = sum_fields(&read_file("smaps_rollup"), &["Pss_Anon", "Pss_Shmem", "SwapPss"]);
             }
@@ -32,8 +37,14 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
             }
         }
         usage.memory_bytes += memory_bytes;
+        usage.pids.push(pid);
     }
     usage
+}
+
+pub(super) fn list_children(thread_directory: &Path) -> Vec<u32> {
+    let children = fs::read_to_string(thread_directory.join("children")).unwrap_or_default();
+    children.split_whitespace().filter_map(|child| child.parse().ok()).collect()
 }
 
 /// Returns the total bytes of the `NAME: VALUE kB` lines of `text` whose name is in `names`.

@@ -159,8 +159,24 @@ async fn output_ends_when_its_last_writer_closes_it() {
     assert_eq!(run_script("sleep 600 >/dev/null & echo a", |_| {}).await.output, Ok("a\n".into()));
     assert_eq!(run_script("sleep 600 & exit 3", |_| {}).await.output, Err(TaskError::Exit(3)));
     assert_eq!(run_script("trap '' TERM; kill 0; echo a", |_| {}).await.output, Ok("a\n".into()));
-    let execution = run_script("sleep 600 & echo a", |run| run.limits.time_ms = 500).await;
+}
+
+#[tokio::test]
+async fn sleeping_background_process_does_not_delay_the_end() {
+    for script in ["sleep 600 & echo a", "while :; do date >>log; sleep 1; done & echo a"] {
+        assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()), "{script}");
+    }
+    // A filter finishes first, even if it sleeps.
+    let script = "sleep 600 & echo a | (sleep 2; cat) &";
+    assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()));
+}
+
+#[tokio::test]
+async fn unfinished_filter_fails_the_task_with_its_cause() {
+    let script = "(echo a; sleep 600) | sort &";
+    let execution = run_script(script, |run| run.limits.time_ms = 10_000).await;
     assert_eq!(execution.output, Err(TaskError::TimeLimit));
+    assert!(String::from_utf8_lossy(&execution.log).contains("a background process kept standard output"));
 }
 
 #[tokio::test]
