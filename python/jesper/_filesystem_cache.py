@@ -1,5 +1,6 @@
-"""Decides which calls of `fsspec.filesystem` share an instance, and which instances share a client."""
+"""Decides which calls of `fsspec.filesystem` share an instance, and which instances share connections."""
 
+import copy
 import os
 import threading
 import weakref
@@ -40,8 +41,13 @@ def find_default_config() -> str | None:
 
 
 def open_shared_client(config: str | None, timeout: float | None) -> AsyncClient:
-    """Returns one client for the instances of all threads, and a new one once the config file has changed."""
+    """Returns a client that can be closed on its own. It shares connections until the config file has changed."""
     client_id: tuple[object, ...] = (config, timeout)
     if config is not None and os.path.exists(config):
         client_id += (os.stat(config).st_mtime_ns,)
-    return _clients.get(client_id) or _clients.setdefault(client_id, AsyncClient(config, timeout=timeout))
+    if (other_client := _clients.get(client_id)) is None or other_client._is_closed:
+        client = _clients[client_id] = AsyncClient(config, timeout=timeout)
+    else:
+        client = copy.copy(other_client)
+        client._sessions, client._is_closed = other_client._sessions.copy(), False
+    return client

@@ -1,22 +1,28 @@
-"""The files of the fsspec file system, and the writes that its transactions defer."""
+"""The files of the fsspec file system."""
 
 import contextlib
 import errno
+import gc
 import io
+import itertools
 import os
+import weakref
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
 from dataclasses import dataclass
 from types import TracebackType
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, Self
 
 from fsspec.compression import compr, register_compression
-from fsspec.transaction import Transaction
 
-from jesper._native import StagedWrite, Writer
+from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
 from jesper.files import ObjectWriter
+
+BUFFERING_WRAPPERS = (io.TextIOWrapper, io.BufferedWriter)
+
+# The order of a transaction's commits. A file takes a new number when it is closed.
+sequence_numbers = itertools.count()
 
 
 class TransactionalWriter(ObjectWriter):
@@ -26,6 +32,8 @@ class TransactionalWriter(ObjectWriter):
         super().__init__(writer)
         self.path = path
         self.autocommit = autocommit
+        self.sequence_number = next(sequence_numbers)
+        self.compressor: weakref.ref[CompressedWriter] | None = None
         self._closed_writer: Writer | None = None
 
     def commit(self) -> None:
@@ -36,44 +44,22 @@ class TransactionalWriter(ObjectWriter):
                 super()._finish_upload(writer)
 
     def _finish_upload(self, writer: Writer) -> None:
-        self._closed_writer = writer
+        self._closed_writer, self.sequence_number = writer, next(sequence_numbers)
         if self.autocommit:
             self.commit()
 
 
-@dataclass(frozen=True)
-class DeferredWrite:
-    """An entry of an fsspec transaction."""
-
-    commit: Callable[[], None]
-    staged_write: StagedWrite | None
-
-    def discard(self) -> None:
-        if self.staged_write is not None:
-            self.staged_write.discard().wait()
+def close_writers(writers: list[TransactionalWriter]) -> None:
+    """Closes the writers that are still open, after the wrappers that buffer a part of their contents."""
+    close_layers([(writer.compressor and writer.compressor()) or writer for writer in writers if not writer.closed])
 
 
-class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
-    """After Ctrl-C, a blocking call continues on the I/O thread, with a copy of its caller's context."""
-
-    aborted_filesystem: object = None
-
-    def start(self) -> None:
-        super().start()
-        _entered_transactions.set((*_entered_transactions.get(), self))
-
-    def complete(self, commit: bool = True) -> None:
-        self.aborted_filesystem = None if commit else self.fs
-        _entered_transactions.set(tuple(entry for entry in _entered_transactions.get() if entry is not self))
-        super().complete(commit)
-
-
-_entered_transactions: ContextVar[tuple[FileTransaction, ...]] = ContextVar("entered_transactions", default=())
-
-
-def require_no_aborted_transaction(filesystem: object) -> None:
-    if any(transaction.aborted_filesystem is filesystem for transaction in _entered_transactions.get()):
-        raise JesperError("the write is not saved, because the transaction in which it started has failed")
+def close_layers(files: list[io.IOBase]) -> None:
+    if files:
+        # fsspec and programs create these wrappers without telling the wrapped file.
+        close_layers([file for file in gc.get_referrers(*files) if isinstance(file, BUFFERING_WRAPPERS)])
+        for file in files:
+            file.close()
 
 
 class CompressedWriter(io.BufferedIOBase):
@@ -84,6 +70,8 @@ class CompressedWriter(io.BufferedIOBase):
     def __init__(self, compressor: BinaryIO, writer: ObjectWriter) -> None:
         self._compressor = compressor
         self._writer = writer
+        if isinstance(writer, TransactionalWriter):
+            writer.compressor = weakref.ref(self)
 
     @property
     def closed(self) -> bool:
@@ -103,9 +91,13 @@ class CompressedWriter(io.BufferedIOBase):
         return memoryview(data).nbytes
 
     def close(self) -> None:
-        if not self._writer._is_wrapper_finalizing:
+        if not (self._writer._is_wrapper_finalizing and self._writer._is_in_with_block):
             self._close_compressor()
         self._writer.close()
+
+    def __enter__(self) -> Self:
+        self._writer.__enter__()
+        return self
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None

@@ -1,6 +1,7 @@
 """Blocking file objects for values of any size."""
 
 import asyncio
+import atexit
 import errno
 import inspect
 import io
@@ -10,8 +11,9 @@ import threading
 import warnings
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
-from typing import TypeVar
+from typing import Self, TypeVar
 
+from jesper._callers import find_aborting_exception
 from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer
 from jesper._types import BytesLike, Readable
 
@@ -20,6 +22,16 @@ MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
+_read_buffered_line = io.BufferedReader.readline
+_has_program_failed = False
+
+
+@atexit.register
+def record_program_failure() -> None:
+    """Python clears `sys.last_value` before it finalizes the files that are still open."""
+    global _has_program_failed
+    _has_program_failed = getattr(sys, "last_value", None) is not None
+
 
 class ObjectReader(io.BufferedReader):
     """A seekable binary file with the bytes of the version `info`, whatever is written later.
@@ -27,11 +39,20 @@ class ObjectReader(io.BufferedReader):
     A read that raises leaves the position unchanged, so it can be repeated.
     """
 
+    __slots__ = ("_line_end", "_lock")
+
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
         self.info: ReadInfo = reader.info
         self.size = self.info.size
         self._lock = threading.RLock()
+        # The position after the last iterated line, unless another call has followed. `tell` is slower than a line.
+        self._line_end: int | None = None
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        with self._lock:
+            self._line_end = None
+            return super().seek(offset, whence)
 
     def read(self, size: int | None = -1, /) -> bytes:
         return self._read_atomically(super().read, size)
@@ -48,6 +69,19 @@ class ObjectReader(io.BufferedReader):
     def readline(self, size: int | None = -1, /) -> bytes:
         return self._read_atomically(super().readline, size)
 
+    def __next__(self) -> bytes:
+        with self._lock:
+            position = self._line_end or self.tell()
+            try:
+                line = _read_buffered_line(self)
+                self._line_end = position + len(line)
+            except BaseException:
+                self.seek(position)
+                raise
+        if not line:
+            raise StopIteration
+        return line
+
     def readlines(self, hint: int = -1, /) -> list[bytes]:
         return self._read_atomically(super().readlines, hint)
 
@@ -57,7 +91,7 @@ class ObjectReader(io.BufferedReader):
     def _read_atomically(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
         """After an exception, `BufferedReader` drops the bytes that it has collected and stays past them."""
         with self._lock:
-            position = self.tell()
+            position, self._line_end = self.tell(), None
             try:
                 return read(argument)
             except BaseException:
@@ -68,8 +102,8 @@ class ObjectReader(io.BufferedReader):
 class ObjectWriter(io.BufferedIOBase):
     """A binary file whose contents become one version when it is closed. `saved` is then that version.
 
-    It saves nothing if a write fails, if its `with` block raises, or if it is never closed. A `close` while an
-    exception that is newer than the file propagates or is handled saves nothing either, and raises that exception.
+    It saves nothing if a write fails, if its own or a wrapper's `with` block raises, or if it is never closed.
+    The program's own call of `close` saves it, also in an `except` or `finally` block.
     After a failed `write` or `close`, every `close` raises that error again. Threads can share it.
     """
 
@@ -82,7 +116,7 @@ class ObjectWriter(io.BufferedIOBase):
         self._lock = threading.RLock()
         self._buffer = bytearray()
         self._position = 0
-        self._outer_exception = sys.exception()
+        self._is_in_with_block = False
         self._is_wrapper_finalizing = False
 
     def writable(self) -> bool:
@@ -115,18 +149,21 @@ class ObjectWriter(io.BufferedIOBase):
         with self._lock:
             if self._is_wrapper_finalizing:
                 self._is_wrapper_finalizing = False
-                return
-            # Wrappers such as `TextIOWrapper`, fsspec's `OpenFile` and pandas call `close` after an exception too.
-            error = sys.exception()
-            if self._writer is not None and error is not None and error is not self._outer_exception:
-                self._record_failure(error)
+                self._save_abandoned_file()
+            elif self._writer is not None and (error := find_aborting_exception()) is not None:
+                self.discard()
                 report_unsaved_file(error)
-            self._save_contents()
+            else:
+                self._save_contents()
 
     def discard(self) -> None:
         """Closes the file without saving it."""
         self._writer = None
         super().close()
+
+    def __enter__(self) -> Self:
+        self._is_in_with_block = True
+        return super().__enter__()
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -140,14 +177,26 @@ class ObjectWriter(io.BufferedIOBase):
                 report_unsaved_file(error)
 
     def __del__(self) -> None:
-        has_unsaved_bytes = self._writer is not None and self._position > 0
+        is_unsaved = self._writer is not None
         self.discard()
-        if has_unsaved_bytes:
+        if is_unsaved:
             warnings.warn("a jesper file was never closed, so it is not saved", RuntimeWarning, stacklevel=2)
 
     def _dealloc_warn(self, wrapper: object) -> None:
-        """The finalizer of an unclosed `io` wrapper calls this before `close`, which must not save the file."""
+        """The finalizer of an unclosed `io` wrapper calls this before `close`."""
         self._is_wrapper_finalizing = True
+
+    def _save_abandoned_file(self) -> None:
+        """Programs such as `json.dump(value, open(...))` leave `close` to the finalizer of the text wrapper."""
+        if self._is_in_with_block:
+            return
+        try:
+            if _has_program_failed:
+                raise RuntimeError("the program ended with an exception")
+            self._save_contents()
+        except BaseException as error:  # noqa: BLE001  # The finalizer would ignore it.
+            self.discard()
+            warnings.warn(f"a jesper file that was never closed is not saved: {error!r}", RuntimeWarning, stacklevel=3)
 
     def _save_contents(self) -> None:
         with self._lock:

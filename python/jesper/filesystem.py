@@ -9,26 +9,32 @@ import contextlib
 import os
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextvars import ContextVar
 from datetime import datetime
 from glob import has_magic
 from typing import Any, NamedTuple
 
 from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, reset_lock, sync
 
+from jesper._callers import has_literal_caller
 from jesper._event_loop import run_operation
 from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
 from jesper._filesystem_files import (
-    DeferredWrite,
-    FileTransaction,
     TextFile,
     TransactionalWriter,
     convert_conflict,
     create_exists_error,
     register_closing_codecs,
+)
+from jesper._filesystem_transaction import (
+    DeferredChanges,
+    FileTransaction,
+    KeyChange,
+    group_changes,
     require_no_aborted_transaction,
 )
-from jesper._native import Object, ObjectInfo, Operation, Reader, ReadInfo, Saved, StagedWrite
+from jesper._native import Object, ObjectInfo, Reader, ReadInfo
 from jesper._types import BytesLike, FilePath
 from jesper.async_client import AsyncClient
 from jesper.errors import ConflictError, InvalidArgumentError, JesperError, NotFoundError, PermissionDeniedError
@@ -36,6 +42,8 @@ from jesper.files import ObjectReader, ObjectWriter
 
 Entry = dict[str, Any]
 Paths = str | list[str]
+
+_are_paths_literal = ContextVar("are_paths_literal", default=False)
 
 # In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
 os.register_at_fork(after_in_child=reset_lock)
@@ -66,6 +74,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     root_marker = ""
     transaction_type = FileTransaction
     _extra_tokenize_attributes = ("_cache_context",)
+    _transaction_pid: int | None = None
 
     def __init__(
         self, config: FilePath | None = None, timeout: float | None = None, snapshot: str | None = None, **options: Any
@@ -88,8 +97,26 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         loop: asyncio.AbstractEventLoop | None = self._loop if self._pid == os.getpid() else get_loop()
         return loop
 
+    @property
+    def _intrans(self) -> bool:
+        """A forked process is outside its parent's transaction, which could never commit its writes."""
+        return self._transaction_pid == os.getpid()
+
+    @_intrans.setter
+    def _intrans(self, is_active: bool) -> None:
+        self._transaction_pid = os.getpid() if is_active else None
+
+    @property
+    def _deferred_changes(self) -> DeferredChanges:
+        transaction = self._transaction if self._intrans else None
+        return DeferredChanges() if transaction is None else transaction.changes
+
+    def start_transaction(self) -> Any:
+        """The base class would drop the changes of a current transaction."""
+        return self.transaction if self._intrans else super().start_transaction()
+
     def modified(self, path: str) -> datetime:
-        return self.client._session.stat(self._parse_path(path).address, self._snapshot).wait().modified
+        return self.client._session.stat(self._require_readable(self._parse_path(path)), self._snapshot).wait().modified
 
     def open(
         self,
@@ -106,9 +133,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         file = self.open(path, mode.replace("t", "") + "b", block_size, cache_options, compression, **options)
         return TextFile(file, **text_options)
 
+    def cat(self, path: Paths, *arguments: Any, **options: Any) -> Any:
+        with select_path_syntax():
+            return sync(self.loop, self._cat, path, *arguments, **options)
+
     def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        """Unlike `_rm`, it expands patterns."""
-        sync(self.loop, self._delete_paths, self.expand_path(path, recursive=recursive, maxdepth=maxdepth), recursive)
+        with select_path_syntax():
+            sync(self.loop, self._rm, path, recursive, maxdepth, **options)
 
     def mv(
         self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any
@@ -127,11 +158,25 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         raise NotFoundError(f"{path} is absent")
 
     async def _isfile(self, path: str) -> bool:
-        return await self._find_object(self._parse_path(path)) is not None
+        parts = self._parse_path(path)
+        exists = self._deferred_changes.existence_by_address.get(parts.address)
+        return await self._find_object(parts) is not None if exists is None else exists
+
+    async def _isdir(self, path: str) -> bool:
+        with contextlib.suppress(NotFoundError):
+            return not await self._isfile(path) and await self._is_directory(self._parse_path(path))
+        return False
+
+    async def _exists(self, path: str, **options: Any) -> bool:
+        parts = self._parse_path(path)
+        if (exists := self._deferred_changes.existence_by_address.get(parts.address)) is not None:
+            return exists or await self._is_directory(parts)
+        return bool(await super()._exists(path, **options))
 
     async def _ls(self, path: str, detail: bool = True, prefix: str = "", **options: Any) -> list[Entry] | list[str]:
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if parts.namespace:
+            self._deferred_changes.require_unchanged_prefix(parts.prefix_address + prefix)
             with self._convert_read_errors():
                 directory = await self.client.list_directory(parts.prefix_address + prefix, snapshot=self._snapshot)
             offset = len(parts.key_prefix)
@@ -161,6 +206,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if maxdepth is not None or not parts.namespace:
             options["prefix"] = prefix if maxdepth == 1 else ""
             return await super()._find(path, maxdepth, withdirs, detail=detail, **options)
+        self._deferred_changes.require_unchanged_prefix(parts.prefix_address + prefix)
         entries: dict[str, Entry] = {}
         offset = len(parts.key_prefix)
         with self._convert_read_errors():
@@ -192,7 +238,9 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         """A name that exists, such as `run[1]`, is not a pattern."""
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
         literal_paths = {
-            path for path in paths if not options.get("assume_literal") and await self._has_literal_magic(path)
+            path
+            for path in paths
+            if _are_paths_literal.get() or (not options.get("assume_literal") and await self._has_literal_magic(path))
         }
         expanded = await self._expand_literal_paths(
             list(literal_paths), recursive, maxdepth, options.get("withdirs", True)
@@ -208,7 +256,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
     ) -> bytes:
-        address = self._parse_path(path).address
+        address = self._require_readable(self._parse_path(path), version)
         with self._convert_read_errors():
             result = await self.client.get(address, start=start, end=end, version=version, snapshot=self._snapshot)
         warn_if_stale(result)
@@ -233,12 +281,20 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         with self._require_snapshot_data():
             await run_operation(reader.write_file(lpath))
 
+    async def _pipe(self, *arguments: Any, **options: Any) -> Any:
+        with group_changes():
+            return await super()._pipe(*arguments, **options)
+
+    async def _put(self, *arguments: Any, **options: Any) -> Any:
+        with group_changes():
+            return await super()._put(*arguments, **options)
+
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
         address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
         if self._intrans:
             writer = self.client._session.open_writer(address, (None, if_absent, None), None)
             await run_operation(writer.write(value))
-            await self._commit_write(writer.commit, lambda: convert_conflict(path))
+            await self._commit_change(KeyChange(address, writer.commit, lambda: convert_conflict(path)))
             return
         require_no_aborted_transaction(self)
         with convert_conflict(path):
@@ -248,12 +304,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if not os.path.isdir(lpath):
             address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
-            await self._commit_write(write.commit, lambda: convert_conflict(rpath), write)
+            await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
 
     async def _copy(self, path1: Paths, path2: Paths, *arguments: Any, **options: Any) -> None:
         if isinstance(path1, str) and isinstance(path2, str) and await self._has_literal_magic(path1):
             path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
-        await super()._copy(path1, path2, *arguments, **options)
+        with group_changes():
+            await super()._copy(path1, path2, *arguments, **options)
 
     async def _cp_file(
         self,
@@ -265,6 +322,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     ) -> None:
         """With `planned_copies`, it only adds the source's and the destination's address to that set."""
         source, destination = self._parse_path(path1), self._parse_writable_path(path2)
+        if version is None:
+            self._deferred_changes.require_unopened(lambda address: f"{address}/".startswith(source.prefix_address))
         if version is not None or await self._find_object(source):
             addresses = source.address, destination.address
         elif not await self._is_directory(source):
@@ -304,14 +363,12 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         await self._mv([path1], [path2])
 
     async def _rm_file(self, path: str, **options: Any) -> None:
-        await self.client.delete(self._parse_writable_path(path).address)
+        await self._delete_paths([path], recursive=False)
 
     async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        """Expands no pattern, because zarr passes the literal names of chunks and arrays that need not exist."""
-        paths = [path] if isinstance(path, str | os.PathLike) else path
-        if not (expanded := await self._expand_literal_paths(paths, recursive, maxdepth)):
-            raise NotFoundError(f"{path} is absent")
-        await self._delete_paths(expanded, recursive)
+        with select_path_syntax():
+            paths = await self._expand_path(path, recursive, maxdepth)
+        await self._delete_paths(paths, recursive)
 
     async def _mkdir(self, path: str, create_parents: bool = True, shared: bool | None = None, **options: Any) -> None:
         """Creates the namespace of `path` only if `shared` is given, because a visibility never changes."""
@@ -329,56 +386,52 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if mode == "rb":
             with self._convert_read_errors():
                 selection = (version, self._snapshot, False)
-                reader = session.open_reader(self._parse_path(path).address, selection, None).wait()
+                reader = session.open_reader(
+                    self._require_readable(self._parse_path(path), version), selection, None
+                ).wait()
             warn_if_stale(reader.info)
             return ObjectReader(reader)
         if mode not in ("wb", "xb"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected 'rb', 'wb' or 'xb'")
-        if mode == "xb":
+        address = self._parse_writable_path(path).address
+        exists = self._deferred_changes.existence_by_address.get(address)
+        if mode == "xb" and exists is not False:
             # The condition of the write decides a race, but only when the file is closed.
             with contextlib.suppress(NotFoundError):
-                session.stat(self._parse_path(path).address, None).wait()
+                if exists is None:
+                    session.stat(address, None).wait()
                 raise create_exists_error(path)
-        address = self._parse_writable_path(path).address
         # `pyarrow.fs.copy_files` ignores the errors of `close`.
         session.require_namespace(address).wait()
         register_closing_codecs()
+        if not autocommit:
+            self._deferred_changes.opened_addresses.add(address)
         return TransactionalWriter(session.open_writer(address, (None, mode == "xb", None), None), path, autocommit)
 
     async def _open_version(self, parts: PathParts, version: int | None) -> Reader:
+        address = self._require_readable(parts, version)
         with self._convert_read_errors():
             selection = (version, self._snapshot, False)
-            reader = await run_operation(self.client._session.open_reader(parts.address, selection, None))
+            reader = await run_operation(self.client._session.open_reader(address, selection, None))
         warn_if_stale(reader.info)
         return reader
 
-    async def _commit_write(
-        self,
-        create_operation: Callable[[], "Operation[Saved]"],
-        convert_errors: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
-        staged_write: StagedWrite | None = None,
-    ) -> None:
-        """Runs the operation now, or at the end of the current transaction."""
-
-        def commit() -> None:
-            with convert_errors():
-                create_operation().wait()
-
+    async def _commit_change(self, change: KeyChange) -> None:
+        """Commits it now, or at the end of the current transaction."""
         # In this order, because another thread marks a transaction as aborted before it ends it.
         transaction = self._transaction if self._intrans else None
         require_no_aborted_transaction(self)
-        if transaction is not None:
-            transaction.files.append(DeferredWrite(commit, staged_write))
-            return
-        with convert_errors():
-            await run_operation(create_operation())
+        if transaction is None:
+            await change.commit()
+        else:
+            transaction.add_change(change)
 
     async def _copy_object(self, source: str, destination: str, version: int | None = None) -> int:
         """Returns the version of `source` that it has copied."""
         try:
             operation = self.client._session.stage_copy(source, (version, None, False), destination)
             write, copied_version = await run_operation(operation)
-            await self._commit_write(write.commit, staged_write=write)
+            await self._commit_change(KeyChange(destination, write.commit, staged_write=write))
         except NotFoundError as error:
             if error.state == "no_namespace":
                 # A recursive copy would take a `FileNotFoundError` for a deleted source, and ignore it.
@@ -393,20 +446,50 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             if address_counts[destination] > 1:
                 raise InvalidArgumentError(f"cannot move to {destination}, which is also another source or destination")
 
-        async def delete_source(source: str, version: int) -> None:
-            session = self.client._session
-            await self._commit_write(
-                lambda: session.delete(source, version, None), lambda: contextlib.suppress(ConflictError)
-            )
-
         options = {"batch_size": self.batch_size, "nofiles": True}
-        versions = await _run_coros_in_chunks([self._copy_object(*move) for move in moves], **options)
+        with group_changes():
+            versions = await _run_coros_in_chunks([self._copy_object(*move) for move in moves], **options)
         versions_by_source = {source: version for (source, _), version in zip(moves, versions)}
-        await _run_coros_in_chunks([delete_source(*item) for item in versions_by_source.items()], **options)
+        with group_changes():
+            await _run_coros_in_chunks([self._delete_object(*item) for item in versions_by_source.items()], **options)
+
+    async def _delete_object(self, address: str, version: int | None = None) -> None:
+        """Does nothing if another client has deleted the key, or has replaced `version`."""
+        session = self.client._session
+        change = KeyChange(
+            address,
+            lambda: session.delete(address, version, None),
+            lambda: contextlib.suppress(ConflictError, NotFoundError),
+            is_deletion=True,
+        )
+        await self._commit_change(change)
+
+    async def _defer_deletions(self, targets: list[PathParts], recursive: bool) -> None:
+        changes = self._deferred_changes
+        if recursive:
+            prefixes = tuple(parts.prefix_address for parts in targets)
+            changes.require_unopened(lambda address: address.startswith(prefixes))
+
+        async def find_address(parts: PathParts) -> str | None:
+            if parts.address in changes.opened_addresses or changes.existence_by_address.get(parts.address):
+                return parts.address
+            if parts.address not in changes.existence_by_address and await self._find_object(parts):
+                return parts.address
+            if not recursive:
+                raise NotFoundError(f"{parts.address} is absent")
+            return parts.prefix_address if parts.key else None
+
+        addresses = await _run_coros_in_chunks(list(map(find_address, targets)), self.batch_size, nofiles=True)
+        with group_changes():
+            for address in filter(None, addresses):
+                await self._delete_object(address)
 
     async def _delete_paths(self, paths: list[str], recursive: bool) -> None:
         """Saves tombstones, and deletes no namespace."""
         targets = [self._parse_writable_path(path) for path in paths]
+        if self._intrans:
+            return await self._defer_deletions(targets, recursive)
+        require_no_aborted_transaction(self)
         results = await self.client.delete_many(parts.address for parts in targets)
         errors = {parts: result for parts, result in zip(targets, results) if isinstance(result, NotFoundError)}
         if recursive:
@@ -436,6 +519,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return ([source], [destination]) if await self._isfile(source) else (source, destination)
 
     async def _find_object(self, parts: PathParts) -> ObjectInfo | None:
+        self._require_readable(parts)
         with contextlib.suppress(NotFoundError), self._convert_read_errors():
             return await self.client.stat(parts.address, snapshot=self._snapshot) if parts.key else None
         return None
@@ -443,9 +527,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _is_directory(self, parts: PathParts) -> bool:
         if not parts.namespace:
             return not parts.owner or parts.owner in await self._list_names("")
+        changes = self._deferred_changes.list_changes(parts.prefix_address)
+        if any(changes.values()):
+            return True
         with self._convert_read_errors():
-            if await anext(self.client.list(parts.prefix_address, limit=1, snapshot=self._snapshot), None):
-                return True
+            async for info in self.client.list(parts.prefix_address, limit=len(changes) + 1, snapshot=self._snapshot):
+                if parts._replace(key=info.key).address not in changes:
+                    return True
         return not parts.key and parts.namespace in await self._list_names(parts.owner)
 
     async def _list_names(self, owner: str) -> list[str]:
@@ -463,6 +551,12 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if not namespace:
             namespace, _, remainder = remainder.partition("/")
         return PathParts(owner, namespace, remainder)
+
+    def _require_readable(self, parts: PathParts, version: int | None = None) -> str:
+        """Returns the address, unless the read would miss a change of the current transaction."""
+        if version is None:
+            self._deferred_changes.require_unchanged(parts.address)
+        return parts.address
 
     def _parse_writable_path(self, path: str) -> PathParts:
         if self._snapshot is not None:
@@ -489,6 +583,16 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             if self._snapshot is not None and error.state != "absent":
                 raise JesperError(f"cannot read snapshot {self._snapshot!r}: {error}") from error
             raise
+
+
+@contextlib.contextmanager
+def select_path_syntax() -> Iterator[None]:
+    """The keys of zarr and of mappers are no patterns, even while they do not exist."""
+    token = _are_paths_literal.set(_are_paths_literal.get() or has_literal_caller())
+    try:
+        yield
+    finally:
+        _are_paths_literal.reset(token)
 
 
 def parse_write_mode(mode: str) -> bool:

@@ -52,8 +52,6 @@ def test_an_unfinished_text_file_is_not_saved(filesystem, client, root, compress
     with pytest.raises(ZeroDivisionError), open_file() as file:
         file.write("partial")
         raise ZeroDivisionError
-    with pytest.warns(RuntimeWarning, match="never closed"):
-        open_file().__enter__().write("partial")
     assert read_values(client, root) == {}
 
 
@@ -138,7 +136,7 @@ def test_a_transaction_includes_only_the_threads_that_use_its_instance(filesyste
         filesystem.write_text(f"{root}/discarded", "1")
         own_filesystem = fsspec.filesystem("jesper", timeout=60)
         own_filesystem.write_text(f"{root}/saved", "2")
-        assert own_filesystem.client is filesystem.client
+        assert own_filesystem.client._session is filesystem.client._session
 
     with ThreadPoolExecutor(1) as executor, pytest.raises(ZeroDivisionError), filesystem.transaction:
         executor.submit(write_files).result()
