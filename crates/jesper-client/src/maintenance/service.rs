@@ -79,7 +79,7 @@ impl Schedule {
 }
 
 async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) -> ObjectResult<()> {
-    for namespace in client.list_namespaces(client.lab()).await? {
+    for namespace in client.list_retention_namespaces().await? {
         let Some(retention) = namespace.retention else { continue };
         let pass = async {
             let RetentionReport { byte_count, deferred_count, .. } =

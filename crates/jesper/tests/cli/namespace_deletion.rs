@@ -34,3 +34,16 @@ async fn a_running_client_notices_a_deletion() {
         })
     });
 }
+
+#[test]
+fn retention_continues_after_a_user_without_purge_deletes_the_namespace() {
+    let pool = TestPool::start_with_namespaces();
+    pool.add_user("bob", "");
+    pool.put_value("raw/a", "old");
+    pool.run_line(0, "namespace retention raw 5s").assert_success();
+    pool.run_line(0, "rm lab-00:raw/a").assert_success();
+    pool.run_as_user("bob", "namespace delete raw").assert_success();
+    wait_until("the value expires", || {
+        pool.run_line(0, "history lab-00:raw/a --json").into_text().contains("purged")
+    });
+}
