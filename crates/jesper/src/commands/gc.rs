@@ -24,7 +24,7 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
         let mut upload_bytes =
             client.collect_uploads(upload_idle_timeout.unwrap_or(DEFAULT_UPLOAD_IDLE_TIMEOUT)).await?;
         let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
-        for namespace in client.list_namespaces(client.lab()).await? {
+        for namespace in client.list_retention_namespaces().await? {
             let report = match client.apply_retention(&namespace).await {
                 Err(error @ ObjectError::DamagedSnapshot(_)) => {
                     last_error = Some(error.into());
