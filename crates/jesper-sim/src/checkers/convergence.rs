@@ -231,7 +231,8 @@ impl Simulation {
         require(!status.is_catching_up, "is catching up")?;
         require(!status.is_divergent, "reports divergent heads")?;
         require(
-            status.certified_counter.is_some() && status.certified_counter == status.last_counter,
+            status.certified_counter.is_some()
+                && status.certified_counter == get_last_head(replica).map(|head| head.counter),
             "has an uncertified head",
         )?;
         require(
