@@ -72,7 +72,11 @@ impl Client {
                 return Ok(RetentionReport { is_suspended: true, ..report });
             }
             for snapshot in snapshots.values() {
-                snapshot_error = remove_pinned_versions(snapshot, &mut candidates).await?.or(snapshot_error);
+                if let Some(error) = remove_pinned_versions(snapshot, &mut candidates).await?
+                    && !self.is_snapshot_deleted(&snapshot.info().name).await?
+                {
+                    snapshot_error = Some(error);
+                }
             }
             for key in &mut candidates {
                 report.deferred_count += key.limit_range_count();
@@ -135,11 +139,20 @@ impl Client {
             if info.namespace.as_deref().is_none_or(|name| name == namespace)
                 && let btree_map::Entry::Vacant(entry) = snapshots.entry(info.name.clone())
             {
-                let result = self.open_snapshot(self.lab(), &info.name).await;
-                entry.insert(result.map_err(|error| convert_snapshot_error(error, &info.name))?);
+                match self.open_snapshot(self.lab(), &info.name).await {
+                    Ok(snapshot) => drop(entry.insert(snapshot)),
+                    Err(_) if self.is_snapshot_deleted(&info.name).await? => {}
+                    Err(error) => return Err(convert_snapshot_error(error, &info.name)),
+                }
             }
         }
         Ok(true)
+    }
+
+    /// A deletion during a pass removes the snapshot's chunks, which is no loss.
+    async fn is_snapshot_deleted(&self, name: &str) -> ObjectResult<bool> {
+        let header = self.get_header(self.lab(), &Key::new(SNAPSHOTS_NAMESPACE, name)?).await?;
+        Ok(header.is_some_and(|header| header.is_purge()))
     }
 }
 

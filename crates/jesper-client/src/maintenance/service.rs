@@ -13,6 +13,8 @@ use crate::{Client, ObjectResult};
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const UPLOAD_PASS_INTERVAL: Duration = Duration::from_secs(60);
+const PURGE_PASS_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+const PURGE_TASK: &str = "interrupted purges";
 /// A pass is followed by a pause at least this many times as long.
 const PAUSE_FACTOR: u32 = 10;
 /// The intervals of a standby directory node are this many times as long.
@@ -23,7 +25,8 @@ const MIN_STANDBY_INTERVAL: Duration = Duration::from_secs(15);
 /// Every node runs it, but only directory nodes do any work. The first reachable one does most of it. The others
 /// run rare passes, because a node that answers can have a wrong clock or no route to other labs.
 pub async fn run_maintenance_service(client: Client, node: NodeId) {
-    let mut schedule = Schedule::default();
+    // That task lists every chunk, so a start does not make it due.
+    let mut schedule = Schedule([(PURGE_TASK.into(), (Instant::now(), Duration::ZERO))].into());
     loop {
         tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
         if let Some(role) = determine_role(&client, node).await
@@ -50,7 +53,6 @@ impl Role {
 }
 
 /// The end and the duration of the last pass of each task.
-#[derive(Default)]
 struct Schedule(HashMap<String, (Instant, Duration)>);
 
 impl Schedule {
@@ -103,6 +105,8 @@ async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) ->
     }
     let pass = client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT);
     schedule.run_if_due("upload collection".into(), role.scale_interval(UPLOAD_PASS_INTERVAL), pass).await;
+    let pass = client.finish_purges();
+    schedule.run_if_due(PURGE_TASK.into(), role.scale_interval(PURGE_PASS_INTERVAL), pass).await;
     Ok(())
 }
 

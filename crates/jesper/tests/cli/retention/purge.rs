@@ -1,5 +1,9 @@
 //! Purges of chunked values, and the commands that meet a partly removed value.
 
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Client, WriteOptions};
 use jesper_types::{CHUNKS_NAMESPACE, Key, Operation, SNAPSHOTS_NAMESPACE};
@@ -124,4 +128,35 @@ async fn a_snapshot_with_a_lost_chunk_stops_retention_only_for_the_keys_in_that_
     let states = names.map(|name| pool.list_field(&format!("history lab-00:{name}"), "state"));
     let expected = [["live", "live", "live"], ["purged", "live", "live"], ["purged", "purged", "live"]];
     assert_eq!(json!(states), json!(expected));
+}
+
+#[tokio::test]
+async fn a_snapshot_deleted_during_a_retention_pass_is_no_error() {
+    let (pool, owner) = start_client().await;
+    let collector = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    for value in ["old", "new"] {
+        pool.put_value("raw/a", value);
+    }
+    // The stored settings have no period, so the old version stays a candidate of each pass.
+    let mut namespace = owner.get_namespace(owner.lab(), "raw").await.unwrap();
+    namespace.retention = Some(Duration::ZERO);
+    for max_poll_count in 1.. {
+        let name = format!("snapshot-{max_poll_count}");
+        owner.create_snapshot(&name, Some("raw")).await.unwrap();
+        let (mut pass, mut poll_count) = (Box::pin(collector.apply_retention(&namespace)), 0);
+        let early_result = poll_fn(|context| {
+            poll_count += 1;
+            match pass.as_mut().poll(context) {
+                Poll::Pending if poll_count == max_poll_count => Poll::Ready(None),
+                poll => poll.map(Some),
+            }
+        })
+        .await;
+        if let Some(result) = early_result {
+            result.unwrap();
+            break;
+        }
+        owner.delete_snapshot(&name).await.unwrap();
+        pass.await.unwrap();
+    }
 }
