@@ -49,12 +49,12 @@ impl InputFile {
             std::thread::sleep(resolution.saturating_sub(age));
         }
         let mut needs_checksum = false;
-        if metadata.is_file() && has_stored_contents(&file, &metadata)? {
-            needs_checksum = allows_untracked_writes(&file)?;
+        if metadata.is_file() && has_stored_contents(&file, &metadata) {
+            needs_checksum = allows_untracked_writes(&file);
             if mappings::may_have_writer(&file) {
                 wait_for_current_write(&file)?;
                 needs_checksum = age.is_none_or(|age| age < MAX_WRITE_DURATION)
-                    || !mappings::ensure_timestamp_updates(&file)?;
+                    || !mappings::ensure_timestamp_updates(&file);
             }
         }
         let checksum = needs_checksum.then(|| compute_checksum(&file)).transpose()?;
@@ -108,9 +108,14 @@ impl InputFile {
 }
 
 /// Each read of a generated file, such as one in /proc, can differ. Most report size 0, which any write changes.
-fn has_stored_contents(file: &File, metadata: &Metadata) -> io::Result<bool> {
-    Ok(metadata.len() > 0
-        && !matches!(rustix::fs::fstatfs(file)?.f_type, libc::PROC_SUPER_MAGIC | libc::SYSFS_MAGIC))
+fn has_stored_contents(file: &File, metadata: &Metadata) -> bool {
+    metadata.len() > 0
+        && !matches!(get_file_system_type(file), Some(libc::PROC_SUPER_MAGIC | libc::SYSFS_MAGIC))
+}
+
+/// A FUSE file system need not implement `statfs`.
+fn get_file_system_type(file: &File) -> Option<rustix::fs::FsWord> {
+    rustix::fs::fstatfs(file).ok().map(|status| status.f_type)
 }
 
 /// A write sets the timestamps when it starts, and holds the inode's lock until it ends. A read does not take

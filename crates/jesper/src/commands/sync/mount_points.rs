@@ -54,7 +54,8 @@ pub fn list_mount_points(scan: &Scan) -> Result<Vec<MountPoint>> {
         let canonical_path =
             path.canonicalize().with_context(|| format!("cannot open {}", path.display()))?;
         let (uuid, source) = (find_uuid(metadata), mount.and_then(describe_source));
-        let is_fuse = statfs(path).is_ok_and(|status| status.f_type == libc::FUSE_SUPER_MAGIC);
+        // A FUSE file system need not implement `statfs`.
+        let is_fuse = statfs(path).map_or(true, |status| status.f_type == libc::FUSE_SUPER_MAGIC);
         let is_ambiguous = uuid.is_none() && (is_fuse || (source.is_none() && metadata.created().is_err()));
         let fields = (identify_root(&canonical_path, metadata, uuid.as_deref()), source);
         mount_points.push(MountPoint {

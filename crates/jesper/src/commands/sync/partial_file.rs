@@ -80,7 +80,7 @@ impl PartialFile {
             fs::remove_file(&self.path)?;
             return Err(error);
         }
-        Ok(FileStatus::new(&self.file.metadata()?, !allows_untracked_writes(&self.file)?))
+        Ok(FileStatus::new(&self.file.metadata()?, !allows_untracked_writes(&self.file)))
     }
 
     fn verify_and_rename(&self) -> Result<()> {
