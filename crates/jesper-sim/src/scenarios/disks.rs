@@ -42,7 +42,7 @@ pub fn return_with_old_disk(simulation: &mut Simulation, roles: Roles) -> CheckR
 /// replica's log position. It must not join a quorum before it has heard from them, nor afterwards.
 pub fn read_from_old_disk_and_liar(
     simulation: &mut Simulation,
-    Roles { replicas, .. }: Roles,
+    Roles { writers, replicas }: Roles,
 ) -> CheckResult {
     simulation.start_lying(replicas[4]);
     simulation.restore_or_create_backup(replicas[1]);
@@ -55,7 +55,10 @@ pub fn read_from_old_disk_and_liar(
     // Further false receipts would make the liar's own core take a new incarnation. Its read votes stay false.
     simulation.nodes[replicas[4]].liar = Some(Default::default());
     simulation.run_for(30 * SECOND)?;
-    simulation.connect_only(&replicas[1..]);
+    // Without a majority of the directory nodes, the check for retirement alone would stop the replica.
+    let mut connected = Vec::from_iter(0..simulation.nodes.len());
+    connected.retain(|index| !writers.contains(index) && *index != replicas[0]);
+    simulation.connect_only(&connected);
     let backup = simulation.nodes[replicas[1]].backup.as_ref().map(MemoryDisk::copy_disk);
     simulation.restore_or_create_backup(replicas[1]);
     let filters: [fn(&PeerMessage) -> bool; 3] =

@@ -1,0 +1,142 @@
+//! Scenarios for several members that return from backups, or after their retirement.
+
+use jesper_types::{
+    KeyRange, ShardId,
+    wire::{Request, Response},
+};
+use rand::{Rng, seq::SliceRandom};
+
+use super::Roles;
+use crate::{
+    checkers::{CheckResult, ensure},
+    node::open_ledger,
+    scheduler::SECOND,
+    simulation::Simulation,
+};
+
+/// Two replicas of a saved write return from backups, while its other holders are unreachable.
+pub fn restore_two_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+    let holders = [replicas[0], replicas[1], replicas[2], writers[0]];
+    save_write_and_restore(simulation, &holders)?;
+    simulation.connect_only(&[writers[1], replicas[0], replicas[1], replicas[3], replicas[4]]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
+    simulation.try_put()?;
+    simulation.finish_run()
+}
+
+/// Any two holders return from backups. Nodes then restart, and reach each other in random subsets.
+pub fn restore_two_random_holders(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let mut holders = [replicas[0], replicas[1], replicas[2], writers[0]];
+    holders.shuffle(&mut simulation.rng);
+    save_write_and_restore(simulation, &holders)?;
+    for _ in 0..4 {
+        let mut nodes = [&writers[..], &replicas].concat();
+        let restarted = nodes[simulation.rng.random_range(0..nodes.len())];
+        simulation.restart_immediately(restarted)?;
+        nodes
+            .retain(|index| simulation.rng.random_bool(if holders[2..].contains(index) { 0.3 } else { 0.9 }));
+        simulation.connect_only(&nodes);
+        simulation.run_for(3 * SECOND)?;
+        simulation.try_get()?;
+    }
+    simulation.try_put()?;
+    simulation.finish_run()
+}
+
+/// One unverified disk costs no availability, and neither does a pool of them while five members are up.
+pub fn verify_disks_with_fewest_members(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let minimal_quorum = [replicas[0], replicas[1], replicas[2], writers[0]];
+    let five_members = [replicas[0], replicas[1], replicas[2], replicas[3], writers[0]];
+    for (members, unverified_count) in [(&minimal_quorum[..], 1), (&five_members[..], 5)] {
+        simulation.connect_only(members);
+        // A power loss could tear a write, and so make a further disk unverified.
+        members.iter().for_each(|&index| simulation.crash_node(index, false));
+        members[..unverified_count].iter().for_each(|&index| mark_unverified(simulation, index));
+        members.iter().try_for_each(|&index| simulation.start_node(index))?;
+        simulation.require_put()?;
+        simulation.require_get()?;
+    }
+    simulation.finish_run()?;
+    simulation.run_for(5 * SECOND)?;
+    let key = [b"unverified/".as_slice(), &get_first_shard(simulation).0].concat();
+    for index in replicas {
+        let ledger = simulation.get_core(index).expect("the node runs").ledger();
+        let is_marked = ledger.is_unverified() || ledger.get_metadata(&key).is_some();
+        ensure!(!is_marked, Convergence, "Node({index}) is still unverified");
+    }
+    Ok(())
+}
+
+/// Four replicas that were down during their retirement start again, and reach only each other.
+pub fn restart_retired_replicas(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let retired = &replicas[1..];
+    simulation.retire_nodes(retired)?;
+    simulation.require_put()?;
+    simulation.require_get()?;
+    simulation.connect_only(retired);
+    for &index in retired {
+        simulation.nodes[index].is_destroyed = false;
+        simulation.start_node(index)?;
+    }
+    simulation.run_for(5 * SECOND)?;
+    for &index in retired {
+        let (shard, range) = (get_first_shard(simulation), KeyRange::full());
+        let response = simulation.call_node(index, Request::Freshness { shard, range })?;
+        ensure!(
+            matches!(response, Some(Response::Refused(_))),
+            Linearizability,
+            "a retired replica answered {response:?}"
+        );
+    }
+    for &index in retired {
+        simulation.crash_node(index, true);
+        simulation.nodes[index].is_destroyed = true;
+    }
+    simulation.require_forced_seal()
+}
+
+/// Restarted replicas serve reads without their owner once most directory nodes have answered.
+pub fn restart_replicas_with_owner_offline(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let mut nodes = Vec::from_iter(0..simulation.nodes.len());
+    nodes.retain(|index| !writers.contains(index) && *index != replicas[4]);
+    simulation.connect_only(&nodes);
+    nodes.iter().try_for_each(|&index| simulation.restart_immediately(index))?;
+    simulation.require_get()?;
+    simulation.finish_run()
+}
+
+/// Saves a write on `holders` only, and restarts all nodes. The first two holders start from earlier backups.
+fn save_write_and_restore(simulation: &mut Simulation, holders: &[usize; 4]) -> CheckResult {
+    let nodes = Vec::from_iter(0..simulation.nodes.len());
+    simulation.connect_only(holders);
+    holders[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    simulation.require_put()?;
+    nodes.iter().for_each(|&index| simulation.crash_node(index, true));
+    simulation.connect_only(&[]);
+    for &index in &holders[..2] {
+        simulation.restore_or_create_backup(index);
+        mark_unverified(simulation, index);
+    }
+    nodes.iter().try_for_each(|&index| simulation.start_node(index))
+}
+
+/// Does what a node does when it finds that its files are copies.
+fn mark_unverified(simulation: &mut Simulation, index: usize) {
+    let mut ledger = open_ledger(simulation.nodes[index].disk.clone()).expect("the disk has no fault");
+    ledger.mark_unverified().expect("the disk has no fault");
+}
+
+fn get_first_shard(simulation: &Simulation) -> ShardId {
+    let owner = simulation.membership.get_lab(&simulation.pool.labs[0].id).expect("lab 0 is a founder");
+    owner.first_descriptor.compute_id()
+}
