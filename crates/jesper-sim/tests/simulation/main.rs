@@ -55,7 +55,13 @@ fn collectors_keep_every_retained_value_under_random_faults() {
     };
     let runs: Vec<_> = (1..=SEED_COUNT / 6).into_par_iter().map(run_scenario).collect();
     for name in ["saved objects", "expired objects", "snapshots", "aborted uploads"] {
-        assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "the runs had no {name}");
+        // Few seeds abort an upload, and every change of the protocol selects others.
+        let has_event = |statistics: &Statistics| statistics.get_count(name) > 0;
+        let mut further_runs = (SEED_COUNT / 6 + 1..MAX_SEARCH_SEEDS).map(run_scenario);
+        assert!(
+            runs.iter().any(has_event) || further_runs.any(|run| has_event(&run)),
+            "the runs had no {name}"
+        );
     }
     assert_eq!(run_scenario(1), runs[0], "the seed does not determine the run");
 }
