@@ -1,8 +1,8 @@
 //! The object layer and its collectors under wrong clocks. The checker uses the simulation's true time.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
-use jesper_client::ObjectResult;
+use jesper_client::{Client, Environment, ObjectResult, PutOptions};
 use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
 use jesper_types::{
     Counter, KeyRange, NodeState, Operation, Term,
@@ -15,7 +15,7 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, RetentionModel, ensure},
     config::{Config, Threat, choose_value},
-    network::{Packet, Payload},
+    network::{Endpoint, Packet, Payload},
     objects::{Workload, create_object_key},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -129,7 +129,7 @@ pub fn report_false_ages(simulation: &mut Simulation, roles: Roles) -> CheckResu
     let model = simulation.start_retention(60 * SECOND)?;
     simulation.replace_object(&model)?;
     let counter = Counter { term: Term { number: u64::MAX, nonce: 0 }, sequence: 0 };
-    let liars = Vec::from_iter(roles.replicas[..2].iter().copied().map(crate::network::Endpoint::Node));
+    let liars = Vec::from_iter(roles.replicas[..2].iter().copied().map(Endpoint::Node));
     simulation.network.rewrite = Some(Box::new(move |packet| match &mut packet.payload {
         _ if !liars.contains(&packet.source) => {}
         Payload::Response(_, Ok(Response::Age(attested))) => *attested = Some(counter),
@@ -151,14 +151,7 @@ pub fn deliver_manifest_after_collection(simulation: &mut Simulation, _: Roles) 
     let model = simulation.start_retention(3600 * SECOND)?;
     simulation.run_operation(&model, |workload| workload.put_value(create_object_key(0), true))?;
     simulation.separate_objects_from_chunks()?;
-    let delayed = Rc::new(RefCell::new(Vec::<Packet>::new()));
-    let captured = delayed.clone();
-    simulation.network.diversion = Some(Box::new(move |packet| {
-        let is_manifest = matches!(&packet.payload, Payload::Request(_, Request::Write(write))
-            if write.key.namespace() == crate::objects::NAMESPACE && matches!(write.operation, Operation::Put { .. }));
-        captured.borrow_mut().extend(is_manifest.then(|| packet.clone()));
-        is_manifest
-    }));
+    let delayed = simulation.capture_manifests();
     // The second key has never been written.
     let keys = [0, 1].map(create_object_key);
     for key in keys.clone() {
@@ -190,7 +183,96 @@ pub fn deliver_manifest_after_collection(simulation: &mut Simulation, _: Roles) 
     simulation.check_retained_values(&model)
 }
 
+/// A completion whose first manifest is delayed is repeated with an expired request id, while the upload is aborted
+/// or collected. The first manifest then arrives, after all clocks have gone back.
+pub fn repeat_completion_during_removal(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let model = simulation.start_retention(3600 * SECOND)?;
+    let key = create_object_key(0);
+    if simulation.rng.random() {
+        simulation.run_operation(&model, |workload| workload.put_value(create_object_key(0), false))?;
+    }
+    simulation.separate_objects_from_chunks()?;
+    let (id, part) = simulation.retry_task(async |client| {
+        let upload = client.create_upload(&create_object_key(0), PutOptions::default()).await?;
+        Ok((upload.id(), upload.write_part(&b"value"[..]).await?))
+    })?;
+    let complete_upload = |client: Client| {
+        let (key, parts) = (key.clone(), [part.clone()]);
+        async move { client.resume_upload(&key, id).await?.complete(&parts, PutOptions::default()).await }
+    };
+    let delayed = simulation.capture_manifests();
+    let task = simulation.spawn_task(complete_upload)?;
+    ensure!(simulation.join_task(task)?.is_err(), Robustness, "a completion succeeded without its manifest");
+    simulation.heal_network();
+    simulation.run_for(MARKER_EXPIRY_DELAY)?;
+    simulation.run_operation(&model, |workload| workload.put_value(create_object_key(1), false))?;
+
+    let is_abort: bool = simulation.rng.random();
+    let max_delay = MILLISECOND << simulation.rng.random_range(4..13);
+    let [completion_time, removal_time] =
+        [(); 2].map(|()| simulation.scheduler.now + simulation.rng.random_range(0..max_delay));
+    let completion = simulation.spawn_task(|client| {
+        let complete = complete_upload(client.clone());
+        async move {
+            client.records().environment().sleep_until(completion_time).await;
+            complete.await
+        }
+    })?;
+    let removal = simulation.spawn_task(async move |client| {
+        client.records().environment().sleep_until(removal_time).await;
+        if is_abort {
+            client.resume_upload(&create_object_key(0), id).await?.abort().await
+        } else {
+            client.collect_uploads(Duration::ZERO).await.map(drop)
+        }
+    })?;
+    let is_completed = simulation.join_task(completion)?.is_ok();
+    let is_aborted = simulation.join_task(removal)?.is_ok() && is_abort;
+    ensure!(!(is_completed && is_aborted), Retention, "upload {id} was both completed and aborted");
+
+    simulation.set_clock_offsets(|_| -(MARKER_EXPIRY_DELAY as i64));
+    simulation.run_for(40 * SECOND)?;
+    // The delayed write goes to each possible writer of the current shard, because all other nodes would refuse it.
+    let shard = simulation.retry_task(async |client| {
+        let range = KeyRange::point(create_object_key(0).as_bytes());
+        Ok(client.records().list_shards(client.lab(), &range).await?[0].id)
+    })?;
+    for mut packet in delayed.take() {
+        if let Payload::Request(_, Request::Write(write)) = &mut packet.payload {
+            write.shard = shard;
+        }
+        for &index in &roles.writers {
+            simulation.send_packet(Packet { destination: Endpoint::Node(index), ..packet.clone() });
+        }
+    }
+    simulation.run_for(2 * SECOND)?;
+    let is_readable = simulation.retry_task(|client| async move {
+        let Some(info) = client.find_completed_upload(&create_object_key(0), id).await? else {
+            return Ok(None);
+        };
+        let object = client.get(client.lab(), info.key()).await?;
+        Ok(Some(object.info.header.version == info.header.version && object.read_all().await.is_ok()))
+    })?;
+    ensure!(is_readable != Some(false), Retention, "upload {id} was applied twice or lacks its chunks");
+    let has_expected_state = if is_readable.is_some() { !is_aborted } else { !is_completed };
+    ensure!(has_expected_state, Retention, "the history of {key:?} contradicts the result of upload {id}");
+    Ok(())
+}
+
 impl Simulation {
+    /// Diverts every put of an object into the returned list.
+    fn capture_manifests(&mut self) -> Rc<RefCell<Vec<Packet>>> {
+        let delayed = Rc::new(RefCell::new(Vec::<Packet>::new()));
+        let captured = delayed.clone();
+        self.network.diversion = Some(Box::new(move |packet| {
+            let is_manifest = matches!(&packet.payload, Payload::Request(_, Request::Write(write))
+            if write.key.namespace() == crate::objects::NAMESPACE && matches!(write.operation, Operation::Put { .. }));
+            captured.borrow_mut().extend(is_manifest.then(|| packet.clone()));
+            is_manifest
+        }));
+        delayed
+    }
+
     fn start_retention(&mut self, retention: u64) -> CheckResult<Model> {
         let model = Arc::new(Mutex::new(RetentionModel::new(retention, 4000 * MILLISECOND)));
         self.run_operation(&model, Workload::create_namespace).map(|()| model)
