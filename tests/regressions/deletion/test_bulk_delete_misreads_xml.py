@@ -7,7 +7,6 @@ import base64
 import hashlib
 import http.client
 
-import pytest
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
@@ -50,7 +49,6 @@ def check_deletes(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_bulk_delete_misreads_xml(is_control):
     with Pool() as pool:
         pool.start_all()

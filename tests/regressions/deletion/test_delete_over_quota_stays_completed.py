@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
@@ -59,7 +57,6 @@ def check_system(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_delete_over_quota_stays_completed(is_control):
     violation = check_system(is_control)
     assert not violation, violation

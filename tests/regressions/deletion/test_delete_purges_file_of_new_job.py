@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -37,7 +35,6 @@ def check_system(is_control):
             raise RuntimeError(f"unexpected status {status}")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_delete_purges_file_of_new_job(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.jobs import get_job_status
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
@@ -47,7 +45,6 @@ def check_system(is_control):
                 return f"expected no outputs of the deleted job, got {len(rows)}, of which the first reads {value!r}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_deleted_job_regains_outputs(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -1,7 +1,5 @@
 """Retention must remove the deleted values of a namespace, also if the emptied namespace is then deleted."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -25,7 +23,6 @@ def check_retention(is_control):
             return f"expected the value to be removed 10 s after its deletion; got it from `get --version 1` after {TIMEOUT_SECONDS} s and repeated `gc`"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_namespace_delete_stops_retention(is_control):
     violation = check_retention(is_control)
     assert not violation, violation

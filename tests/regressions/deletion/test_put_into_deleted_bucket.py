@@ -6,8 +6,6 @@ One gateway deletes an empty bucket. Later, a second one that has used the bucke
 
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
@@ -33,7 +31,6 @@ def check_put(pool, is_control):
     ]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_put_into_deleted_bucket(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -3,8 +3,6 @@
 import os
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -33,7 +31,6 @@ def check_deletion(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_put_into_deleted_namespace(is_control):
     violation = check_deletion(is_control)
     assert not violation, violation

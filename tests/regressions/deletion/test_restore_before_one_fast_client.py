@@ -4,8 +4,6 @@ import datetime
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -43,7 +41,6 @@ def check_restore(is_control):
             return f"expected the {FILE_COUNT} keys that were saved 5 s before TIME; got {live_count} live keys and exit code {result.returncode}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restore_before_one_fast_client(is_control):
     violation = check_restore(is_control)
     assert not violation, violation

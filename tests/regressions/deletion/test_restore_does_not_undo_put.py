@@ -1,7 +1,5 @@
 """`restore ADDRESS` must undo the key's last put, also if the key was deleted before that put."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:raw/result"
@@ -25,7 +23,6 @@ def check_restore(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restore_does_not_undo_put(is_control):
     violation = check_restore(is_control)
     assert not violation, violation

@@ -9,7 +9,8 @@ from regressions.harness.support import MIB, HarnessError, describe_result, requ
 
 
 def check_upload_after_loss(is_control):
-    with Pool("--labs=14", "--nodes-per-lab=1", "--limit=split_record_count=16", is_json=False) as pool:
+    # On a busy machine, a second group forms only above 32 full shards.
+    with Pool("--labs=14", "--nodes-per-lab=1", "--limit=split_record_count=4", is_json=False) as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
         source = pool.root / "source"
@@ -63,7 +64,7 @@ def check_upload_after_loss(is_control):
 
 
 def check_suitable_pool(is_control):
-    for _ in range(4):
+    for _ in range(8):
         if (result := check_upload_after_loss(is_control)) != "retry":
             return result
     raise HarnessError("no pool had a suitable placement")

@@ -6,8 +6,6 @@
 import json
 import os
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -29,7 +27,6 @@ def check_rows(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_write_json_omits_key_hex(is_control):
     with Pool() as pool:
         pool.start_all()

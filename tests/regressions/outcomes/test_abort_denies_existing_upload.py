@@ -6,8 +6,6 @@ Two uploads of one key complete concurrently with `If-None-Match: *`, and the on
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
@@ -40,7 +38,6 @@ def check_aborts(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_abort_denies_existing_upload(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -1,6 +1,5 @@
 """Completes a multipart upload with parts 1 and 2, and then again with parts 1, 2 and 3."""
 
-import pytest
 from botocore.exceptions import ClientError
 
 from regressions.harness.pool import Pool
@@ -33,7 +32,6 @@ def check_second_completion(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_completion_ignores_part_list(is_control):
     violation = check_second_completion(is_control)
     assert not violation, violation

@@ -13,8 +13,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -88,7 +86,6 @@ def check_scenario(is_control):
         return 1
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_conditional_write_stalls_after_failover(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

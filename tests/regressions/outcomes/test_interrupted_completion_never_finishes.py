@@ -10,8 +10,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
@@ -59,7 +57,6 @@ def check_completions(pool, is_control):
         return [failure for failure in executor.map(describe_failure, requests) if failure]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_interrupted_completion_never_finishes(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -6,7 +6,6 @@ boto3's `copy` changes the metadata of a 9 MiB object, and a put is confirmed ju
 
 import os
 
-import pytest
 from boto3.s3.transfer import TransferConfig
 from botocore.exceptions import ClientError
 
@@ -39,7 +38,6 @@ def check_copy(pool, is_control):
     return [] if value == b"new" else [f"expected the confirmed value b'new'; got the {len(value)} older bytes"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_managed_self_copy_undoes_put(is_control):
     with Pool() as pool:
         pool.start_all()

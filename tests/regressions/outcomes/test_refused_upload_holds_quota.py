@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
 
@@ -46,7 +44,6 @@ def check_system(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_refused_upload_holds_quota(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -9,8 +9,6 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
@@ -60,7 +58,6 @@ def check_retries(pool, is_control):
     return [f"expected 200 for each repeated completion; got {dict(counts)}"] if counts else []
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_retried_completion_reports_failure(is_control):
     with Pool() as pool:
         pool.start_all()

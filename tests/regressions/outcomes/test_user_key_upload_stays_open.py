@@ -5,8 +5,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
@@ -42,7 +40,6 @@ def check_upload(pool, is_control):
     return failures
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_user_key_upload_stays_open(is_control):
     with Pool() as pool:
         pool.start_all()

@@ -1,7 +1,5 @@
 """A user without `purge` deletes the admin's job. With --control that user has no `jobs` permission either."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
@@ -33,7 +31,6 @@ def check_job_deletion(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_job_delete_without_purge(is_control):
     violation = check_job_deletion(is_control)
     assert not violation, violation

@@ -9,7 +9,7 @@ import jesper
 
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import start_s3_client
-from regressions.harness.support import HarnessError, require_within
+from regressions.harness.support import HarnessError, require, require_within
 
 KEY_COUNT = 1000
 # Removals that can be in flight when the collector is paused.
@@ -43,6 +43,10 @@ def check_extension(is_control):
             try:
                 return client.get(f"lab-00:{namespace}/{index:04}", version=1).value == b"old"
             except jesper.NotFoundError:
+                return False
+            except jesper.UnavailableError as error:
+                # A pass removes a version's chunks before its header.
+                require("removed during the read" in str(error), str(error))
                 return False
 
         # A node's own pass can start first, which leaves the paused collector nothing to remove.
