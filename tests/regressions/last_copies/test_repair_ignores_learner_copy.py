@@ -7,8 +7,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, measure_wait
 
@@ -71,7 +69,6 @@ def check_pool(pool, is_control):
     return "expected the repair to continue from the complete copy on the running node lab1.n1; the range stayed unavailable for 60 s"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_repair_ignores_learner_copy(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

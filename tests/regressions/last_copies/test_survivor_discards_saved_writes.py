@@ -8,8 +8,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, measure_wait
 
@@ -72,7 +70,6 @@ def check_pool(pool, is_control):
     )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_survivor_discards_saved_writes(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

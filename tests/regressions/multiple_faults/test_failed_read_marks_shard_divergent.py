@@ -8,7 +8,6 @@ import signal
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import inject_fault
 from regressions.harness.pool import Pool
@@ -61,7 +60,6 @@ def check_recovery(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_failed_read_marks_shard_divergent(is_control):
     violation = check_recovery(is_control)
     assert not violation, violation

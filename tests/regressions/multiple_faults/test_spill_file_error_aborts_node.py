@@ -7,8 +7,6 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -50,7 +48,6 @@ def check_node_survives(is_control):
         return f"expected a running node; got exit code {process.returncode} of {NODE}, and exit code {result.returncode} for a put"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_spill_file_error_aborts_node(is_control):
     violation = check_node_survives(is_control)
     assert not violation, violation

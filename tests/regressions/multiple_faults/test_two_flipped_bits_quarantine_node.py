@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -39,13 +37,20 @@ def check_flipped_bits(is_control):
         )
         time.sleep(3)
         print([(problem["kind"], problem.get("node") or problem.get("owner")) for problem in pool.list_problems()])
-        pool.run_command("accept-loss", config=pool.create_client("lab-00"))
-        answer = pool.get_value(ADDRESS, pool.create_client("lab-00"), "10s")
+        answers = []
+
+        def has_answer_after_acceptance():
+            pool.run_command("accept-loss", config=pool.create_client("lab-00"))
+            answers.append(pool.get_value(ADDRESS, pool.create_client("lab-00"), "10s"))
+            return answers[-1][0] != 4
+
+        # The forced seal of lab-00 can complete after the first `accept-loss`.
+        wait_until(has_answer_after_acceptance, 60)
+        answer = answers[-1]
         if answer != (0, "new"):
             return f"expected (0, 'new'), got {answer} after damage to another lab's record"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_two_flipped_bits_quarantine_node(is_control):
     violation = check_flipped_bits(is_control)
     assert not violation, violation

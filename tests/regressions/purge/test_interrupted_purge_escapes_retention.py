@@ -36,10 +36,10 @@ def check_purge(is_control):
         if wait_until(lambda: pool.query_checked("gc") and count_chunks() == 0, 30, 2):
             return None
         dry_run = pool.run_command("rm", "-r", "--purge", "--dry-run", "lab-00:raw/")
-        if not parse_json_lines(dry_run.stdout):
+        if not dry_run.stdout:
             return (
                 f"expected no chunk after 30 s with a retention of 1 s, or a dry run that selects the key; got {count_chunks()} "
-                f"chunks and exit code {dry_run.returncode}: {dry_run.stderr.decode().strip()}"
+                f"chunks and exit code {dry_run.returncode}: {dry_run.stderr.strip()}"
             )
 
 

@@ -1,7 +1,5 @@
 """Admits a lab to a healthy pool in which nodes had their disks replaced earlier. The control only restarts them."""
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import describe_status, measure_wait
 
@@ -35,7 +33,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_admit_after_disk_replacements(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, wait_until
 
@@ -42,7 +40,6 @@ def check_recovery(is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_admitted_lab_cannot_recover(is_control):
     violation = check_recovery(is_control)
     assert not violation, violation

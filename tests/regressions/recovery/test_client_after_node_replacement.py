@@ -3,7 +3,6 @@
 import shutil
 
 import jesper
-import pytest
 
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import measure_wait
@@ -42,7 +41,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_client_after_node_replacement(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

@@ -7,8 +7,6 @@ Those four then restart with empty disks. The control writes too few keys for a 
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -50,7 +48,6 @@ def check_scenario(is_control):
         return 1
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_client_stuck_on_lost_split(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

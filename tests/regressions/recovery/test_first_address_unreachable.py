@@ -6,8 +6,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.name_resolution import replace_system_file, set_listen_address
 from regressions.harness.pool import Pool
 
@@ -47,7 +45,6 @@ def check_operations(directory, is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_first_address_unreachable(is_control):
     violation = check_operations(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -5,8 +5,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.name_resolution import NameServer, replace_system_file, set_listen_address
 from regressions.harness.pool import Pool
 
@@ -36,7 +34,6 @@ def check_operations(directory, is_control):
             return f"expected the value within --timeout 60s, with all nodes up; got exit code {result.returncode}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_first_name_server_down(is_control):
     violation = check_operations(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import describe_status, measure_wait
 
@@ -35,7 +33,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_new_disk_after_peer_replacement(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

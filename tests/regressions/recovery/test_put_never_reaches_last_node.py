@@ -5,8 +5,6 @@ One of the two takes over, so a put must succeed. With --control the other 20 re
 
 import time
 
-import pytest
-
 from regressions.harness.network_faults import drop_incoming_packets
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -49,7 +47,6 @@ def check_progress(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_put_never_reaches_last_node(is_control):
     violation = check_progress(is_control)
     assert not violation, violation

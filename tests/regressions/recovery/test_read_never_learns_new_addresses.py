@@ -10,8 +10,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.name_resolution import set_listen_address
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -63,7 +61,6 @@ def check_reads(directory, is_control):
         return f"expected the value from the healthy pool; got exit code {result.returncode} in all {ATTEMPT_COUNT} attempts"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_read_never_learns_new_addresses(is_control):
     violation = check_reads(Path(tempfile.mkdtemp()), is_control)
     assert not violation, violation

@@ -5,8 +5,6 @@ In the control, every lab retires its last three instead, so the same number of 
 
 import shutil
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 
 
@@ -42,7 +40,6 @@ def check_pool(pool, is_control):
     return "expected the recovery to reach the six founding nodes that still run at their addresses in pool.toml; it failed 5 of 5 times"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_recovery_ignores_founding_nodes(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

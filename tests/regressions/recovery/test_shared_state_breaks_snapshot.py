@@ -7,7 +7,6 @@ import json
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, measure_wait
@@ -57,7 +56,6 @@ def check_pool(pool, is_control):
     return f"expected honest files to verify with pool.toml; {failures} failed" if failures else None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_shared_state_breaks_snapshot(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

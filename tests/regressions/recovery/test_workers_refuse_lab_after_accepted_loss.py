@@ -5,8 +5,6 @@ import re
 import shutil
 import signal
 
-import pytest
-
 from regressions.harness.jobs import set_job_setting, wait_for_job
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
@@ -49,7 +47,6 @@ def check_system(is_control):
             return f"expected a completed job, got {status['state']} after 60 s: {json.dumps(status['waiting_reason'])[:260]}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_workers_refuse_lab_after_accepted_loss(is_control):
     violation = check_system(is_control)
     assert not violation, violation

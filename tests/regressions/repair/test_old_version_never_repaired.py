@@ -9,7 +9,6 @@ import shutil
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import count_occurrences, flip_bit
 from regressions.harness.pool import Pool
@@ -69,7 +68,6 @@ def check_scenario(is_control):
         return int(len(unrepaired_nodes) == len(source_nodes) or list(status.get("copy_counts", {})) != ["5"])
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_old_version_never_repaired(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

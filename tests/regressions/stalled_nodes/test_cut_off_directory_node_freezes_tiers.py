@@ -3,8 +3,6 @@
 import re
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -91,7 +89,6 @@ def check_system(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_cut_off_directory_node_freezes_tiers(is_control):
     violation = check_system(is_control)
     assert not violation, violation

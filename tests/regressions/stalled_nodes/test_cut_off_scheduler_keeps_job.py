@@ -3,8 +3,6 @@
 import re
 import subprocess
 
-import pytest
-
 from regressions.harness.jobs import get_job_status, wait_for_job
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
@@ -78,7 +76,6 @@ def check_system(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_cut_off_scheduler_keeps_job(is_control):
     violation = check_system(is_control)
     assert not violation, violation

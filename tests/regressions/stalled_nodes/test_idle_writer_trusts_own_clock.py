@@ -7,8 +7,6 @@ succeeds, the shard is idle for 85 s, and further puts follow. With --control th
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.clock_faults import shift_clock
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait, wait_until
@@ -60,7 +58,6 @@ def check_pools(is_control):
     return f"{len(failures)} of {POOL_COUNT} pools: {failures[0]}" if failures else None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_idle_writer_trusts_own_clock(is_control):
     violation = check_pools(is_control)
     assert not violation, violation

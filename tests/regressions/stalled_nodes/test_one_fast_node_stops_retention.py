@@ -4,8 +4,6 @@ import glob
 import os
 import signal
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -45,7 +43,6 @@ def check_retention(is_control):
             restart_node(node, {})
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_one_fast_node_stops_retention(is_control):
     violation = check_retention(is_control)
     assert not violation, violation

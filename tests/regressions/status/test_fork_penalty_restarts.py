@@ -5,8 +5,6 @@ With `adds_node`, a new node replaces the lab's node instead.
 
 import time
 
-import pytest
-
 from regressions.harness.membership import add_node
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, wait_until
@@ -74,13 +72,11 @@ def check_penalty(is_control, adds_node=False):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_fork_penalty_restarts(is_control):
     violation = check_penalty(is_control)
     assert not violation, violation
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_fork_penalty_restarts_on_added_node(is_control):
     violation = check_penalty(is_control, adds_node=True)
     assert not violation, violation

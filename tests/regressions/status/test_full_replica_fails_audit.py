@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -38,7 +36,6 @@ def check_audits(is_control):
             return f"expected no failed audit, got {problems[0]['description']!r}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_replica_fails_audit(is_control):
     violation = check_audits(is_control)
     assert not violation, violation

@@ -7,7 +7,6 @@ import os
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import delay_log_syncs
 from regressions.harness.pool import Pool
@@ -38,7 +37,6 @@ def check_scenario(is_control):
         return int(not is_reported)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_hung_disk_not_reported(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -8,8 +8,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status
 
@@ -61,7 +59,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_status_healthy_with_isolated_node(is_control):
     with FoundedPool() as pool:
         pool.start_node = functools.partial(start_node_as_user, pool)

@@ -4,8 +4,6 @@ import random
 import re
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError
 
@@ -44,7 +42,6 @@ def check_pool(pool, is_control):
     return " | ".join(failures) or None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_status_lab_hides_missing_copies(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

@@ -4,8 +4,6 @@ import re
 import signal
 import time
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status
 
@@ -32,7 +30,6 @@ def check_pool(pool, is_control):
     return None
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_status_misses_no_quorum(is_control):
     with FoundedPool() as pool:
         violation = check_pool(pool, is_control)

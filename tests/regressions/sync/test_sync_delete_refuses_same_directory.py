@@ -23,7 +23,9 @@ def check_sync(is_control):
             pool.mounts.append(source)
         result = pool.run_command(*command)
         if result.returncode != 0:
-            return f"expected the deletion of 1 key; got exit code {result.returncode}: {result.stderr.decode().splitlines()[-1]}"
+            return (
+                f"expected the deletion of 1 key; got exit code {result.returncode}: {result.stderr.splitlines()[-1]}"
+            )
 
 
 def test_sync_delete_refuses_same_directory(is_control):
