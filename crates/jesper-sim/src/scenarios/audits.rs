@@ -1,4 +1,4 @@
-//! Scenarios in which a replica that stores no value tries to avoid a failed audit.
+//! Scenarios in which a replica that stores no value tries to avoid a failed audit, or an honest one must not fail.
 
 use std::{
     cell::{Cell, RefCell},
@@ -127,6 +127,24 @@ pub fn move_before_audit_fails(
 pub fn drain_before_audit_fails(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     require_failure_after_escape(simulation, vec![replicas[0], simulation.nodes.len()], |simulation| {
         simulation.inject_fault(Fault::DrainedNode, replicas[0], MILLISECOND)
+    })
+}
+
+/// It is honest, but its disk is full. It must fail no audit, and the shard must still get a fifth copy.
+pub fn replace_full_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    simulation.run_for(5 * SECOND)?;
+    let (full_node, disk) = (simulation.nodes[replicas[0]].id, &simulation.nodes[replicas[0]].disk);
+    disk.set_capacity(disk.get_used_bytes());
+    simulation.grow_lab(simulation.nodes[replicas[0]].lab)?;
+    (0..simulation.nodes.len()).for_each(|index| simulation.publish_membership(index));
+    (0..10).try_for_each(|_| simulation.require_put().map(drop))?;
+    simulation.wait_until(SECOND, 600 * SECOND + 4 * get_grace_period(simulation), |simulation| {
+        let has_failed =
+            simulation.list_cores().any(|(_, core)| core.get_status().counters.failed_audits > 0);
+        ensure!(!has_failed, Isolation, "a replica with a full disk has failed an audit");
+        let shard = simulation.merge_directories()?.find_shard(&simulation.pool.labs[0].id, &[]);
+        let is_replica = shard.expect("lab 0 has a shard").descriptor.has_replica_node(&full_node);
+        Ok(is_replica.then_some("the full node is still a replica"))
     })
 }
 
