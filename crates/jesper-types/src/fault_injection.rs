@@ -40,6 +40,8 @@ pub enum Rule {
     PlaceForcedSeal,
     RecoverBeforeJoiningQuorums,
     DetectRollback,
+    VerifyOldLog,
+    ExcludeRetirement,
     AttestAge,
     AgeQuorum,
     AdoptAges,

@@ -6,8 +6,6 @@ With `is_connected`, the network stays intact and the client reads while the rep
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.membership import retire_node
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
@@ -71,13 +69,11 @@ def check_retired_replicas(is_control, is_connected=False):
             return f"expected 'new' or a refusal, got 'old' with exit code 0 in {answers.count((0, 'old'))} of {len(answers)} reads"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_retired_replicas_serve_stale_value(is_control):
     violation = check_retired_replicas(is_control)
     assert not violation, violation
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_starting_retired_replicas_serve_stale_value(is_control):
     violation = check_retired_replicas(is_control, is_connected=True)
     assert not violation, violation

@@ -1,7 +1,5 @@
 """Two nodes start from each other's data directory. Both must refuse, and work again once the directories are back."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, wait_until
 
@@ -34,7 +32,6 @@ def check_swapped_directories(is_control):
         require(pool.get_value(ADDRESS, pool.create_client("lab-01")) == (0, "value"), "the value is not readable")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_swapped_data_directories(is_control):
     violation = check_swapped_directories(is_control)
     assert not violation, violation

@@ -7,8 +7,6 @@ marker and one sector of the write's batch.
 import shutil
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:data/key"
@@ -74,13 +72,11 @@ def check_rollbacks(is_control, has_zeroed_sector=False):
             return f"expected the saved value or a refusal, got 'old' with exit code 0 in {answers.count((0, 'old'))} of 6 reads"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_two_rollbacks_lose_write(is_control):
     violation = check_rollbacks(is_control)
     assert not violation, violation
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_two_zeroed_sectors_lose_write(is_control):
     violation = check_rollbacks(is_control, has_zeroed_sector=True)
     assert not violation, violation

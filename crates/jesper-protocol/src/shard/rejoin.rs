@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jesper_types::*;
+use jesper_types::{
+    fault_injection::{Rule, is_enforced},
+    *,
+};
 
 use super::LocalShard;
 use crate::{
@@ -31,8 +34,8 @@ pub(crate) struct Rejoin {
 impl Rejoin {
     pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
         let is_marked = context.ledger.get_metadata(&get_metadata_key(id)).is_some();
-        let mut rejoin = Self { may_be_retired: true, ..Self::default() };
-        let is_unverified = is_marked || context.has_unverified_disk;
+        let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
+        let is_unverified = (is_marked || context.has_unverified_disk) && is_enforced(Rule::VerifyOldLog);
         rejoin.set_log_unverified(context, id, is_unverified);
         rejoin
     }
