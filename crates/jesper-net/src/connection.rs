@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::connection_limit::SharePermit;
 use crate::endpoint::LinkGuard;
 use crate::frame::{
     Frame, FrameDecoder, FrameSink, Hello, Kind, MAX_HELLO_BYTES, append_frame, decode_payload,
@@ -43,6 +44,7 @@ pub(crate) async fn run_connection(stream: SecureStream, guard: LinkGuard) {
             has_hello: false,
             session: None,
             charge: None,
+            share_permit: None,
             next_runtime: None,
         },
         unsent: Bytes::new(),
@@ -210,6 +212,7 @@ struct Dispatcher {
     session: Option<Box<dyn Session>>,
     /// Present with `session`.
     charge: Option<BufferCharge>,
+    share_permit: Option<SharePermit>,
     /// Set from the hello until the connection has moved.
     next_runtime: Option<Handle>,
 }
@@ -227,6 +230,8 @@ impl Dispatcher {
             self.charge = Some(shared.lab_buffers.create_charge(hello.lab));
         }
         if !self.is_dialer {
+            let is_node = hello.instance_id.is_some();
+            self.share_permit = Some(shared.connection_limit.acquire_share_permit(hello.lab, is_node)?);
             self.next_runtime = self.session.as_mut().and_then(|session| session.bind_lane(hello.lane));
             if !hello.instance_id.is_some_and(|id| self.guard.replace_dial(hello.lane, id)) {
                 self.guard.link.send_frame(Kind::Hello, 0, &self.guard.shared.build_hello(hello.lane))?;

@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
+use crate::connection_limit::ConnectionLimit;
 use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
@@ -105,10 +106,13 @@ impl Endpoint {
             let handshake_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
             let mut tasks = JoinSet::new();
             while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+                let socket_permit = shared.connection_limit.acquire_socket_permit().await;
                 tokio::select! {
                     Some(_) = tasks.join_next() => {}
                     accepted = listener.accept() => match accepted {
-                        Ok((socket, _)) => drop(tasks.spawn(run_acceptor(shared.clone(), socket, permit))),
+                        Ok((socket, _)) => {
+                            tasks.spawn(run_acceptor(shared.clone(), socket, permit, socket_permit));
+                        }
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");
                             sleep(MAX_BACKOFF).await;
@@ -149,6 +153,7 @@ impl Endpoint {
             handler,
             counters,
             lab_buffers: LabBuffers::default(),
+            connection_limit: ConnectionLimit::new(rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)),
             transfer_clock,
             version_mismatch_logged_at,
             instance_id,
@@ -205,6 +210,7 @@ pub(crate) struct Shared {
     pub handler: Option<Arc<dyn Handler>>,
     pub counters: Arc<Counters>,
     pub lab_buffers: LabBuffers,
+    pub connection_limit: ConnectionLimit,
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
     instance_id: u64,
@@ -346,7 +352,12 @@ async fn run_dialer(mut guard: LinkGuard, address: String) {
     guard.close(reason);
 }
 
-async fn run_acceptor(shared: Arc<Shared>, mut socket: TcpStream, permit: OwnedSemaphorePermit) {
+async fn run_acceptor(
+    shared: Arc<Shared>,
+    mut socket: TcpStream,
+    permit: OwnedSemaphorePermit,
+    _socket_permit: OwnedSemaphorePermit,
+) {
     let handshake = async {
         configure_socket(&socket)?;
         // Handshakes with dialers that have timed out would keep the backlog full, so that every later one does too.

@@ -9,6 +9,7 @@
 
 mod background_send;
 mod connection;
+mod connection_limit;
 mod endpoint;
 mod error;
 mod frame;

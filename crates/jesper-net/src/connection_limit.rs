@@ -1,0 +1,73 @@
+//! Limits accepted connections by the process's limit on open files, so that peers cannot take the file descriptors
+//! that the store needs.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{LabBytes, NetError};
+
+/// For files, jobs and dialed connections. The reserve is between a quarter and a half of the limit on open files.
+const RESERVED_FILE_COUNT: usize = 1024;
+
+pub(crate) struct ConnectionLimit {
+    sockets: Arc<Semaphore>,
+    /// A lab's nodes and clients have separate shares, so that its clients do not disconnect its nodes.
+    /// Each connection holds a clone of its share.
+    shares: Mutex<foldhash::HashMap<(LabBytes, bool), Arc<()>>>,
+}
+
+/// Counts one connection in its lab's share until it is dropped.
+pub(crate) struct SharePermit {
+    _share: Arc<()>,
+}
+
+impl ConnectionLimit {
+    pub fn new(max_open_files: u64) -> Self {
+        let file_count = max_open_files.min(Semaphore::MAX_PERMITS as u64) as usize;
+        let reserved_count = RESERVED_FILE_COUNT.clamp(file_count / 4, file_count / 2);
+        Self { sockets: Arc::new(Semaphore::new(file_count - reserved_count)), shares: Mutex::default() }
+    }
+
+    /// Waits until one more socket may be accepted.
+    pub async fn acquire_socket_permit(&self) -> OwnedSemaphorePermit {
+        self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Fails if the share has more connections than remain free. `lab` must be authenticated.
+    pub fn acquire_share_permit(&self, lab: LabBytes, is_node: bool) -> Result<SharePermit, NetError> {
+        let mut shares = self.shares.lock();
+        let share = shares.entry((lab, is_node)).or_default();
+        let (connection_count, free_count) = (Arc::strong_count(share) - 1, self.sockets.available_permits());
+        if connection_count > free_count {
+            return Err(NetError::ConnectionLost(format!(
+                "the peer's lab has {connection_count} connections, and the limit on open files leaves {free_count}"
+            )));
+        }
+        Ok(SharePermit { _share: share.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::task::unconstrained;
+
+    use super::*;
+
+    #[test]
+    fn one_share_leaves_sockets_for_the_others() {
+        let limit = ConnectionLimit::new(4096);
+        let open_connections = |lab, is_node| {
+            Vec::from_iter(std::iter::from_fn(|| {
+                let socket = unconstrained(limit.acquire_socket_permit()).now_or_never()?;
+                Some((socket, limit.acquire_share_permit([lab; 16], is_node).ok()?))
+            }))
+        };
+        let shares = [open_connections(1, false), open_connections(1, true), open_connections(2, false)];
+        assert_eq!(shares.each_ref().map(Vec::len), [1536, 768, 384]);
+        drop(shares);
+        assert_eq!(open_connections(1, false).len(), 1536);
+    }
+}
