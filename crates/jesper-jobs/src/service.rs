@@ -67,11 +67,20 @@ impl JobService {
         let scratch_directory = std::path::absolute(state_directory.join("scratch"))?;
         // Other labs chose the contents, so they must not stop the node. New files get random names.
         if scratch_directory.exists()
-            && let Err(error) = remove_scratch_directory(&scratch_directory)
+            && let Err(error) = clear_scratch_directory(&scratch_directory)
         {
-            tracing::warn!("cannot remove {}: {error}", scratch_directory.display());
+            tracing::warn!("cannot clear {}: {error}", scratch_directory.display());
         }
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory)?;
+        match fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory) {
+            // A node on a full file system must still serve reads and purges.
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                let path = scratch_directory.display();
+                tracing::warn!("cannot create {path}: {error}; jobs need free space and a restart");
+            }
+            result => result?,
+        }
         let node = NodeId { lab: client.lab(), key: key.public_key() };
         let tally = TallyService::new(client.records(), node, state_directory, on_tiers, scan_runtime);
         let executor = Arc::new(Executor::new(
@@ -177,7 +186,7 @@ impl JobService {
 }
 
 /// Version 0.2.0 could unpack directories without write permission.
-fn remove_scratch_directory(path: &Path) -> io::Result<()> {
+fn clear_scratch_directory(path: &Path) -> io::Result<()> {
     let mut pending = vec![path.to_owned()];
     while let Some(path) = pending.pop() {
         if path.symlink_metadata()?.is_dir() {
@@ -187,5 +196,16 @@ fn remove_scratch_directory(path: &Path) -> io::Result<()> {
             }
         }
     }
-    fs::remove_dir_all(path)
+    if !path.symlink_metadata()?.is_dir() {
+        return fs::remove_file(path);
+    }
+    // The directory itself stays, because a full file system may be unable to create it again.
+    fs::read_dir(path)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }
+    })
 }
