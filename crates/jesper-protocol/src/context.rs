@@ -31,6 +31,7 @@ use crate::{
     timer,
     transfer_budget::TransferBudget,
     unlogged_heads::UnloggedHeads,
+    unsynced_commits::UnsyncedCommits,
     work_shares::WorkShares,
 };
 
@@ -102,6 +103,7 @@ pub(crate) struct Context {
     pub exported_item_count: usize,
     /// The bytes of all writes that are queued or not yet certified.
     pub pending_write_bytes: usize,
+    pub unsynced_commits: UnsyncedCommits,
     /// The CPU utilization of this node's machine.
     pub cpu_percent: u8,
     /// By the id of this lab's replica group.
@@ -158,6 +160,7 @@ impl Context {
             work_shares: WorkShares::default(),
             exported_item_count: 0,
             pending_write_bytes: 0,
+            unsynced_commits: UnsyncedCommits::default(),
             cpu_percent: 0,
             commit_clocks: Default::default(),
             commit_pacer: Default::default(),

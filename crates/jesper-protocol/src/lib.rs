@@ -26,6 +26,7 @@ mod shard;
 mod timer;
 mod transfer_budget;
 mod unlogged_heads;
+mod unsynced_commits;
 mod work_shares;
 
 pub use self::core::Core;

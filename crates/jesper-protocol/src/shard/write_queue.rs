@@ -115,7 +115,9 @@ impl LocalShard {
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }
+        context.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
         if self.queue.0.len() >= MAX_QUEUE_LENGTH
+            || context.unsynced_commits.is_full()
             || context.pending_write_bytes + byte_count > MAX_PENDING_WRITE_BYTES
         {
             return Err(Refusal::Overloaded { retry_after_ms: 100 });

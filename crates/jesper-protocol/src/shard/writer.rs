@@ -211,6 +211,8 @@ impl LocalShard {
             signed_at: context.now,
         });
         context.pending_write_bytes += byte_count;
+        context.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
+        context.unsynced_commits.record_commit(context.ledger.appended_position(), byte_count);
         context.counters.signed_commits += 1;
         for replica in self.descriptor().replicas.iter().filter(|_| byte_count < MAX_TIMED_COMMIT_BYTES) {
             context.peer_latencies.record_commit(replica.node, self.shard.id, sequence, context.now);
