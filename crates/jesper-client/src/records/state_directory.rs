@@ -2,13 +2,14 @@
 //!
 //! `SHARD.head` holds a shard's watermark, and `SHARD.seal` the succession that leads to the watermarks
 //! of its successors. Each file is replaced atomically and is durable before an operation returns.
-//! Changes hold an exclusive lock on `SHARD.lock`; reads need none.
+//! Changes hold an exclusive lock on `SHARD.lock`; reading a file needs none.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,7 @@ use crate::{Error, Result};
 const CHECKSUM_DOMAIN: &str = "jesper.client-state";
 /// Version 1 has no header.
 const STATE_FORMAT: FileFormat = FileFormat { magic: b"jesper-watermark", version: 2 };
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct StateDirectory {
     path: PathBuf,
@@ -65,14 +67,17 @@ impl StateDirectory {
     }
 
     /// Makes `head` or a later head durable for the first shard in `lineage_ids`. Returns the stored
-    /// watermark instead if it must first be linked with `head`.
+    /// watermark instead if it must first be linked with `head`. Fails if another process holds the shard's lock
+    /// for `lock_timeout`, as a suspended one can.
     pub async fn advance_watermark(
         self: &Arc<Self>,
         lineage_ids: Vec<ShardId>,
         lineage: Vec<Arc<Succession>>,
         head: Watermark,
         linked: Option<Watermark>,
+        lock_timeout: Duration,
     ) -> Result<Option<Watermark>> {
+        let started_at = Instant::now();
         let queue = self.queues.lock().entry(lineage_ids[0]).or_default().clone();
         queue.raise_highest_head(&head);
         let mut changes = queue.state.subscribe();
@@ -94,11 +99,15 @@ impl StateDirectory {
         let directory = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let mut durable_head = None;
+            let lock_shard = |shard: &ShardId| directory.lock_shard(shard, started_at, lock_timeout);
             let write_head = || {
                 if is_first_write {
-                    lineage.iter().try_for_each(|succession| directory.store_succession(succession))?;
+                    for succession in &lineage {
+                        let _lock = lock_shard(&succession.parent())?;
+                        directory.store_succession(succession)?;
+                    }
                 }
-                let _lock = directory.lock_shard(&lineage_ids[0])?;
+                let _lock = lock_shard(&lineage_ids[0])?;
                 let stored = directory.load_watermark(&lineage_ids)?;
                 durable_head = match compare_heads(stored.as_ref(), &head, linked.as_ref()) {
                     Comparison::Unlinked => return Ok(stored),
@@ -125,17 +134,32 @@ impl StateDirectory {
         task.await.map_err(|error| create_error(&self.path, io::Error::other(error)))?
     }
 
+    /// The caller holds the parent's lock.
     fn store_succession(&self, succession: &Succession) -> Result<()> {
         let path = self.get_path(&succession.parent(), "seal");
-        let _lock = self.lock_shard(&succession.parent())?;
         if path.exists() { Ok(()) } else { write_file(&path, succession) }
     }
 
-    fn lock_shard(&self, shard: &ShardId) -> Result<File> {
+    fn lock_shard(&self, shard: &ShardId, started_at: Instant, timeout: Duration) -> Result<File> {
         let path = self.get_path(shard, "lock");
-        File::create(&path)
-            .and_then(|file| file.lock().map(|()| file))
-            .map_err(|error| create_error(&path, error))
+        let file = File::create(&path).map_err(|error| create_error(&path, error))?;
+        loop {
+            let error = match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::WouldBlock) if started_at.elapsed() < timeout => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL);
+                    continue;
+                }
+                Err(TryLockError::WouldBlock) => io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    format!(
+                        "another process held the lock for {timeout:?}; if it is suspended, continue or end it"
+                    ),
+                ),
+                Err(TryLockError::Error(error)) => error,
+            };
+            return Err(create_error(&path, error));
+        }
     }
 
     fn get_path(&self, shard: &ShardId, extension: &str) -> PathBuf {

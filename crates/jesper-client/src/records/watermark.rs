@@ -83,7 +83,13 @@ impl<E: Environment> RecordClient<E> {
             Watermarks::Durable(directory) => {
                 let lineage = self.get_lineage(&route.shard.id);
                 return directory
-                    .advance_watermark(route.watermark_ids.clone(), lineage, head.clone(), linked)
+                    .advance_watermark(
+                        route.watermark_ids.clone(),
+                        lineage,
+                        head.clone(),
+                        linked,
+                        self.timeout,
+                    )
                     .await;
             }
         };
