@@ -3,7 +3,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -33,6 +36,19 @@ pub(super) struct JobRun {
     /// The outvoted result of each excluded lab that has no record yet.
     pub unsaved_exclusions: Mutex<HashMap<LabId, Signed<WorkResult>>>,
     pub progress: Arc<Mutex<JobProgress>>,
+    is_runnable: AtomicBool,
+}
+
+impl JobRun {
+    /// Records whether a worker admitted a lease. Until one does, the job is blocked and lets other jobs start.
+    pub fn record_admission(&self, is_admitted: bool) {
+        let mut blocked_jobs = self.scheduler.blocked_jobs.lock();
+        if self.is_runnable.fetch_or(is_admitted, Ordering::Relaxed) || is_admitted {
+            blocked_jobs.remove(&self.id);
+        } else {
+            blocked_jobs.insert(self.id);
+        }
+    }
 }
 
 /// Stops the whole job, with the given reason.
@@ -121,6 +137,7 @@ async fn complete_job(
         workers,
         unsaved_exclusions: Mutex::default(),
         progress: progress.clone(),
+        is_runnable: AtomicBool::new(false),
     });
     let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
     // An abort stops the tasks that were saving them.

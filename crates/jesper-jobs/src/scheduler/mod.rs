@@ -7,7 +7,7 @@ mod task;
 mod workers;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::PathBuf,
     sync::{
         Arc,
@@ -39,8 +39,10 @@ const ACTIVE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// An empty queue is read this often, in case a submitter's notification was lost.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Later jobs wait in the queue.
+/// Later jobs wait in the queue. Blocked jobs do not count.
 const MAX_RUNNING_JOBS: usize = 32;
+/// Includes blocked jobs, which hold no results but keep offering their tasks.
+const MAX_SCHEDULED_JOBS: usize = 256;
 const MAX_CONCURRENT_VALIDATORS: usize = 4;
 
 pub(crate) struct Scheduler {
@@ -51,6 +53,8 @@ pub(crate) struct Scheduler {
     executor: Arc<Executor>,
     validator_slots: Semaphore,
     running_jobs: Mutex<HashMap<JobId, RunningJob>>,
+    /// The running jobs whose leases have all failed to start.
+    blocked_jobs: Mutex<HashSet<JobId>>,
     queue_changed: Notify,
     has_queue_read_failed: AtomicBool,
 }
@@ -90,6 +94,7 @@ impl Scheduler {
             executor,
             validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),
             running_jobs: Mutex::default(),
+            blocked_jobs: Mutex::default(),
             queue_changed: Notify::new(),
             has_queue_read_failed: AtomicBool::new(false),
         })
@@ -168,7 +173,10 @@ impl Scheduler {
             return;
         }
         let mut running_jobs = self.running_jobs.lock();
-        if running_jobs.len() < MAX_RUNNING_JOBS && !running_jobs.contains_key(&job) {
+        let mut blocked_jobs = self.blocked_jobs.lock();
+        blocked_jobs.retain(|job| running_jobs.contains_key(job));
+        let max_job_count = MAX_SCHEDULED_JOBS.min(MAX_RUNNING_JOBS + blocked_jobs.len());
+        if running_jobs.len() < max_job_count && !running_jobs.contains_key(&job) {
             let progress = Arc::<Mutex<JobProgress>>::default();
             let (task, handle) =
                 job::run_job(self.clone(), job, queue_version, progress.clone()).remote_handle();

@@ -182,6 +182,7 @@ impl JobRun {
             let on_first_reply = |reply: &LeaseReply| {
                 slot.set_slot_count(reply.slot_count);
                 if matches!(reply.state, LeaseState::Running) {
+                    self.record_admission(true);
                     running.get_or_insert_with(|| RunningTask::register(&self.progress));
                 }
             };
@@ -196,6 +197,7 @@ impl JobRun {
             );
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
+            self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
             slot.release(result.as_ref().err());
             if acceptor.find_recent_receipt(task).await.is_some() {
                 return (Run::AlreadyAccepted, start);

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    sync::atomic::{AtomicUsize, Ordering},
     time::Instant,
 };
 
@@ -20,12 +21,36 @@ use crate::{backoff::compute_backoff, dispatch::LeaseError};
 const LAB_SHARE_DIVISOR: u32 = 3;
 /// Limits the backoff of a task that waits for a slot to 1.6 s.
 const MAX_WAIT_DOUBLINGS: u32 = 4;
+/// First runs pause while this many reruns wait for a slot. A result that waits for its rerun uses its worker's
+/// credit, and a worker without credit declines reruns too.
+const MAX_WAITING_RERUNS: usize = 32;
 
 pub(super) struct WorkerPool {
     client: RecordClient,
     max_leases_per_lab: u32,
     state: Mutex<PoolState>,
     slot_released: Notify,
+    /// Separate from `slot_released`, whose notification a paused first run would consume.
+    rerun_slot_released: Notify,
+    waiting_rerun_count: AtomicUsize,
+}
+
+/// Counts one task in `waiting_rerun_count` while it exists.
+struct WaitingRerun<'a>(&'a WorkerPool);
+
+impl<'a> WaitingRerun<'a> {
+    fn register(pool: &'a WorkerPool) -> Self {
+        pool.waiting_rerun_count.fetch_add(1, Ordering::Relaxed);
+        Self(pool)
+    }
+}
+
+impl Drop for WaitingRerun<'_> {
+    fn drop(&mut self) {
+        self.0.waiting_rerun_count.fetch_sub(1, Ordering::Relaxed);
+        // More than one slot may have become free.
+        self.0.notify_waiting_tasks();
+    }
 }
 
 /// The right to send one lease to `node`.
@@ -93,15 +118,21 @@ impl WorkerPool {
             max_leases_per_lab: max_parallel.div_ceil(LAB_SHARE_DIVISOR),
             state,
             slot_released: Notify::new(),
+            rerun_slot_released: Notify::new(),
+            waiting_rerun_count: AtomicUsize::new(0),
         }
     }
 
     /// Waits for a slot. It uses the avoided labs only if all other nodes are unreachable or decline.
     pub async fn acquire_slot(&self, placement: Placement<'_>) -> Slot<'_> {
         let mut wait_count = 0;
+        let is_rerun = !placement.forbidden_labs.is_empty();
+        let _waiting_rerun = is_rerun.then(|| WaitingRerun::register(self));
+        let slot_released = if is_rerun { &self.rerun_slot_released } else { &self.slot_released };
         loop {
-            if let Some((node, state)) =
-                self.lock_current_state().reserve_node(&self.client, placement, self.max_leases_per_lab)
+            if (is_rerun || self.waiting_rerun_count.load(Ordering::Relaxed) < MAX_WAITING_RERUNS)
+                && let Some((node, state)) =
+                    self.lock_current_state().reserve_node(&self.client, placement, self.max_leases_per_lab)
             {
                 // More than one slot may have become free.
                 self.slot_released.notify_one();
@@ -113,7 +144,7 @@ impl WorkerPool {
                 };
             }
             tokio::select! {
-                () = self.slot_released.notified() => {}
+                () = slot_released.notified() => {}
                 () = tokio::time::sleep(compute_backoff(wait_count)) => wait_count = MAX_WAIT_DOUBLINGS.min(wait_count + 1),
             }
         }
@@ -150,6 +181,11 @@ impl WorkerPool {
     /// Returns whether more than a third of the labs are excluded.
     pub fn exceeds_exclusion_limit(&self) -> bool {
         self.state.lock().excluded_labs.len() > self.client.get_membership().list_labs().count() / 3
+    }
+
+    fn notify_waiting_tasks(&self) {
+        self.rerun_slot_released.notify_one();
+        self.slot_released.notify_one();
     }
 
     fn lock_current_state(&self) -> MutexGuard<'_, PoolState> {
@@ -254,7 +290,7 @@ impl Slot<'_> {
             slot_count,
         );
         if slot_count > previous {
-            self.pool.slot_released.notify_one();
+            self.pool.notify_waiting_tasks();
         }
     }
 
@@ -277,6 +313,6 @@ impl Drop for Slot<'_> {
         let mut state = self.pool.state.lock();
         state.nodes.entry(self.node).or_default().lease_count -= 1;
         *state.lease_counts.entry(self.node.lab).or_default() -= 1;
-        self.pool.slot_released.notify_one();
+        self.pool.notify_waiting_tasks();
     }
 }
