@@ -1,11 +1,13 @@
 //! Uploads of local files and copies of objects, which an fsspec transaction can commit later.
 
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use jesper_client::{Address, PutOptions, StagedValue};
 use jesper_local_files::input_file::InputFile;
 use pyo3::prelude::*;
+use tokio::net::unix::pipe;
 use tokio::sync::SemaphorePermit;
 use tokio::task::spawn_blocking;
 
@@ -104,7 +106,13 @@ impl Connection {
     ) -> Result<(StagedValue, SemaphorePermit<'_>)> {
         self.require_writable(address)?;
         let stage_value = async {
-            let permit = self.limiter.admit_transfer(tokio::fs::metadata(path).await?.len()).await;
+            let metadata = tokio::fs::metadata(path).await?;
+            let permit = self.limiter.admit_transfer(metadata.len()).await;
+            // A fork waits for all blocking threads, and its child may be the pipe's writer.
+            if metadata.file_type().is_fifo() {
+                let reader = pipe::OpenOptions::new().open_receiver(path)?;
+                return Ok((self.client.stage_stream(&address.key, reader, options).await?, permit));
+            }
             let path = path.to_owned();
             let input = spawn_blocking(move || InputFile::open(&path)).await??;
             Ok::<_, Failure>((input.stage_value(&self.client, &address.key, options, |_| {}).await?, permit))
