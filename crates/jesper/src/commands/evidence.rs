@@ -80,7 +80,12 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 )
             }
             Command::Resume { id, is_forced } => {
-                let shard_count = resume_shards(&client, find_evidence(&list, &id)?, is_forced).await?;
+                let result = resume_shards(&client, find_evidence(&list, &id)?, is_forced).await;
+                let shard_count = result.map_err(|error| match error.downcast_ref() {
+                    Some(Error::Unavailable(_)) => error
+                        .context("the resumption may still take effect; run the command again to finish it"),
+                    _ => error,
+                })?;
                 context.print_result(
                     &json!({ "resumed_shard_count": shard_count }),
                     format!("Resumed {shard_count} shard(s)"),
