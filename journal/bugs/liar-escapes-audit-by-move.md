@@ -8,6 +8,7 @@
 - **Wrong guesses:** passing the challenge on is not enough, because an honest second node answers it. Withholding the approval without the repetition left
   three approvers in some seeds. Blocking drains too would trap an honest replica with a full disk.
 - **What no fix can cover:** the balancer can also move the replica before the liar has dropped a value, or before a sample has hit one. No audit can fail then, so the test's assumption was wrong too.
-  It now gives the replicas' labs one node each, and keeps its timing, workload and assertions. `test_lying_lab_keeps_replica` covers a replacement within a lab.
+  It now gives the replicas' labs one node each, and keeps its timing, workload and assertions. A model that checked this change found that it no longer reaches the move,
+  so `test_a_liar_cannot_move_to_its_honest_sibling_before_its_audit_fails` keeps the two-node layout, with the sibling down until the challenges are pending.
 - **Cost:** an unanswered challenge causes three more. A replica that needs longer than `repair_grace_ms` to catch up can therefore fail all its audits after one such period instead of two.
 - **Tests:** the scenarios `move_before_audit_fails` and `drain_before_audit_fails`, 200 of 200 seeds each.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from command_client import CommandError
+from command_client import CommandError, parse_lab
 from dev_pool import wait_until
 from history import ANSWERED_STATUSES
 from recorder import NAMESPACE, create_writer_fork, resume_forked_shards
@@ -251,6 +251,32 @@ def test_audits_replace_a_replica_that_drops_values(start_pool, lie):
     pool.start_liar(liar, lie)
     put = {"op": "put", "lab": 0, "namespace": NAMESPACE, "size": 16}
     pool.run_trace([put | {"at_us": index * 500, "key": f"audited-{index}", "seed": index} for index in range(2000)])
+    wait_until(f"{liar} is replaced", lambda: liar not in pool.locate_shard()["replicas"])
+    assert [problem["node"] for problem in pool.list_problems("failed_audit")] == [liar]
+    pool.wait_for_five_copies()
+    assert_available(pool)
+    assert liar not in pool.locate_shard()["replicas"]
+    assert_promises_kept(pool)
+
+
+def test_a_liar_cannot_move_to_its_honest_sibling_before_its_audit_fails(start_pool):
+    pool = start_pool(audit_interval_ms=200, repair_grace_ms=30_000)
+    # The sibling stays down until the challenges are pending, because an earlier move fails no audit.
+    while True:
+        liar = pool.locate_shard()["replicas"][0]
+        (sibling,) = [node for node in pool.get_process_ids() if node != liar and parse_lab(node) == parse_lab(liar)]
+        pool.kill_nodes(sibling)
+        time.sleep(3)
+        if liar in pool.locate_shard()["replicas"]:
+            break
+        pool.start_nodes(sibling)
+    pool.kill_nodes(liar)
+    log_path = pool.start_extra_process("jesper-bench", "lie", "--dir", pool.get_node_directory(liar), "denied-values")
+    put = {"op": "put", "lab": 0, "namespace": NAMESPACE, "size": 16}
+    pool.run_trace([put | {"at_us": index * 500, "key": f"audited-{index}", "seed": index} for index in range(2000)])
+    wait_until(f"{liar} has denied a value repeatedly", lambda: '"count":32' in log_path.read_text())
+    time.sleep(10)
+    pool.start_nodes(sibling)
     wait_until(f"{liar} is replaced", lambda: liar not in pool.locate_shard()["replicas"])
     assert [problem["node"] for problem in pool.list_problems("failed_audit")] == [liar]
     pool.wait_for_five_copies()

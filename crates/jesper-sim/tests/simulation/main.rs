@@ -54,15 +54,16 @@ fn collectors_keep_every_retained_value_under_random_faults() {
         scenario.run(seed, Options::default()).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
     };
     let runs: Vec<_> = (1..=SEED_COUNT / 6).into_par_iter().map(run_scenario).collect();
-    for name in ["saved objects", "expired objects", "snapshots", "aborted uploads"] {
-        // Few seeds abort an upload, and every change of the protocol selects others.
-        let has_event = |statistics: &Statistics| statistics.get_count(name) > 0;
-        let mut further_runs = (SEED_COUNT / 6 + 1..MAX_SEARCH_SEEDS).map(run_scenario);
-        assert!(
-            runs.iter().any(has_event) || further_runs.any(|run| has_event(&run)),
-            "the runs had no {name}"
-        );
+    for name in ["saved objects", "expired objects", "snapshots"] {
+        assert!(runs.iter().any(|statistics| statistics.get_count(name) > 0), "the runs had no {name}");
     }
+    // Few seeds abort an upload, and every change of the protocol selects others.
+    let has_abort = |statistics: &Statistics| statistics.get_count("aborted uploads") > 0;
+    let further_runs = (SEED_COUNT / 6 + 1..=SEED_COUNT).into_par_iter().map(run_scenario);
+    assert!(
+        runs.iter().any(has_abort) || further_runs.any(|run| has_abort(&run)),
+        "the runs had no aborted uploads"
+    );
     assert_eq!(run_scenario(1), runs[0], "the seed does not determine the run");
 }
 

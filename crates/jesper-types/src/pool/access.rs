@@ -142,8 +142,12 @@ impl Membership {
         self.require_current_data_key(&principal.lab(), key, operation)?;
         let Some(user) = restrictions else { return Ok(()) };
         let permission = match operation {
-            // This cancels the manifest of an upload: it only uses up a request id, as a put does.
-            Operation::Expire { versions, byte_count: 0 } if versions.is_empty() => Permission::Write,
+            // This cancels the manifest of an upload: it only uses up a request id, as a put does. Its reply repeats
+            // the key's current header.
+            Operation::Expire { versions, byte_count: 0 } if versions.is_empty() => {
+                user.require_permission(Permission::Read)?;
+                Permission::Write
+            }
             // The writer cannot always check an expiry's byte count, and a false one stalls the shard.
             Operation::Expire { .. } => {
                 user.require_permission(Permission::Admin)?;

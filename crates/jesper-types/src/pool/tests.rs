@@ -258,6 +258,22 @@ fn expiry_needs_the_admin_permission() {
     assert_eq!(pool.membership.authorize_write(&user, &key, &expiry), Err(expected));
 }
 
+#[test]
+fn a_cancellation_needs_the_read_permission() {
+    let (mut pool, verifier) = create_pool();
+    let (user, key) = (pool.labs[0].get_user(), Key::new("data", "key").unwrap());
+    let cancellation = Operation::Expire { versions: Default::default(), byte_count: 0 };
+    for (permissions, is_allowed) in
+        [(vec![Permission::Write], false), (vec![Permission::Read, Permission::Write], true)]
+    {
+        let restriction = pool.labs[0].update_list(&pool.config.id, |list| {
+            list.users[0].scope.permissions = permissions.into_iter().collect()
+        });
+        pool.membership.apply_update(&restriction, &verifier).unwrap();
+        assert_eq!(pool.membership.authorize_write(&user, &key, &cancellation).is_ok(), is_allowed);
+    }
+}
+
 fn place_slots(membership: &Membership, owner: &LabId, slot_count: u64) -> Vec<Vec<NodeId>> {
     (0..slot_count).map(|id| membership.place_replicas(owner, Slot { id, depth: 0 }, &|_| false)).collect()
 }
