@@ -163,10 +163,13 @@ impl LabDirectory {
         self.set_membership(membership)?;
         self.save_list()?;
         // A founder joins before any node runs, so its nodes publish the list.
-        if is_first_join {
-            let publication = self.build_publication()?;
-            self.list_node_directories()
-                .try_for_each(|directory| self.write_pool_files(&directory, &publication))?;
+        let publication = self.build_publication()?;
+        for directory in self.list_node_directories() {
+            let pool_path = directory.join(POOL_FILE_NAME);
+            // The first join can have been interrupted.
+            if is_first_join || !pool_path.exists() || !get_updates_path(&pool_path).exists() {
+                self.write_pool_files(&directory, &publication)?;
+            }
         }
         Ok(())
     }

@@ -151,6 +151,14 @@ impl LabSurvey {
         count_labs(self.responses.keys())
     }
 
+    /// Returns the nodes of the lab that are not retired and have not responded.
+    pub fn list_unresponsive_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.membership
+            .list_lab_nodes(&self.lab)
+            .into_iter()
+            .filter(|node| !self.responses.contains_key(node))
+    }
+
     /// Returns the number of labs that hold `list` and `ring`, or later ones.
     pub fn count_holding_labs(&self, list: &NodeList, ring: Option<&KeyRing>) -> usize {
         let first_list = self.get_lab().map(Lab::get_first_list);

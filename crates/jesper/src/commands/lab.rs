@@ -53,7 +53,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             LabCommand::RotateKey(lab) => {
                 let mut session = lab.open_session(context).await?;
-                session.require_lab_quorum().context("nothing was changed")?;
+                session.check_rotation_preconditions().await.context("nothing was changed")?;
                 session.lab.rotate_root_key(SecretKey::generate())?;
                 let fields = json!({ "root_key": session.lab.list().get_root_key() });
                 session.commit_list(fields, "Replaced the root key. Back up root.toml again.".into()).await

@@ -9,7 +9,7 @@ use jesper_client::{Client, LabSurvey, Publisher, RecordClient, compute_lab_quor
 use jesper_types::{DataKeys, Lab, Membership, MembershipUpdate, NodeList};
 use serde_json::Value;
 
-use super::publication::{Publication, require_lab_count};
+use super::publication::{Publication, require_lab_count, require_own_nodes};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,16 +35,33 @@ pub struct LabSession<'a> {
     pub needs_lab_quorum: bool,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
     unjoined_pool: Option<Membership>,
-    responding_lab_count: usize,
     context: &'a Context,
 }
 
 impl LabArguments {
     /// Opens the lab directory and brings its membership up to date.
     pub async fn open_session<'a>(&self, context: &'a Context) -> Result<LabSession<'a>> {
+        self.open_refreshed_session(context, false).await
+    }
+
+    /// As [`Self::open_session`], for a change that revokes no key. Before `lab join` it continues offline if the pool
+    /// does not run yet or has not admitted the lab.
+    pub async fn open_setup_session<'a>(&self, context: &'a Context) -> Result<LabSession<'a>> {
+        self.open_refreshed_session(context, true).await
+    }
+
+    async fn open_refreshed_session<'a>(
+        &self,
+        context: &'a Context,
+        is_setup: bool,
+    ) -> Result<LabSession<'a>> {
         let mut session = self.open_unrefreshed_session(context)?;
-        let result = session.refresh_membership().await;
-        result.context("cannot reach the pool, so nothing was changed; --offline works without it")?;
+        match session.refresh_membership().await {
+            Err(_) if is_setup && session.unjoined_pool.is_some() => session.is_online = false,
+            result => {
+                result.context("cannot reach the pool, so nothing was changed; --offline works without it")?
+            }
+        }
         session.lab.require_list()?;
         if session.lab.has_outdated_file() {
             eprintln!(
@@ -63,14 +80,7 @@ impl LabArguments {
         let lab = open_directory(&self.lab_directory)?;
         let unjoined_pool = if self.offline { None } else { lab.load_unjoined_pool()? };
         let is_online = !self.offline && (lab.get_membership().is_ok() || unjoined_pool.is_some());
-        Ok(LabSession {
-            is_online,
-            lab,
-            needs_lab_quorum: false,
-            unjoined_pool,
-            responding_lab_count: 0,
-            context,
-        })
+        Ok(LabSession { is_online, lab, needs_lab_quorum: false, unjoined_pool, context })
     }
 
     /// Adds the generations that saved values use, but that the published key ring has lost, and publishes it again.
@@ -116,16 +126,15 @@ impl LabSession<'_> {
         Ok(())
     }
 
-    /// Fails unless enough labs have responded to show every revocation that was reported as published.
-    pub fn require_lab_quorum(&self) -> Result<()> {
+    /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep.
+    pub async fn check_rotation_preconditions(&self) -> Result<()> {
         if !self.is_online {
             return Ok(());
         }
-        require_lab_count(
-            self.responding_lab_count,
-            compute_lab_quorum(self.lab.get_membership()?),
-            "respond",
-        )
+        let known = self.lab.get_membership()?;
+        let survey = self.create_publisher(known).survey_lab(known, true).await?;
+        require_lab_count(survey.count_responding_labs(), compute_lab_quorum(known), "respond")?;
+        require_own_nodes(&survey, self.lab.list())
     }
 
     /// Returns a client that the pool accepts and that has fetched the updates that `membership` lacks.
@@ -219,7 +228,6 @@ impl LabSession<'_> {
     }
 
     fn apply_survey(&mut self, survey: LabSurvey) -> Result<()> {
-        self.responding_lab_count = survey.count_responding_labs();
         self.lab.recover_generations(survey.list_unconfirmed_generations());
         Ok(self.lab.set_membership(survey.membership)?)
     }

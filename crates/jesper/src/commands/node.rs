@@ -120,7 +120,7 @@ async fn add_node(arguments: AddArguments, context: &Context) -> Result<()> {
         disk_limit_bytes: arguments.disk_limit,
         jobs: WorkerSettings { allow_native: arguments.allow_native, ..WorkerSettings::default() },
     };
-    let mut session = lab.open_session(context).await?;
+    let mut session = lab.open_setup_session(context).await?;
     session.lab.add_node(&name, &arguments.address, SecretKey::generate(), &options)?;
     let directory = session.lab.get_node_directory(&name);
     let next_step = match session.lab.get_membership() {
@@ -136,7 +136,7 @@ async fn change_node(
     changes: NodeChanges,
     context: &Context,
 ) -> Result<()> {
-    let mut session = lab.open_session(context).await?;
+    let mut session = lab.open_setup_session(context).await?;
     let entry = session.lab.get_node_mut(&name)?;
     entry.address = changes.address.unwrap_or(entry.address.clone());
     entry.weight = changes.weight.unwrap_or(entry.weight);

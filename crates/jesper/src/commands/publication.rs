@@ -2,12 +2,13 @@
 //!
 //! Nodes replace all key rings by the first one of a new root key, and cannot tell what it must contain. A rotation
 //! is therefore published in two steps: the list alone, after which no node accepts a ring of the old key, and then
-//! a ring that supersedes those that the nodes have kept.
+//! a ring that supersedes those that the nodes have kept. It starts only if all nodes of the lab respond, because
+//! fewer labs than a quorum can hold a retirement, or a generation under which such a node has saved values.
 
 use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, compute_lab_quorum};
-use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate};
+use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeList};
 
 use crate::exit::ExitCode;
 
@@ -25,7 +26,7 @@ impl Publication<'_> {
     /// Returns the number of labs that must hold the change. Any later rotation hears from one that holds a revocation.
     pub fn count_required_labs(&self) -> Result<usize> {
         let has_same_users = self.get_published_lab()?.get_current_list().users == self.file.lab.users;
-        Ok(match has_same_users && !self.is_rotation()? {
+        Ok(match has_same_users && !self.is_rotation()? && !self.is_repeated_revocation()? {
             true => MIN_LAB_COUNT_FOR_NODE_CHANGE,
             false => compute_lab_quorum(self.known),
         })
@@ -40,6 +41,9 @@ impl Publication<'_> {
 
     /// Publishes the list of a rotation alone, and returns what the nodes hold afterwards.
     pub async fn publish_rotation(&self) -> Result<LabSurvey> {
+        if self.get_published_lab()?.get_current_list().get_root_key() != self.file.lab.get_root_key() {
+            require_own_nodes(&self.publisher.survey_lab(self.known, true).await?, &self.file.lab)?;
+        }
         self.publisher
             .publish_updates(vec![MembershipUpdate::NodeList(self.file.to_signed_list().into())])
             .await?;
@@ -63,6 +67,14 @@ impl Publication<'_> {
             "hold the change",
         )?;
         Ok(survey)
+    }
+
+    /// Returns whether the file revokes a user and is already published, possibly at fewer labs than a quorum.
+    fn is_repeated_revocation(&self) -> Result<bool> {
+        let lab = self.get_published_lab()?;
+        let mut revoked_keys = self.file.key_ring.iter().flat_map(|ring| ring.revoked_keys.keys());
+        Ok(*lab.get_current_list() == self.file.lab
+            && revoked_keys.any(|key| lab.nodes.iter().all(|node| node.key != *key)))
     }
 
     fn get_published_lab(&self) -> Result<&Lab> {
@@ -116,6 +128,21 @@ pub async fn publish_lab_file(client: &RecordClient, file: &LabFile) -> Result<(
         !is_outdated(&survey) && !survey.get_lab().is_some_and(Lab::needs_new_key_ring),
         "another change of lab {name} was published at the same time; {merge_step}"
     );
+    Ok(())
+}
+
+/// Fails unless every node of the lab has responded to `survey`, apart from those that `list` retires.
+pub fn require_own_nodes(survey: &LabSurvey, list: &NodeList) -> Result<()> {
+    let nodes = survey
+        .list_unresponsive_nodes()
+        .filter(|node| !list.nodes.iter().any(|entry| entry.key == node.key && entry.is_retired()));
+    let names = Vec::from_iter(nodes.map(|node| survey.membership.get_node_name(&node)));
+    if !names.is_empty() {
+        return Err(ExitCode::Unavailable.with_message(format!(
+            "a root key rotation needs all nodes of the lab, and these do not respond: {}; start them, or run `jesper node retire NAME --force`",
+            names.join(", ")
+        )));
+    }
     Ok(())
 }
 

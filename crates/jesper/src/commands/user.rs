@@ -50,7 +50,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
         match arguments.command {
             UserCommand::Add { user, namespaces, permissions } => {
                 let scope = build_scope(namespaces, permissions)?;
-                issue_user(&mut user.lab.open_session(context).await?, &user.name, scope).await
+                issue_user(&mut user.lab.open_setup_session(context).await?, &user.name, scope).await
             }
             UserCommand::Rotate(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
@@ -60,7 +60,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             UserCommand::Revoke(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
-                if !session.lab.has_unpublished_revocation(&name) {
+                // An earlier attempt can have reached too few labs.
+                session.needs_lab_quorum = true;
+                if !session.lab.has_revoked_user(&name) {
                     session.lab.revoke_user(&name)?;
                 }
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await

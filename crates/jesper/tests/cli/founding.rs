@@ -213,3 +213,22 @@ fn founding_checks_its_inputs_and_keeps_secrets_private() {
         assert_eq!(mode & 0o077, 0, "{secret}");
     }
 }
+
+#[test]
+fn a_founder_adds_members_beside_the_pool_config_and_repeats_an_interrupted_join() {
+    let mut workspace = Workspace::new();
+    FOUNDERS.into_iter().for_each(|lab| workspace.create_lab(lab));
+    workspace.found_pool(&FOUNDERS, "-o ada/pool.toml").assert_success();
+    workspace.add_node("ada", "n2");
+    workspace.run("user add alice --lab-dir ada").assert_success();
+    workspace.run("user revoke alice --lab-dir ada").assert_failure(4, "cannot reach the pool");
+
+    workspace.run("lab join --pool ada/pool.toml --lab-dir ada").assert_success();
+    for path in ["n1/pool.toml", "n1/pool.updates", "n2/pool.updates"] {
+        fs::remove_file(workspace.get_path("ada/nodes").join(path)).unwrap();
+    }
+    workspace.run("lab join --pool ada/pool.toml --lab-dir ada").assert_success();
+    for path in ["ada/nodes/n1", "ada/nodes/n2"] {
+        jesper_admin::NodeConfig::load(&workspace.get_path(path)).unwrap().load_membership().unwrap();
+    }
+}

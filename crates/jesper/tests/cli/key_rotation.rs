@@ -293,3 +293,29 @@ async fn a_node_that_the_newest_list_omits_can_be_retired() {
     pool.run_line(0, "node retire omitted --force --lab-dir backup").assert_success();
     assert_eq!(pool.list_field("node list", "state")[1], "retired");
 }
+
+#[test]
+fn a_rotation_needs_every_node_of_the_lab_that_is_not_retired() {
+    let pool = TestPool::start_with(&DevLayout::new(6, 2));
+    pool.add_user("alice", "");
+    copy_lab_directory(&pool, "offline");
+    pool.run_line(0, "lab rotate-key --offline --lab-dir offline").assert_success();
+    pool.nodes()[1].kill().unwrap();
+    for command in ["lab rotate-key --lab-dir pool/lab-00", "pool publish offline/lab.toml"] {
+        pool.run_line(0, command).assert_failure(4, "do not respond: lab-00.n01;");
+    }
+    pool.run_line(0, "node retire n01 --force --lab-dir offline").assert_success();
+}
+
+#[test]
+fn a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
+    let revocation = "user revoke eve --lab-dir pool/lab-00";
+    for command in [revocation, revocation, "pool publish pool/lab-00/lab.toml"] {
+        pool.run_line(0, command).assert_failure(4, "but 4 are required");
+    }
+    pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
+    pool.run_line(0, "node add n01 --address 127.0.0.1:1 --lab-dir pool/lab-00").assert_success();
+}
