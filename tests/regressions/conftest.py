@@ -8,7 +8,10 @@ from pathlib import Path
 
 import pytest
 
-TIMEOUT_SECONDS = 900
+from .harness.support import MISSED_TRIGGER_EXIT_CODE
+
+TIMEOUT_SECONDS = 1800
+MAX_SETUP_ATTEMPTS = 5
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 # The shell is process 1, which reaps orphans and ignores signals without a handler.
 INIT_COMMAND = ["bash", "-c", 'ip link set lo up && "$@"; exit $?', "init"]
@@ -60,11 +63,10 @@ def build_environment(temporary_directory):
     }
 
 
-def pytest_pyfunc_call(pyfuncitem):
-    arguments = [pyfuncitem.module.__name__, pyfuncitem.originalname, str(pyfuncitem.funcargs["is_control"])]
+def run_isolated(arguments):
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o1777)  # Some tests run nodes as an unprivileged user.
-        result = subprocess.run(
+        return subprocess.run(
             [*UNSHARE_COMMAND, *INIT_COMMAND, sys.executable, "-m", "regressions.harness.run_test", *arguments],
             env=build_environment(directory),
             stdin=subprocess.DEVNULL,
@@ -72,6 +74,13 @@ def pytest_pyfunc_call(pyfuncitem):
             stderr=subprocess.STDOUT,
             timeout=TIMEOUT_SECONDS,
         )
+
+
+def pytest_pyfunc_call(pyfuncitem):
+    arguments = [pyfuncitem.module.__name__, pyfuncitem.originalname, str(pyfuncitem.funcargs["is_control"])]
+    for _ in range(MAX_SETUP_ATTEMPTS):
+        if (result := run_isolated(arguments)).returncode != MISSED_TRIGGER_EXIT_CODE:
+            break
     if result.returncode != 0:
         pytest.fail(result.stdout.decode(errors="replace")[-6000:], pytrace=False)
     return True

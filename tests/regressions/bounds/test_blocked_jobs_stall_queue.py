@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 
@@ -26,7 +24,6 @@ def check_system(is_control):
             )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_blocked_jobs_stall_queue(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -8,7 +8,6 @@ import subprocess
 import sys
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 
@@ -58,7 +57,6 @@ def check_fork(pool, is_control):
         return ["expected the fork to return; got a hang of 40 s that Ctrl-C does not end"]
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_fork_hangs_after_pipe_upload(is_control):
     with Pool() as pool:
         pool.start_all()

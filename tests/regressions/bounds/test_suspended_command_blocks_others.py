@@ -4,8 +4,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -42,7 +40,6 @@ def check_timeout(is_control):
                 break
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_suspended_command_blocks_others(is_control):
     violation = check_timeout(is_control)
     assert not violation, violation

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 
@@ -44,7 +42,6 @@ def check_system(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_verification_deadlocks_on_credit(is_control):
     violation = check_system(is_control)
     assert not violation, violation

@@ -8,7 +8,6 @@ import re
 from pathlib import Path
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import delay_log_syncs
 from regressions.harness.pool import Pool
@@ -44,7 +43,6 @@ def check_scenario(is_control):
         return int(resident_bytes > MAX_RESIDENT_BYTES)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_writer_buffers_without_limit(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

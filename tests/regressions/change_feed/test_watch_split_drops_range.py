@@ -4,7 +4,7 @@ import json
 import threading
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import wait_until, write_files
+from regressions.harness.support import MissedTriggerError, wait_until, write_files
 
 INITIAL_KEY_COUNT, SPLIT_RECORD_COUNT = 5000, 6000
 
@@ -30,7 +30,7 @@ def check_watch(is_control):
         pool.query_checked("sync", source, "lab-00:raw/scans")
         first_key, last_key, versions = "scans/a00000", f"scans/a{INITIAL_KEY_COUNT - 1:05}", {}
         if get_shard(first_key) != get_shard(last_key):
-            raise RuntimeError("the shard split before the watch started")
+            raise MissedTriggerError("the shard split before the watch started")
 
         # The consumer is slow: it is at line 2,100 when the shard splits. In the control it has read all lines.
         watcher = pool.start_command("watch", "lab-00:raw/scans/", lab="lab-01")

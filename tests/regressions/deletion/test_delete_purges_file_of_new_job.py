@@ -4,7 +4,7 @@ import os
 
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
-from regressions.harness.support import measure_wait
+from regressions.harness.support import MissedTriggerError, measure_wait
 
 
 def check_system(is_control):
@@ -23,7 +23,7 @@ def check_system(is_control):
         if not is_control:
             # The marker shows that the environment's upload is in progress.
             if measure_wait(lambda: pool.query_json("ls", "lab-00:_uploads/"), 60, 0.01) is None:
-                raise RuntimeError("the upload of the environment was not observed")
+                raise MissedTriggerError("the upload of the environment was not observed")
             pool.run_command("job", "delete", "old")
         submission.communicate(timeout=120)
         if submission.returncode:

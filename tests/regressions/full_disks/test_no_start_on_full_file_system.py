@@ -51,7 +51,6 @@ def check_scenario(is_control):
 
 
 @pytest.mark.requires_device("/dev/loop-control")
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_no_start_on_full_file_system(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -5,11 +5,16 @@ import os
 import sys
 import traceback
 
+from .support import MISSED_TRIGGER_EXIT_CODE, MissedTriggerError
+
 if __name__ == "__main__":
     module_name, function_name, is_control = sys.argv[1:]
     # `os._exit` does not wait for threads that a failed test has left blocked.
     try:
         getattr(importlib.import_module(module_name), function_name)(is_control == "True")
+    except MissedTriggerError:
+        traceback.print_exc()
+        os._exit(MISSED_TRIGGER_EXIT_CODE)
     except BaseException:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)

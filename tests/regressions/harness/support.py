@@ -3,10 +3,15 @@
 import time
 
 MIB = 1 << 20
+MISSED_TRIGGER_EXIT_CODE = 3
 
 
 class HarnessError(RuntimeError):
     """A step that the scenario depends on has failed."""
+
+
+class MissedTriggerError(Exception):
+    """The test has lost a race of its own set-up, so the run says nothing about the bug and is repeated."""
 
 
 def require(condition, message):

@@ -10,7 +10,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import jesper
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
@@ -66,7 +65,6 @@ def check_scenario(is_control):
         return int(node_process.poll() is not None)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_client_connections_stop_node(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

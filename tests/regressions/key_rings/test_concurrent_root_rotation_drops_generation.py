@@ -9,7 +9,7 @@ import time
 
 from regressions.harness.membership import add_users, check_value_and_revocation, copy_lab_directory
 from regressions.harness.pool import Pool
-from regressions.harness.support import HarnessError
+from regressions.harness.support import HarnessError, MissedTriggerError, describe_result, require
 
 
 def start_paused_rotation(pool, directory):
@@ -31,7 +31,10 @@ def check_concurrent_rotation(is_control):
         add_users(pool)
         first_copy, second_copy = copy_lab_directory(pool, "first-copy"), copy_lab_directory(pool, "second-copy")
         rotation = None if is_control else start_paused_rotation(pool, first_copy)
-        pool.run_checked("user", "revoke", "alice", "--lab-dir", second_copy)
+        revocation = pool.run_command("user", "revoke", "alice", "--lab-dir", second_copy)
+        if rotation and revocation.returncode == 8:
+            raise MissedTriggerError("the rotation was published before the signal")
+        require(revocation.returncode == 0, describe_result(revocation))
         pool.run_checked("put", "-", "lab-00:raw/a", config=pool.root / "bob" / "client.toml", input_text="saved value")
         if rotation:
             rotation.send_signal(signal.SIGCONT)

@@ -5,7 +5,13 @@ import shutil
 import time
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB, HarnessError, describe_result, require_within
+from regressions.harness.support import (
+    MIB,
+    MissedTriggerError,
+    describe_result,
+    describe_status,
+    require_within,
+)
 
 
 def check_upload_after_loss(is_control):
@@ -46,6 +52,7 @@ def check_upload_after_loss(is_control):
             pool.run_command("--timeout=2s", "repair", "--force")
             pool.run_command("--timeout=2s", "accept-loss")
             kinds = {problem["kind"] for problem in pool.get_status("lab-00").get("problems", [])}
+            print(describe_status(pool.get_status("lab-00")))
             shutil.rmtree(pool.directory / "lab-00/state", ignore_errors=True)
             return kinds == {"possible_loss"} and pool.run_command("--timeout=2s", "ls", "lab-00:raw/").returncode == 0
 
@@ -67,7 +74,7 @@ def check_suitable_pool(is_control):
     for _ in range(8):
         if (result := check_upload_after_loss(is_control)) != "retry":
             return result
-    raise HarnessError("no pool had a suitable placement")
+    raise MissedTriggerError("no pool had a suitable placement")
 
 
 def test_sync_skips_values_with_lost_chunks(is_control):

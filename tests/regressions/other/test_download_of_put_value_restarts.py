@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB, HarnessError, require_within
+from regressions.harness.support import MIB, MissedTriggerError, require_within
 
 VALUE_BYTES = 128 * MIB
 
@@ -46,7 +46,7 @@ def check_resumption(is_control):
             if (partial_size := get_partial_size()) > VALUE_BYTES * 0.7:
                 break
         else:
-            raise HarnessError("no download was interrupted")
+            raise MissedTriggerError("no download was interrupted")
 
         start_count = count_loopback_bytes()
         pool.run_checked("sync", "lab-00:raw/scans", output_directory)

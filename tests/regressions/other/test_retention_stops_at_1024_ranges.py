@@ -33,7 +33,7 @@ def test_retention_stops_at_1024_ranges(is_control):
     )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+@pytest.mark.xfail(reason="open bug")
 def test_retention_keeps_versions_beyond_1024_ranges(is_control):
     result, retained_count = collect_pinned_key(is_control)
     assert retained_count == 0, f"{retained_count} expired versions remain after {describe_result(result)}"

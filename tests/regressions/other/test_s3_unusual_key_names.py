@@ -60,7 +60,7 @@ def check_key_names(is_control):
             return f"expected status 200 for each request, got {statuses}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+@pytest.mark.xfail(reason="open bug")
 def test_s3_unusual_key_names(is_control):
     violation = check_key_names(is_control)
     assert not violation, violation

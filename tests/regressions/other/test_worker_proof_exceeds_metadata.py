@@ -29,7 +29,7 @@ def check_receipts(is_control):
                     return f"expected a receipt after {rotation_count} rotations, got {task['status']}: {task.get('error')}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+@pytest.mark.xfail(reason="open bug")
 def test_worker_proof_exceeds_metadata(is_control):
     violation = check_receipts(is_control)
     assert not violation, violation

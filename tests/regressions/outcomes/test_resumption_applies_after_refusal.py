@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.traces import fork_shard
 
@@ -67,7 +65,6 @@ def check_resumption(is_control):
                 return f"expected a stopped shard or an unknown outcome, got a saved put after exit code {command.returncode}: {message[:120]}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_resumption_applies_after_refusal(is_control):
     violation = check_resumption(is_control)
     assert not violation, violation

@@ -9,7 +9,7 @@ import jesper
 
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import start_s3_client
-from regressions.harness.support import HarnessError, require, require_within
+from regressions.harness.support import MissedTriggerError, require, require_within
 
 KEY_COUNT = 1000
 # Removals that can be in flight when the collector is paused.
@@ -74,7 +74,7 @@ def check_extension(is_control):
                 return f"expected about {count_before} old versions to be retained for 10 years; got {count_after}"
             if count_before > 2 * TOLERATED_REMOVAL_COUNT:
                 return None
-    raise HarnessError("every pass had finished before the extension")
+    raise MissedTriggerError("every pass had finished before the extension")
 
 
 def test_extended_retention_keeps_removing(is_control):

@@ -6,7 +6,7 @@
 import time
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import wait_until
+from regressions.harness.support import MissedTriggerError, wait_until
 
 ADDRESS, VERSION_COUNT = "lab-00:raw/scan", 100
 
@@ -31,7 +31,7 @@ def check_purge(is_control):
         purge.wait(60)
         time.sleep(1)
         if not is_control and count_chunks() == 0:
-            raise RuntimeError("the purge ended before the signal")
+            raise MissedTriggerError("the purge ended before the signal")
         pool.query_checked("namespace", "retention", "raw", "1s")
         if wait_until(lambda: pool.query_checked("gc") and count_chunks() == 0, 30, 2):
             return None

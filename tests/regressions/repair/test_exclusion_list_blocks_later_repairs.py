@@ -6,7 +6,7 @@ Two labs are free to take its copy. With --control the lab that is down has 30 n
 import re
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import measure_wait
+from regressions.harness.support import MissedTriggerError, measure_wait
 
 LARGE_LAB, REPAIR_TIMEOUT_SECONDS = "lab-00", 50
 
@@ -58,7 +58,7 @@ def check_repair(is_control):
                 candidates = [node for node in replicas if node in later_nodes]
                 if candidates and any(node.startswith(LARGE_LAB) for node in replicas):
                     return check_pool(pool, owner, candidates[0])
-    raise RuntimeError("no pool had a suitable placement")
+    raise MissedTriggerError("no pool had a suitable placement")
 
 
 def test_exclusion_list_blocks_later_repairs(is_control):

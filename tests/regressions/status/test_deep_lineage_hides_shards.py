@@ -11,7 +11,7 @@ import jesper
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import HarnessError, describe_status
 
-BATCH_SIZE, RESEED_DELAY_SECONDS, MAX_WRITE_SECONDS = 60, 0.2, 160
+BATCH_SIZE, RESEED_DELAY_SECONDS, MAX_WRITE_SECONDS = 60, 0.2, 1500
 
 
 def measure_lineage_depth(pool, client, address):

@@ -5,7 +5,7 @@ import re
 import time
 
 from regressions.harness.founded_pool import FoundedPool
-from regressions.harness.support import HarnessError
+from regressions.harness.support import MissedTriggerError
 
 
 def check_pool(pool, is_control):
@@ -25,7 +25,7 @@ def check_pool(pool, is_control):
         if problem["kind"] == "draining_node"
     ]
     if node not in pool.run_client("lab0", "locate", "lab0:raw/value").stdout:
-        raise HarnessError("the drain ended too early")
+        raise MissedTriggerError("the drain ended too early")
     if any(" has 0 " in description for description in descriptions):
         failures.append(f"expected a count of the shards that {node} still replicates; got {descriptions}")
     pool.run_admin("lab1", "node", "set", node, "--active")
@@ -34,7 +34,7 @@ def check_pool(pool, is_control):
     time.sleep(2)
     status = pool.get_status(*arguments, lab="lab1")
     if pool.get_status()["health"] != "degraded":
-        raise HarnessError("the copy ended too early")
+        raise MissedTriggerError("the copy ended too early")
     if status["health"] == "healthy":
         failures.append(
             f"expected degraded while {node} lacks its copies; got healthy with the problems {status['problems']}"

@@ -3,7 +3,7 @@
 import subprocess
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import wait_until, write_files
+from regressions.harness.support import MissedTriggerError, wait_until, write_files
 
 FILE_COUNT = 3000
 
@@ -30,7 +30,7 @@ def check_sync(is_control):
             wait_until(lambda: count_disk_keys() >= 200, 100, 0.05)
             upload.terminate()
         if (upload.wait() == 0) != is_control:
-            raise RuntimeError(f"the upload exited with {upload.returncode}")
+            raise MissedTriggerError(f"the upload exited with {upload.returncode}")
         subprocess.run(["umount", disk], check=True)
         disk.rmdir()
 

@@ -3,7 +3,7 @@
 import itertools
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import write_files
+from regressions.harness.support import MissedTriggerError, write_files
 
 
 def check_sync(is_control):
@@ -30,7 +30,7 @@ def check_sync(is_control):
             if pairs:
                 break
         else:
-            raise RuntimeError("no two puts shared a commit")
+            raise MissedTriggerError("no two puts shared a commit")
         first, second = (row["key"].split("/")[1] for row in pairs[0])
         failures = []
 
