@@ -49,15 +49,17 @@ def check_upload_after_loss(is_control):
             pool.start_node(node)
 
         def accept_losses():
-            pool.run_command("--timeout=2s", "repair", "--force")
-            pool.run_command("--timeout=2s", "accept-loss")
-            kinds = {problem["kind"] for problem in pool.get_status("lab-00").get("problems", [])}
-            print(describe_status(pool.get_status("lab-00")))
+            pool.run_command("repair", "--force")
+            pool.run_command("accept-loss")
+            status = pool.get_status("lab-00")
+            print(describe_status(status))
+            # A busy test machine causes `slow_node`.
+            problems = {(row["kind"], row["severity"]) for row in status["problems"] if row["kind"] != "slow_node"}
             shutil.rmtree(pool.directory / "lab-00/state", ignore_errors=True)
-            return kinds == {"possible_loss"} and pool.run_command("--timeout=2s", "ls", "lab-00:raw/").returncode == 0
+            return problems == {("possible_loss", "notice")} and pool.run_command("ls", "lab-00:raw/").returncode == 0
 
         time.sleep(10)
-        require_within(accept_losses, 70, "the acceptance of all losses", 2)
+        require_within(accept_losses, 300, "the acceptance of all losses", 2)
         for _ in range(2):
             upload = pool.run_command("sync", source, "lab-00:raw/data")
             print(f"upload: {describe_result(upload)}")

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::NodeId;
-use jesper_types::status::SuspicionReason;
+use jesper_types::status::{NodeStatus, SuspicionReason};
 
 use super::problems::ProblemKind;
 use super::survey::Survey;
@@ -12,16 +12,21 @@ const MAX_NAMED_REPORTERS: usize = 5;
 /// Longer than the interval between two pings, so that one late answer does not count.
 const MIN_UNREACHABLE_US: u64 = 5_000_000;
 
+/// Returns the replicas that the node with `status` cannot reach.
+pub fn list_unreachable_nodes(status: &NodeStatus) -> impl Iterator<Item = NodeId> {
+    let suspicions = status.suspicions.iter().filter(|suspicion| {
+        suspicion.reason == SuspicionReason::Unreachable
+            && status.wall_time.saturating_sub(suspicion.since) >= MIN_UNREACHABLE_US
+    });
+    suspicions.map(|suspicion| suspicion.node)
+}
+
 /// Returns the nodes that nodes of several labs cannot reach, with those reporters.
 pub fn list_isolated_nodes(survey: &Survey) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
     let mut reporters = BTreeMap::<_, BTreeSet<NodeId>>::new();
     for (&reporter, status) in survey.list_statuses() {
-        for suspicion in &status.suspicions {
-            if suspicion.reason == SuspicionReason::Unreachable
-                && status.wall_time.saturating_sub(suspicion.since) >= MIN_UNREACHABLE_US
-            {
-                reporters.entry(suspicion.node).or_default().insert(reporter);
-            }
+        for node in list_unreachable_nodes(status) {
+            reporters.entry(node).or_default().insert(reporter);
         }
     }
     // A single lab may lie, or be the one that is cut off.

@@ -128,7 +128,7 @@ impl ProblemKind {
                 "The owner retires the node that signed the fork (`jesper evidence list`), then runs `jesper evidence resume ID`."
             }
             Self::NoQuorum => {
-                "Start the missing nodes. If they are destroyed, their labs run `jesper node retire NAME --force`. If no copy remains, the owner runs `jesper repair --force` to continue empty."
+                "Start or reconnect the missing nodes. If they are destroyed, their labs run `jesper node retire NAME --force`. If no copy remains, the owner runs `jesper repair --force` to continue empty."
             }
             Self::UnreachableNode => {
                 "The node's lab starts it or checks its address and its route to the other labs. If it is destroyed, the lab runs `jesper node retire NAME --force`."
@@ -183,11 +183,16 @@ struct ProblemFinder<'a> {
 impl ProblemFinder<'_> {
     fn check_copies(&mut self, shard: &Shard) {
         let missing_replicas = self.survey.list_missing_replicas(shard);
+        let copy_count = REPLICA_COUNT - missing_replicas.len();
+        let mut missing_writer = self.survey.missing_writers.get(&shard.id);
+        if missing_writer.take_if(|_| copy_count >= QUORUM_SIZE).is_some() {
+            let description =
+                "has no quorum for writes, because no node of its owner reaches enough replicas";
+            self.add_range_problem(ProblemKind::NoQuorum, &shard.descriptor, description.into());
+        }
         if missing_replicas.is_empty() {
             return;
         }
-        let copy_count = REPLICA_COUNT - missing_replicas.len();
-        let missing_writer = self.survey.missing_writers.get(&shard.id);
         let (kind, consequence) = if copy_count + usize::from(missing_writer.is_none()) < QUORUM_SIZE {
             (ProblemKind::NoQuorum, " and no quorum")
         } else {

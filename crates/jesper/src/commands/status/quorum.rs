@@ -6,32 +6,61 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures::future::join_all;
 use jesper_client::{Consistency, ReadOptions, RecordClient};
-use jesper_types::status::ShardRole;
-use jesper_types::{Member, QUORUM_SIZE, Shard, ShardId};
+use jesper_types::status::{NodeStatus, ShardRole};
+use jesper_types::{Member, NodeId, QUORUM_SIZE, Shard, ShardId};
 
-use super::peer_reports::list_isolated_nodes;
+use super::peer_reports::{list_isolated_nodes, list_unreachable_nodes};
 use super::survey::{Survey, query_nodes};
 use crate::context::Context;
 
-/// Returns the shards with three copies whose last writer is not up, with that writer if it is known.
+/// Returns the shards that need their last writer, which is down or reaches fewer than three copies, with that
+/// writer if it is known.
 pub async fn list_missing_writers(
     context: &Context,
     client: &RecordClient,
     survey: &Survey,
 ) -> Result<BTreeMap<ShardId, Option<Member>>> {
-    let shards = survey.shards.iter().filter(|shard| survey.count_copies(shard) + 1 == QUORUM_SIZE);
+    let isolated_nodes = list_isolated_nodes(survey).into_keys().collect();
+    let shards = survey.shards.iter().filter(|shard| {
+        let copy_count = survey.count_copies(shard);
+        copy_count + 1 == QUORUM_SIZE
+            || copy_count >= QUORUM_SIZE && is_partitioned(survey, shard, &isolated_nodes)
+    });
     let writers =
-        join_all(shards.map(async |shard| (shard.id, find_last_writer(client, survey, shard).await))).await;
+        join_all(shards.map(async |shard| (shard, find_last_writer(client, survey, shard).await))).await;
     let mut nodes = BTreeSet::from_iter(writers.iter().filter_map(|(_, writer)| Some(writer.as_ref()?.node)));
     nodes.retain(|node| !survey.nodes.contains_key(node) && !survey.membership.is_retired(node));
     let statuses = query_nodes(context, &survey.membership, nodes).await?;
-    let isolated_nodes = list_isolated_nodes(survey);
-    let is_up = |writer: Member| {
+    let is_up = |shard: &Shard, writer: Member| {
         let result = survey.nodes.get(&writer.node).or(statuses.get(&writer.node));
-        matches!(result, Some(Ok(status)) if status.member == writer)
-            && !isolated_nodes.contains_key(&writer.node)
+        matches!(result, Some(Ok(status)) if status.member == writer
+            && count_reachable_copies(survey, shard, status) + 1 >= QUORUM_SIZE)
     };
-    Ok(writers.into_iter().filter(|(_, writer)| !writer.is_some_and(is_up)).collect())
+    let missing =
+        writers.into_iter().filter(|(shard, writer)| !writer.is_some_and(|writer| is_up(shard, writer)));
+    Ok(missing.map(|(shard, writer)| (shard.id, writer)).collect())
+}
+
+/// Returns whether nodes of the owner are up, but none reaches four copies.
+fn is_partitioned(survey: &Survey, shard: &Shard, isolated_nodes: &BTreeSet<NodeId>) -> bool {
+    let owner = shard.descriptor.owner;
+    // A node probes only the replicas of its own shards, so the reports of its peers decide for any other shard.
+    let nodes = survey.membership.list_lab_nodes(&owner).into_iter().filter(|node| {
+        !isolated_nodes.contains(node)
+            || survey.list_member_reports(shard).any(|(member, _)| member.node == *node)
+    });
+    let statuses = nodes.filter_map(|node| survey.nodes.get(&node)?.as_ref().ok());
+    let mut copy_counts = statuses.map(|status| count_reachable_copies(survey, shard, status)).peekable();
+    // A survey of one lab lacks most nodes of other owners.
+    survey.lab.is_none_or(|lab| lab == owner)
+        && copy_counts.peek().is_some()
+        && copy_counts.all(|count| count < QUORUM_SIZE)
+}
+
+fn count_reachable_copies(survey: &Survey, shard: &Shard, status: &NodeStatus) -> usize {
+    let mut excluded_nodes = survey.list_missing_replicas(shard);
+    excluded_nodes.extend(list_unreachable_nodes(status));
+    shard.descriptor.replicas.iter().filter(|replica| !excluded_nodes.contains(&replica.node)).count()
 }
 
 async fn find_last_writer(client: &RecordClient, survey: &Survey, shard: &Shard) -> Option<Member> {

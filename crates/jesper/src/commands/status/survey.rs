@@ -34,7 +34,7 @@ pub struct Survey {
     pub shards: Vec<Arc<Shard>>,
     /// The shards of other owners with a replica in `lab`.
     pub replicated_shards: Vec<Arc<Shard>>,
-    /// The shards with three copies whose last writer is not up, with that writer if it is known.
+    /// The result of [`list_missing_writers`].
     pub missing_writers: BTreeMap<ShardId, Option<Member>>,
     /// Each node's report without its shards, or the reason why there is none.
     pub nodes: NodeStatuses,
