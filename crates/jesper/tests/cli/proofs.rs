@@ -215,7 +215,7 @@ async fn resume_covers_all_successors_of_a_forked_ancestor() {
 }
 
 #[test]
-fn files_have_format_version_2_and_a_later_version_is_refused() {
+fn files_have_their_format_version_and_a_later_version_is_refused() {
     let pool = TestPool::start_with_namespaces();
     pool.put_value("raw/a", "value");
     for command in
