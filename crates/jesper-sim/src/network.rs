@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_client::LinkError;
-use jesper_protocol::PeerMessage;
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
-    Timestamp,
+    NodeId, Timestamp,
     wire::{Request, Response},
 };
 use rand::Rng;
@@ -68,6 +68,8 @@ pub struct Network {
     pub mutation_probability: f64,
     /// The arrival time of the last packet on each link that was ever used.
     pub last_arrivals: BTreeMap<(Endpoint, Endpoint), Timestamp>,
+    /// The sender and target of each request to move a replica.
+    pub move_requests: BTreeSet<(Endpoint, NodeId)>,
     buffered_packets: Vec<Packet>,
 }
 
@@ -78,6 +80,9 @@ impl Simulation {
     }
 
     pub fn send_packet(&mut self, mut packet: Packet) {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::RequestMove(target))) = packet.payload {
+            self.network.move_requests.insert((packet.source, target));
+        }
         if self.network.diversion.as_ref().is_some_and(|is_diverted| is_diverted(&packet)) {
             return;
         }

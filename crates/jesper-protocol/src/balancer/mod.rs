@@ -7,7 +7,7 @@ mod groups;
 use std::collections::BTreeMap;
 
 use jesper_types::{NodeId, ShardId, Timestamp};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::{
     SECOND,
@@ -52,7 +52,7 @@ pub(crate) struct Balancer {
     shard_bytes: BTreeMap<ShardId, u64>,
     reported_bytes: u64,
     /// The shards of the groups that this node would move in this period, by target node.
-    offers: BTreeMap<NodeId, Vec<ShardId>>,
+    offers: BTreeMap<NodeId, Vec<Vec<ShardId>>>,
     /// The bytes of the replicas that this node has held for two periods and has not asked to move in this one.
     kept_bytes: f64,
     max_kept_bytes: f64,
@@ -98,11 +98,15 @@ impl Balancer {
         let scale = get_weight(&context.me.node) / get_weight(&from);
         let remote_bytes = load.replica_bytes as f64 * scale;
         self.peer_bytes.insert(from, remote_bytes);
-        if let Some(ids) = self.offers.remove(&from)
-            && let moved_bytes = ids.iter().map(|id| self.shard_bytes[id] as f64).sum::<f64>()
-            && self.kept_bytes
-                > self.max_kept_bytes.max((remote_bytes + moved_bytes * scale) * REPLICA_BYTES_TOLERANCE)
-        {
+        let groups = self.offers.remove(&from).into_iter().flatten();
+        let movable_groups = groups
+            .map(|ids| (ids.iter().map(|id| self.shard_bytes[id] as f64).sum::<f64>(), ids))
+            .filter(|(bytes, _)| {
+                self.kept_bytes
+                    > self.max_kept_bytes.max((remote_bytes + bytes * scale) * REPLICA_BYTES_TOLERANCE)
+            });
+        // A group moves at most once a day, so the small ones stay available to even out the remainder.
+        if let Some((moved_bytes, ids)) = movable_groups.max_by(|left, right| left.0.total_cmp(&right.0)) {
             self.kept_bytes -= moved_bytes;
             ids.iter().filter_map(|id| shards.get(id)).for_each(|local| local.request_move(context, from));
         }
@@ -154,11 +158,14 @@ impl Balancer {
                 let descriptor = shards[id].descriptor();
                 groups.entry((descriptor.owner, descriptor.slot.id)).or_default().push(*id);
             }
-            let groups = Vec::from_iter(groups.into_values());
-            let offered = groups.choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_PERIOD);
-            self.offers.extend(
-                offered.filter_map(|ids| Some((shards[&ids[0]].find_move_target(context)?, ids.clone()))),
-            );
+            let mut offers = BTreeMap::<_, Vec<_>>::new();
+            for ids in groups.into_values() {
+                if let Some(target) = shards[&ids[0]].find_move_target(context) {
+                    offers.entry(target).or_default().push(ids);
+                }
+            }
+            self.offers
+                .extend(offers.into_iter().choose_multiple(&mut context.rng, REPLICA_OFFERS_PER_PERIOD));
         }
     }
 

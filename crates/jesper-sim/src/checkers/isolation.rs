@@ -4,7 +4,7 @@
 use jesper_types::{NodeId, Operation, RECEIPTS_NAMESPACE, wire::Condition};
 
 use super::{CheckResult, ensure, history::check_history};
-use crate::{node::open_ledger, scheduler::MILLISECOND, simulation::Simulation};
+use crate::{network::Endpoint, node::open_ledger, scheduler::MILLISECOND, simulation::Simulation};
 
 /// The four work shares of one lab, and as much again for their last steps and for honest input.
 const MAX_STEP_WORK_US: u64 = 128 * MILLISECOND;
@@ -59,9 +59,11 @@ impl Simulation {
         let descriptor =
             &self.membership.get_lab(&self.pool.labs[0].id).expect("lab 0 is a founder").first_descriptor;
         let is_lying = |node: &NodeId| node.lab == self.pool.labs[lying_lab].id;
-        // An honest lab can balance its replica between two candidates.
-        let placed =
-            self.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &is_lying).concat();
+        let mut placed = self.membership.place_replicas(&descriptor.owner, descriptor.slot, &is_lying);
+        // Only a placed node's own request justifies a copy on another node of its lab.
+        let sources = Vec::from_iter(placed.iter().map(|node| Endpoint::Node(self.node_indexes[node])));
+        let requests = self.network.move_requests.iter().filter(|(source, _)| sources.contains(source));
+        placed.extend(requests.map(|(_, target)| target));
         for (index, core) in self.list_cores() {
             let node = &self.nodes[index];
             let may_hold_copy = [0, lying_lab].contains(&node.lab) || placed.contains(&node.id);

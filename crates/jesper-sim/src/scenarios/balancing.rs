@@ -106,14 +106,7 @@ pub fn balance_replicas_by_bytes(simulation: &mut Simulation, Roles { writers, .
             .values()
             .find_map(|group| Some((group.iter().find(is_large)?, group)))
             .expect("the shards cover every key");
-        let new_node =
-            simulation.node_indexes.iter().max_by_key(|(_, index)| **index).expect("the pool has nodes").0;
-        // A shard moves on request once a day, so the new node may keep other owners' shards that reached it first.
-        let held_count = if large.descriptor.has_replica_node(new_node) {
-            groups.values().flatten().filter(|shard| shard.descriptor.has_replica_node(new_node)).count()
-        } else {
-            counts[0]
-        };
+        let held_count = counts[usize::from(!large.descriptor.has_replica_node(&replica))];
         Ok((held_count != group.len())
             .then(|| format!("the nodes hold {counts:?} replicas, and the group has {} shards", group.len())))
     })?;

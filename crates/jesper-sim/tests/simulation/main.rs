@@ -48,6 +48,17 @@ fn scenarios_violate_no_property() {
 }
 
 #[test]
+fn large_group_gets_its_own_node_in_every_seed() {
+    (1..16).into_par_iter().for_each(|seed| {
+        assert_eq!(
+            find_violation(Some("balance_replicas_by_bytes"), seed, Options::default()),
+            None,
+            "seed {seed}"
+        );
+    });
+}
+
+#[test]
 fn collectors_keep_every_retained_value_under_random_faults() {
     let scenario = SCENARIOS.iter().find(|scenario| scenario.name == "collect_under_random_faults").unwrap();
     let run_scenario = |seed| {
