@@ -37,6 +37,8 @@ struct ShardEntry {
     /// For a lab's first shard, its own index.
     parent_index: u32,
     first_successor_index: u32,
+    /// See [`Directory::find_placement_origin`].
+    placement_origin_index: u32,
 }
 
 impl Directory {
@@ -55,7 +57,7 @@ impl Directory {
     pub fn add_first_shards(&mut self, membership: &Membership) {
         for descriptor in membership.list_first_descriptors() {
             if !self.routes.contains_key(&descriptor.owner) {
-                self.insert_shard(descriptor, self.shards.len(), None);
+                self.insert_shard(descriptor, self.shards.len(), None, false);
             }
         }
     }
@@ -91,8 +93,10 @@ impl Directory {
             u64::from_le_bytes(succession.certificate.head().batch_root.as_chunks().0[0]);
         let stored = self.spill_file.store_value(succession);
         self.shards[parent_index].first_successor_index = self.shards.len() as u32;
+        let Descriptor { slot, replicas, .. } = self.load_shard(parent_index).descriptor;
         for descriptor in &succession.seal.successors {
-            self.insert_shard(descriptor, parent_index, Some(&stored));
+            let keeps_placement = (descriptor.slot.id, descriptor.replicas) == (slot.id, replicas);
+            self.insert_shard(descriptor, parent_index, Some(&stored), keeps_placement);
         }
         self.shards[parent_index].succession = Some(stored);
     }
@@ -204,6 +208,11 @@ impl Directory {
         })
     }
 
+    /// Returns the oldest shard from which the lineage of shard `id` has kept its slot id and its replicas.
+    pub fn find_placement_origin(&self, id: &ShardId) -> Option<Arc<Shard>> {
+        Some(self.load_shard(self.shards.get(id)?.placement_origin_index as usize))
+    }
+
     /// Returns the successions from the owner's first shard to shard `id`, oldest first.
     pub fn get_lineage(&self, id: &ShardId) -> Vec<Arc<Succession>> {
         let shards = self.list_lineage_ids(*id).filter_map(|id| self.get_shard(&id));
@@ -252,6 +261,7 @@ impl Directory {
         descriptor: &Descriptor,
         parent_index: usize,
         creation: Option<&Spillable<Succession>>,
+        keeps_placement: bool,
     ) {
         let id = descriptor.compute_id();
         let create_shard = |creation| Some(Arc::new(Shard { id, descriptor: descriptor.clone(), creation }));
@@ -265,6 +275,10 @@ impl Directory {
             succession: None,
             parent_index: parent_index as u32,
             first_successor_index: 0,
+            placement_origin_index: match keeps_placement {
+                true => self.shards[parent_index].placement_origin_index,
+                false => self.shards.len() as u32,
+            },
         };
         let (index, _) = self.shards.insert_full(id, entry);
         self.routes

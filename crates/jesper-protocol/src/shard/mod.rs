@@ -35,7 +35,7 @@ mod role;
 mod seal_plans;
 mod term_opening;
 #[cfg(test)]
-mod test_values;
+pub(crate) mod test_values;
 mod unfinished_replays;
 mod validation;
 mod witnesses;
@@ -67,6 +67,8 @@ pub(crate) struct LocalShard {
     /// The ledger position from which a restart finds this shard, and its base if it has that.
     base_position: u64,
     opened_at: Timestamp,
+    /// Per lab, the moves in the lineage that delay the next one.
+    move_counts: std::cell::OnceCell<std::collections::BTreeMap<LabId, usize>>,
     promise_state: PromiseState,
     pub rejoin: rejoin::Rejoin,
     tail: Tail,
@@ -99,6 +101,7 @@ impl LocalShard {
         let mut local = Self {
             base_position: context.ledger.appended_position(),
             opened_at: context.now,
+            move_counts: Default::default(),
             promise_state: PromiseState::load(context, &shard),
             rejoin: rejoin::Rejoin::load(context, &shard.id),
             tail: Tail::default(),
