@@ -20,7 +20,8 @@ pub(crate) struct ImportCredit {
 impl ImportCredit {
     pub fn add_page(&mut self, page: &TransferPage, is_index: bool, limits: &Limits) {
         if is_index {
-            self.index += (page.items.len() + page.head_hashes.len()) as u64 * TIME_PER_INDEX_ITEM;
+            self.index += (page.items.len() + page.head_hashes.len() + page.term_heads.len()) as u64
+                * TIME_PER_INDEX_ITEM;
         } else {
             let time =
                 page.byte_count() as u64 * VALUE_RATE_DIVISOR * SECOND / limits.repair_bytes_per_second;

@@ -14,6 +14,7 @@ mod divergence;
 pub mod gossip;
 mod gossip_message;
 mod import_credit;
+mod lineage_pages;
 mod link_repair;
 mod liveness;
 mod membership_check;

@@ -22,7 +22,7 @@ pub enum PeerMessage {
     Pong(NodeLoad),
     /// The sender is shutting down; its lab's other nodes take over its shards.
     Leaving,
-    RequestLineage(ShardId),
+    RequestLineage(LineageRequest),
     Lineage(Vec<Arc<Succession>>),
     /// Heads that the sender holds outside its logs.
     CompareHeads(Vec<Signed<Head>>),
@@ -90,6 +90,14 @@ pub enum ShardMessage {
     LogState(Box<LogState>),
 }
 
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LineageRequest {
+    pub shard: ShardId,
+    /// Shards that the sender knows, newest first. The answer starts at the newest one that is an ancestor of `shard`.
+    #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, ShardId, _>")]
+    pub known_ids: Vec<ShardId>,
+}
+
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NodeLoad {
     /// The CPU utilization of the node's machine: the higher of the current and the mean one.
@@ -143,6 +151,18 @@ pub struct FetchRequest {
     pub last_entry: Option<(u64, Hash)>,
     pub with_values: bool,
     pub resume_point: Option<ResumePoint>,
+    pub mode: FetchMode,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FetchMode {
+    /// A writer sends a barrier instead of a large tail, whose commits may still be in transit.
+    #[default]
+    Direct,
+    /// Replies to an earlier request may still be in transit.
+    BarrierOnly,
+    /// A barrier has arrived, and no commit before it.
+    AfterBarrier,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -162,6 +182,8 @@ pub enum FetchReply {
         anchor: Option<Arc<Commit>>,
         certified: Option<Arc<CertifiedHead>>,
     },
+    /// Arrives behind all large messages that the source has queued for the requester.
+    Barrier,
 }
 
 /// The head up to which a state transfer copies a shard.
@@ -272,10 +294,7 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Shard(_, ShardMessage::Append { commit, .. }) => commit.count_bytes() > BULK_COMMIT_BYTES,
-            Self::Shard(_, ShardMessage::Fetched { reply: FetchReply::Page { index, page, .. }, .. }) => {
-                // A small transfer avoids dialing a second connection. The pages of a longer one must stay in order.
-                *index > 0 || !page.is_last || page.byte_count() > BULK_COMMIT_BYTES
-            }
+            Self::Shard(_, ShardMessage::Fetched { reply, .. }) => reply.is_bulk(),
             Self::Audit(_, AuditMessage::Answer { answers, .. }) => {
                 let count_bytes = |answer: &AuditAnswer| {
                     if let AuditAnswer::Value { value, .. } = answer { value.len() } else { 0 }
@@ -284,6 +303,22 @@ impl PeerMessage {
             }
             Self::Audit(_, AuditMessage::Value(..)) | Self::Link(_, LinkMessage::Links(_)) => true,
             _ => false,
+        }
+    }
+}
+
+impl FetchReply {
+    pub(crate) fn is_bulk(&self) -> bool {
+        match self {
+            Self::Refused => false,
+            // A small transfer avoids dialing a second connection. The pages of a longer one must stay in order.
+            Self::Page { index, page, .. } => {
+                *index > 0 || !page.is_last || page.byte_count() > BULK_COMMIT_BYTES
+            }
+            Self::Tail { commits, .. } => {
+                commits.iter().map(|(commit, _)| commit.count_bytes()).sum::<usize>() > BULK_COMMIT_BYTES
+            }
+            Self::Barrier => true,
         }
     }
 }

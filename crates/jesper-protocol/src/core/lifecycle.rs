@@ -12,7 +12,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Core, invitations::Invitations};
 use crate::{
-    MILLISECOND, SECOND, gossip::GossipMessage, liveness::Urgency, message::PeerMessage, shard::LocalShard,
+    MILLISECOND, SECOND,
+    gossip::GossipMessage,
+    liveness::Urgency,
+    message::{LineageRequest, PeerMessage},
+    shard::LocalShard,
 };
 
 const LINEAGE_REQUEST_INTERVAL: u64 = 300 * MILLISECOND;
@@ -94,10 +98,16 @@ impl Core {
     }
 
     pub(super) fn request_lineage(&mut self, from: NodeId, id: ShardId) {
+        self.send_lineage_request(from, LineageRequest::from_id(id));
+    }
+
+    pub(super) fn send_lineage_request(&mut self, from: NodeId, request: LineageRequest) {
         let requests = self.lifecycle.lineage_requests.entry(from.lab).or_default();
+        // The requests that continue from one known shard would mostly get the same page.
+        let id = request.known_ids.first().copied().unwrap_or(request.shard);
         if requests.len() < MAX_LINEAGE_REQUESTS_PER_LAB && !requests.contains_key(&id) {
             requests.insert(id, self.context.now);
-            self.context.send_message(from, PeerMessage::RequestLineage(id));
+            self.context.send_message(from, PeerMessage::RequestLineage(request));
         }
     }
 

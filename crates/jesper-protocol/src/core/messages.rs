@@ -5,7 +5,7 @@ use jesper_types::{wire::MAX_ROUTE_SUCCESSIONS, *};
 use super::Core;
 use crate::{
     gossip::Gossip,
-    message::{PeerMessage, ShardMessage},
+    message::{LineageRequest, PeerMessage, ShardMessage},
     shard::{LocalShard, MAX_COMMIT_MUTATIONS},
     unlogged_heads::HeadSource,
 };
@@ -49,8 +49,10 @@ impl Core {
             }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
-            PeerMessage::RequestLineage(id) => {
-                context.send_message(from, PeerMessage::Lineage(context.directory.get_lineage(&id)))
+            PeerMessage::RequestLineage(request) => {
+                for answer in request.build_answers(&context.directory) {
+                    context.send_message(from, answer);
+                }
             }
             PeerMessage::Lineage(successions) => match successions
                 .iter()
@@ -58,7 +60,10 @@ impl Core {
             {
                 Err(VerifyError::UnknownShard(_)) => {
                     let last = successions.last().and_then(|succession| succession.seal.successors.first());
-                    last.inspect(|descriptor| self.request_lineage(from, descriptor.compute_id()));
+                    if let Some(descriptor) = last {
+                        let request = LineageRequest::from_descriptor(&context.directory, descriptor);
+                        self.send_lineage_request(from, request);
+                    }
                 }
                 Err(_) => self.gossip.request_membership(context, from),
                 Ok(()) => {}

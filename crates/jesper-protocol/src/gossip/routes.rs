@@ -7,7 +7,10 @@ use jesper_types::{Counter, KeyRange, LabId, NodeId, ShardId, Succession, Verify
 use super::message::{send_batches, send_message};
 use super::overlay::{Group, is_directory_node};
 use super::{Gossip, GossipMessage, RequestKind};
-use crate::{context::Context, message::PeerMessage};
+use crate::{
+    context::Context,
+    message::{LineageRequest, PeerMessage},
+};
 
 /// The most successions or sizes in the answer to one request. It bounds the receiver's verification time.
 const MAX_ANSWER_ITEMS: usize = 256;
@@ -96,7 +99,7 @@ impl Gossip {
         send_batches(context, [from], &sizes, GossipMessage::Sizes);
         // The lineage reveals it if `from` follows another seal of a shard than this node does.
         if let Some((unknown, _)) = shards.iter().find(|(shard, _)| !context.directory.has_shard(shard)) {
-            context.send_message(from, PeerMessage::RequestLineage(*unknown));
+            context.send_message(from, PeerMessage::RequestLineage(LineageRequest::from_id(*unknown)));
         }
     }
 

@@ -10,7 +10,7 @@ use super::{LocalShard, validation::opens_term};
 use crate::{
     SECOND,
     context::Context,
-    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
+    message::{FetchMode, FetchReply, FetchRequest, ShardMessage, TransferTarget},
 };
 
 const MAX_EXPORT_COUNT: usize = 12;
@@ -20,6 +20,8 @@ const EXPORT_TIMEOUT: u64 = 15 * SECOND;
 /// What one transfer may have in transit, so that a long round trip does not limit its rate.
 const WINDOW_PAGES: usize = 16;
 const WINDOW_BYTES: usize = 4 << 20;
+/// Each acknowledged page adds one, so an abandoned transfer wastes little more than it has delivered.
+const INITIAL_WINDOW_PAGES: usize = 4;
 /// After this time a transfer sends a page even if other shards' transfers fill every flush.
 const MAX_PAGE_DELAY: u64 = SECOND / 10;
 pub(super) const MAX_TAIL_REPLY_BYTES: usize = 8 << 20;
@@ -77,7 +79,8 @@ impl Exports {
 
 impl Transfer {
     fn can_send_page(&self, context: &Context, to: &NodeId) -> bool {
-        self.unacknowledged_bytes.len() < WINDOW_PAGES
+        let acknowledged_count = self.next_index as usize - self.unacknowledged_bytes.len();
+        self.unacknowledged_bytes.len() < WINDOW_PAGES.min(INITIAL_WINDOW_PAGES + acknowledged_count)
             && !ReadTicket::is_pending(&self.ticket)
             && self.unacknowledged_bytes.iter().sum::<usize>() < WINDOW_BYTES
             && (context.transfer_budget.can_send_page(&to.lab) || !self.is_throttled || self.next_index == 0)
@@ -103,6 +106,10 @@ impl LocalShard {
     }
 
     pub(super) fn handle_fetch(&mut self, context: &mut Context, from: NodeId, request: FetchRequest) {
+        if request.mode == FetchMode::BarrierOnly {
+            let reply = FetchReply::Barrier;
+            return self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });
+        }
         self.exports.cancel(context, &from);
         if request
             .resume_point
@@ -153,6 +160,8 @@ impl LocalShard {
             _ => FetchReply::Refused,
         };
         self.anti_entropy.has_lost_receipted_head |= self.has_unrepairable_tail(context);
+        let may_be_in_transit = request.mode == FetchMode::Direct && self.role.is_writer() && reply.is_bulk();
+        let reply = if may_be_in_transit { FetchReply::Barrier } else { reply };
         self.send_message(context, from, ShardMessage::Fetched { id: request.id, reply });
     }
 

@@ -18,7 +18,7 @@ use crate::{
     MILLISECOND,
     context::Context,
     gossip::Gossip,
-    message::{FetchReply, FetchRequest, ShardMessage, TransferTarget},
+    message::{FetchMode, FetchReply, FetchRequest, ShardMessage, TransferTarget},
     unlogged_heads::HeadSource,
     work_shares::{Account, WorkClass},
 };
@@ -155,8 +155,11 @@ impl LocalShard {
     fn continue_fetch(&mut self, context: &mut Context, source: NodeId) {
         self.suspend_fetch(context);
         self.settle_tail(context);
+        let last_counter = self.get_last_counter(context);
+        let (id, mode) = self.catch_up.open_requests.open_request(source, context.rng.random(), last_counter);
         let request = FetchRequest {
-            id: context.rng.random(),
+            id,
+            mode,
             settled_length: if self.is_replacing_copy(context) {
                 0
             } else {
@@ -179,12 +182,25 @@ impl LocalShard {
         id: u64,
         reply: FetchReply,
     ) {
+        let answered_mode = self.catch_up.open_requests.record_reply(from, id, &reply);
+        if answered_mode.is_some()
+            && self.catch_up.find_requested_page(id, from).is_none()
+            && self.catch_up.accepts_late_reply(&reply, self.get_last_counter(context))
+        {
+            self.catch_up.start_turn(context.now, from, &context.import_credit, self.is_owner(context));
+            self.record_request(context, id, from, 0);
+        }
         let Some(requested_index) = self.catch_up.find_requested_page(id, from) else { return };
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
-        let was_refused = matches!(reply, FetchReply::Refused);
+        let was_refused = matches!(reply, FetchReply::Refused | FetchReply::Barrier);
         let result = match reply {
             FetchReply::Refused => Err("the source refused the fetch".to_owned()),
+            FetchReply::Barrier => match answered_mode {
+                None => return,
+                Some(FetchMode::AfterBarrier) => Err("the source sent only another barrier".to_owned()),
+                Some(_) => return self.continue_fetch(context, from),
+            },
             FetchReply::Page { index, .. } if index != requested_index => return,
             // Such a node keeps no settled values. It could serve only an ancestor's state that no replica has replayed.
             FetchReply::Page { .. }

@@ -76,7 +76,7 @@ impl TestLineage {
         let certified = CertifiedHead { head, receipts: Vec::new() };
         let succession = Succession {
             seal: Seal { successors, excluded: Vec::new(), approvals: Vec::new(), forced: None },
-            certificate: Certificate { certified: certified.into(), ancestor: None },
+            certificate: Certificate { certified, ancestor: None },
             witnesses: Vec::new(),
         };
         self.directory.add_trusted_succession(&succession.into());

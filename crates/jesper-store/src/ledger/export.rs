@@ -1,7 +1,8 @@
 //! The sending side of a state transfer: everything that changed since the receiver's settled head.
 //!
 //! Head hashes come first. Then each "changed since" proof is followed by the version chains of its
-//! entries, newest link first, so that the receiver can verify every item before it stores it.
+//! entries, newest link first, so that the receiver can verify every item before it stores it. The last head
+//! of each term comes last.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -26,7 +27,7 @@ pub struct TransferPage {
     pub head_hashes: Vec<Hash>,
     #[borsh(deserialize_with = "jesper_types::decode_bounded_list::<MAX_ITEMS_PER_PAGE, TransferItem, _>")]
     pub items: Vec<TransferItem>,
-    /// In the last page only. The importer checks their hashes but not their signatures.
+    /// The importer checks their hashes but not their signatures.
     pub term_heads: Vec<Signed<Head>>,
     pub is_last: bool,
 }
@@ -51,7 +52,7 @@ pub struct Export {
     root: Root,
     scope: TransferScope,
     remaining_sequences: Range<u64>,
-    term_heads: Vec<Signed<Head>>,
+    term_heads: VecDeque<Signed<Head>>,
     /// The proved entries whose chains have not been started.
     proved_locations: VecDeque<RecordLocation>,
     /// The latest header of the chain in progress, and the location of its next link.
@@ -171,7 +172,8 @@ impl Ledger {
     pub fn is_short_page(&self, page: &TransferPage) -> bool {
         !page.is_last
             && page.items.len() < MAX_ITEMS_PER_PAGE
-            && get_encoded_length(&(&page.head_hashes, &page.items)) < self.log.config().transfer_page_bytes
+            && get_encoded_length(&(&page.head_hashes, &page.items, &page.term_heads))
+                < self.log.config().transfer_page_bytes
     }
 
     pub fn end_export(&mut self, export: Export) {
@@ -193,8 +195,10 @@ impl Ledger {
             } else if let Some(item) = self.export_item(shard_id, export)? {
                 export.page_bytes += get_encoded_length(&item);
                 export.page.items.push(item);
+            } else if let Some(head) = export.term_heads.pop_front() {
+                export.page_bytes += get_encoded_length(&head);
+                export.page.term_heads.push(head);
             } else {
-                export.page.term_heads = std::mem::take(&mut export.term_heads);
                 export.page.is_last = true;
                 break;
             }

@@ -238,7 +238,8 @@ impl Ledger {
         let root =
             self.forest.update(import.imported.root, &updates).map_err(|_| ImportError::TreeMismatch)?;
         self.forest.release(std::mem::replace(&mut import.imported.root, root));
-        if page.is_last { self.verify_completion(import, page.term_heads) } else { Ok(()) }
+        self.store_term_heads(&mut import.imported, page.term_heads)?;
+        if page.is_last { self.verify_completion(import) } else { Ok(()) }
     }
 
     fn store_head_hashes(
@@ -354,15 +355,38 @@ impl Ledger {
         Referrer::Link(oldest)
     }
 
-    fn verify_completion(
+    /// Only ascending heads of the imported log are stored, which bounds their number.
+    fn store_term_heads(
         &self,
-        import: &mut Import,
-        mut term_heads: Vec<Signed<Head>>,
+        imported: &mut ImportedState,
+        heads: Vec<Signed<Head>>,
     ) -> Result<(), ImportError> {
+        if !heads.is_empty() && !imported.has_all_head_hashes() {
+            return Err(ImportError::LogMismatch);
+        }
+        let mut reader = imported.head_log.create_reader(&self.log);
+        for head in heads {
+            let counter = head.counter;
+            let is_ascending = imported.term_heads.last().is_none_or(|last| {
+                last.counter.term < counter.term && last.counter.sequence < counter.sequence
+            });
+            if !is_ascending || counter.sequence >= imported.target.head.counter.sequence {
+                return Err(ImportError::InvalidTermHeads);
+            }
+            let logged_hash = reader.read_hash(counter.sequence).inspect_err(|error| self.note_damage(error));
+            if logged_hash.map_err(ReadError::from)? != head.compute_hash() {
+                return Err(ImportError::InvalidTermHeads);
+            }
+            imported.term_heads.push(head);
+        }
+        Ok(())
+    }
+
+    fn verify_completion(&self, import: &mut Import) -> Result<(), ImportError> {
         if !import.imported.has_all_head_hashes() {
             return Err(ImportError::LogMismatch);
         }
-        let ImportedState { target, head_log, root, .. } = &mut import.imported;
+        let ImportedState { target, head_log, root, term_heads, .. } = &mut import.imported;
         if import.chain.is_some() || !import.proved_entries.is_empty() || import.scope.take_query().is_some()
         {
             return Err(ImportError::Incomplete);
@@ -371,22 +395,10 @@ impl Ledger {
             return Err(ImportError::TreeMismatch);
         }
         head_log.push(target.head.compute_hash());
-        set_last_head(&mut term_heads, &target.head);
-        let is_ascending = |earlier: &Signed<Head>, later: &Signed<Head>| {
-            earlier.counter.term < later.counter.term && earlier.counter.sequence < later.counter.sequence
-        };
-        if !term_heads.is_sorted_by(is_ascending) {
+        if term_heads.last().is_some_and(|last| last.counter.term > target.head.counter.term) {
             return Err(ImportError::InvalidTermHeads);
         }
-        let mut reader = head_log.create_reader(&self.log);
-        for head in &term_heads {
-            let logged_hash =
-                reader.read_hash(head.counter.sequence).inspect_err(|error| self.note_damage(error));
-            if logged_hash.map_err(ReadError::from)? != head.compute_hash() {
-                return Err(ImportError::InvalidTermHeads);
-            }
-        }
-        import.imported.term_heads = term_heads;
+        set_last_head(term_heads, &target.head);
         Ok(())
     }
 }

@@ -71,6 +71,22 @@ fn an_index_transfer_has_no_values_and_only_recent_links() {
 }
 
 #[test]
+fn the_heads_of_many_terms_are_divided_among_pages() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    for number in 0..500 {
+        source.term.number = number;
+        source.commit(&shard_id, vec![create_put("key", "value")]);
+    }
+    let (mut learner, _) = TestNode::with_shard(true);
+    let (target, pages) = source.export_to(&learner, &shard_id);
+    let max_page_bytes = pages.iter().map(TransferPage::byte_count).max().unwrap();
+    assert!(max_page_bytes < 5 << 10, "a page has {max_page_bytes} bytes");
+    assert!(pages.iter().all(|page| !learner.ledger.is_short_page(page)));
+    assert!(learner.import(&shard_id, &target, &pages).unwrap());
+    assert_eq!(learner.verify_contents(), source.verify_contents());
+}
+
+#[test]
 fn a_purge_waits_for_an_export_that_began_before_it() {
     let (mut source, shard_id) = create_source();
     let (learner, _) = TestNode::with_shard(true);

@@ -1,6 +1,7 @@
 //! Decides when a copy fetches what its log lacks, from which node, and when that node has failed. It also buffers
 //! the commits that arrive early. The state lives in memory only; `fetch` sends the requests and applies the replies.
 
+mod open_requests;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -10,10 +11,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use jesper_types::*;
 use rand::Rng;
 
-use self::sources::Sources;
+use self::{open_requests::OpenRequests, sources::Sources};
 use super::validation::opens_term;
 use crate::{
-    MILLISECOND, SECOND, copy_window::PAGE_TIMEOUT, import_credit::ImportCredit, timer::has_elapsed,
+    MILLISECOND, SECOND, copy_window::PAGE_TIMEOUT, import_credit::ImportCredit, message::FetchReply,
+    timer::has_elapsed,
 };
 
 /// A gap is usually a commit that is still in transit.
@@ -23,6 +25,8 @@ const FETCH_TIMEOUT: u64 = 2 * SECOND;
 const FAILED_SOURCE_DELAY: u64 = 2 * SECOND;
 /// An interrupted transfer's pages are freed after this time, because no purge reaches them.
 const SUSPENSION_TIMEOUT: u64 = 600 * SECOND;
+/// One timeout may be a liar's, whose late page must not end the next source's turn.
+const MIN_TIMEOUTS_FOR_LATE_PAGE: u32 = 2;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 const MAX_BUFFERED_COMMITS: usize = 1024;
 
@@ -34,6 +38,9 @@ pub(super) struct CatchUp {
     /// A counter that a peer holds and this log lacks, with the time at which that was noticed.
     gap: Option<(Counter, Timestamp)>,
     fetch: Option<Fetch>,
+    pub open_requests: OpenRequests,
+    /// The fetches that have timed out since a turn last finished.
+    timeout_count: u32,
     sources: Sources,
     failed_source: Option<NodeId>,
     failed_at: Timestamp,
@@ -167,11 +174,13 @@ impl CatchUp {
 
     /// Records that a state transfer up to `target` has started.
     pub fn record_transfer(&mut self, target: Counter) {
+        self.open_requests.invalidate_replies();
         self.sources.target = self.sources.target.max(Some(target));
     }
 
     pub fn finish_turn(&mut self, last_counter: Option<Counter>) {
         self.timeout_extension /= 2;
+        self.timeout_count = 0;
         self.sources.finish_turn(last_counter);
     }
 
@@ -184,6 +193,18 @@ impl CatchUp {
     pub fn find_requested_page(&self, id: u64, source: NodeId) -> Option<u64> {
         let fetch = self.fetch.as_ref().filter(|fetch| (fetch.id, fetch.source) == (id, source))?;
         Some(fetch.next_page_index)
+    }
+
+    /// Returns whether the first `reply` of a fetch that has timed out replaces the running fetch.
+    pub fn accepts_late_reply(&self, reply: &FetchReply, last_counter: Option<Counter>) -> bool {
+        match reply {
+            _ if self.is_importing() => false,
+            FetchReply::Page { index: 0, .. } => self.timeout_count >= MIN_TIMEOUTS_FOR_LATE_PAGE,
+            FetchReply::Tail { commits, .. } => {
+                commits.last().map(|(commit, _)| commit.head.counter) > last_counter
+            }
+            _ => false,
+        }
     }
 
     pub fn record_failure(&mut self, now: Timestamp, source: NodeId) {
@@ -207,6 +228,7 @@ impl CatchUp {
             || is_down(&source)
             || self.sources.poll_timeout(now, credit, is_index);
         if has_failed {
+            self.timeout_count = self.timeout_count.saturating_add(1);
             self.record_failure(now, source);
         }
         has_failed
@@ -227,5 +249,6 @@ impl CatchUp {
 
     pub fn cancel_fetch(&mut self) {
         (self.fetch, self.suspended_at) = (None, None);
+        self.open_requests.invalidate_replies();
     }
 }
