@@ -6,8 +6,6 @@ The owner has a second node with a correct clock. With --control the clock is 4 
 import signal
 import time
 
-import pytest
-
 from regressions.harness.clock_faults import shift_clock
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -57,7 +55,6 @@ def check_repair(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_wrong_clock_blocks_forced_seal(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

@@ -40,7 +40,9 @@ impl LocalShard {
 
     /// Returns the node that should be the writer, as far as this node knows.
     pub(super) fn select_writer(&self, context: &Context) -> Option<NodeId> {
-        self.get_delegate(context).or_else(|| Self::find_preferred_writer(context, self.descriptor()))
+        self.get_delegate(context)
+            .or_else(|| self.leadership.competing_writers.get_active_writer(context))
+            .or_else(|| Self::find_preferred_writer(context, self.descriptor()))
     }
 
     pub(super) fn tick_delegation(&mut self, context: &mut Context) {

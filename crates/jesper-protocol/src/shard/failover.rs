@@ -121,6 +121,12 @@ impl LocalShard {
         let Some(silent) = election.poll_resend(context.now) else { return };
         let term = election.term();
         if !self.catch_up.is_fetching() && self.has_campaign_ended(context) {
+            // The delay separates two candidates, and a running one would have reached a second member by now.
+            if term.is_some_and(|term| {
+                self.list_promised_terms().filter(|(_, promised)| *promised > term).count() == 1
+            }) {
+                return self.role.end_election();
+            }
             return self.abandon_campaign(context);
         }
         self.send_prepares(context, silent);
@@ -148,6 +154,9 @@ impl LocalShard {
         }
         if self.awaits_index(context) {
             return;
+        }
+        if self.start_deferral(context) {
+            return self.role.end_election();
         }
         let number = select_term_number(
             self.list_promised_terms().map(|(_, term)| term.number).collect(),

@@ -1,7 +1,7 @@
 //! Before a forced seal that may lose values, the candidate asks the directory nodes whether they know a seal whose
 //! holders are all permanently removed. Their signed answers are the seal's witnesses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::*;
 
@@ -41,11 +41,12 @@ impl LocalShard {
 
     pub(super) fn request_witnesses(&self, context: &mut Context) {
         let Some(election) = self.role.as_candidate() else { return };
+        let median_time = compute_median_time(context, election);
         for node in self.list_consulted_directories(context) {
             if !election
                 .witnesses()
                 .get(&node)
-                .is_some_and(|witness| self.is_usable_witness(context, witness))
+                .is_some_and(|witness| self.is_usable_witness(context, witness, median_time))
             {
                 context.probe_node(node);
                 self.send_message(context, node, ShardMessage::RequestWitness);
@@ -71,7 +72,11 @@ impl LocalShard {
     /// Returns usable witnesses of distinct other labs, at most as many as a forced seal needs.
     pub(super) fn select_witnesses(&self, context: &Context, election: &Election) -> Vec<Signed<Witness>> {
         let mut labs = BTreeSet::from([self.descriptor().owner]);
-        let usable = election.witnesses().values().filter(|witness| self.is_usable_witness(context, witness));
+        let median_time = compute_median_time(context, election);
+        let usable = election
+            .witnesses()
+            .values()
+            .filter(|witness| self.is_usable_witness(context, witness, median_time));
         usable
             .filter(|witness| labs.insert(witness.node.lab))
             .take(context.membership.count_required_witnesses())
@@ -79,9 +84,9 @@ impl LocalShard {
             .collect()
     }
 
-    fn is_usable_witness(&self, context: &Context, witness: &Witness) -> bool {
+    fn is_usable_witness(&self, context: &Context, witness: &Witness, median_time: Timestamp) -> bool {
         usize::from(witness.remaining_count) <= self.list_remaining_replicas(context).count()
-            && !context.has_elapsed(witness.signed_at, MAX_WITNESS_SPREAD_US / 2)
+            && witness.signed_at.abs_diff(median_time) < MAX_WITNESS_SPREAD_US / 2
     }
 
     fn list_consulted_directories(&self, context: &Context) -> BTreeSet<NodeId> {
@@ -92,4 +97,13 @@ impl LocalShard {
             context.membership.list_labs().flat_map(|lab| context.membership.list_directory_nodes(&lab.id));
         nodes.filter(|node| *node != context.me.node).collect()
     }
+}
+
+/// Returns the median of one time per lab: that of a witness, or this node's clock for its own lab.
+fn compute_median_time(context: &Context, election: &Election) -> Timestamp {
+    let samples = election.witnesses().values().map(|witness| (witness.node.lab, witness.signed_at));
+    let lab_times = BTreeMap::from_iter(samples.chain([(context.me.node.lab, context.now)]));
+    let mut times = Vec::from_iter(lab_times.into_values());
+    times.sort_unstable();
+    times[times.len() / 2]
 }

@@ -65,6 +65,10 @@ impl WriteQueue {
         self.0.front().is_some_and(|write| context.has_elapsed(write.received_at, duration))
     }
 
+    pub fn list_request_ids(&self) -> impl Iterator<Item = RequestId> {
+        self.0.iter().map(|write| write.mutation.request_id)
+    }
+
     pub fn has_full_commit(&self) -> bool {
         self.0.len() >= MAX_COMMIT_MUTATIONS
             || self

@@ -1,6 +1,6 @@
 //! Scenarios in which slow disks, false reports or outdated nodes could leave a shard without a usable writer.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::Report};
 use jesper_types::*;
@@ -51,6 +51,22 @@ pub fn withhold_promise_beside_higher_one(
             && matches!(packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Prepare { .. })))
     }));
     wait_for_later_term(simulation, term, 3 * SECOND, &[])
+}
+
+/// The same, but the higher promise is reported only after the first quorum check, so the failover needs three campaigns.
+pub fn report_higher_promise_late(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (shard, has_prepared) = (simulation.list_targets()[0].shard, Cell::new(false));
+    let [candidate, replica] = [roles.writers[1], roles.replicas[0]].map(Endpoint::Node);
+    simulation.network.rewrite = Some(Box::new(move |packet| match &packet.payload {
+        Payload::Peer(PeerMessage::Shard(id, message)) if *id == shard && !has_prepared.get() => {
+            has_prepared.set(packet.source == candidate && matches!(message, ShardMessage::Prepare { .. }));
+            if packet.source == replica {
+                packet.payload = Payload::Peer(PeerMessage::Ping);
+            }
+        }
+        _ => {}
+    }));
+    withhold_promise_beside_higher_one(simulation, roles)
 }
 
 /// A lab moves its replica to another node, and both nodes then report the highest term number.
@@ -135,7 +151,7 @@ fn wait_for_later_term(
     simulation.finish_run()
 }
 
-fn get_certified_term(simulation: &Simulation) -> Term {
+pub(super) fn get_certified_term(simulation: &Simulation) -> Term {
     let shards = simulation.list_cores().flat_map(|(_, core)| core.get_status().shards);
     let owned = shards.filter(|shard| shard.owner == simulation.pool.labs[0].id);
     owned.filter_map(|shard| shard.certified_counter).max().unwrap_or_default().term

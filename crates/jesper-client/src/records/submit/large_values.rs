@@ -23,7 +23,8 @@ impl<E: Environment> Submission<'_, E> {
         if self.is_preflight {
             request.operation = Operation::Put { value: Default::default(), metadata: Vec::new() };
             request.condition = Condition::NEVER;
-            request.request_id = self.exchange.client.create_request_id();
+            // All preflights of a write have one id, by which a node sees that its redirect has failed.
+            request.request_id.nonce = !request.request_id.nonce;
         }
         request
     }

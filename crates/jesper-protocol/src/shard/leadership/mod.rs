@@ -1,9 +1,12 @@
 //! Decides which node of the owner campaigns: the delegate, or the first in rendezvous order that is not down.
 //! Nodes probe their predecessors when a write arrives, so there are no heartbeats.
 
+mod competing_writers;
+
 use jesper_types::{wire::*, *};
 use rand::Rng;
 
+use self::competing_writers::CompetingWriters;
 use super::{LocalShard, election::Election};
 use crate::{MILLISECOND, SECOND, context::Context};
 
@@ -23,6 +26,7 @@ pub(super) struct Leadership {
     delay: (Timestamp, u64),
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
+    pub competing_writers: CompetingWriters,
 }
 
 impl LocalShard {
@@ -33,6 +37,11 @@ impl LocalShard {
 
     pub fn set_preferred(&mut self, is_preferred: bool) {
         self.leadership.is_preferred = is_preferred;
+    }
+
+    /// Returns whether this node is the delegate, or else the preferred writer.
+    pub(super) fn is_selected_writer(&self, context: &Context) -> bool {
+        self.get_delegate(context).map_or(self.leadership.is_preferred, |node| node == context.me.node)
     }
 
     /// Ends this node's term or campaign because its incarnation changed.
@@ -51,6 +60,7 @@ impl LocalShard {
             return;
         }
         let delegate = self.get_delegate(context);
+        let is_deferring = self.is_selected_writer(context) && self.continue_deferral(context);
         if !self.queue.is_empty() {
             let preferred = Self::find_preferred_writer(context, self.descriptor());
             self.leadership.is_preferred = preferred == Some(context.me.node);
@@ -75,7 +85,7 @@ impl LocalShard {
                 predecessors.take(MAX_PROBED_WRITERS).for_each(|node| context.probe_node(node));
             }
         }
-        let is_selected = delegate.map_or(self.leadership.is_preferred, |node| node == context.me.node);
+        let is_selected = self.is_selected_writer(context) && !is_deferring;
         let is_eligible =
             !self.resume_requests.is_empty() || (is_selected && self.get_stop_refusal(context).is_none());
         if !is_eligible || context.is_stopping {
