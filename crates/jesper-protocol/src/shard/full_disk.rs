@@ -54,15 +54,18 @@ impl DiskSpace {
 impl LocalShard {
     /// Fails if full disks leave too few replicas for a value. It then requests new reports.
     pub(super) fn check_replica_space(&mut self, context: &mut Context) -> Result<(), wire::Refusal> {
-        if !self.anti_entropy.reports.values().any(|(report, _)| report.is_disk_full)
-            || self.count_writable_replicas(context) >= REPLICA_MAJORITY
-        {
+        if !self.lacks_replica_space(context) {
             return Ok(());
         }
         if context.poll_interval(&mut self.disk_space.probed_at, PROBE_INTERVAL) {
             self.probe_members(context);
         }
         Err(wire::Refusal::Unavailable(self.describe_missing_quorum(context)))
+    }
+
+    pub(super) fn lacks_replica_space(&self, context: &Context) -> bool {
+        self.anti_entropy.reports.values().any(|(report, _)| report.is_disk_full)
+            && self.count_writable_replicas(context) < REPLICA_MAJORITY
     }
 
     pub(super) fn count_writable_replicas(&self, context: &Context) -> usize {

@@ -184,7 +184,9 @@ impl LocalShard {
         }
         // Restarted replicas approve a delayed move later, and a split must not wait for that.
         let group_plan = state.next_group().map(|_| self.plan_with_same_replicas(false));
-        self.plan_split(context, state).or(move_plan).or(group_plan)
+        let (split_plan, other_plan) = (self.plan_split(context, state), move_plan.or(group_plan));
+        // Replicas on which the owner is past its load limit approve no split, and only a move lowers that load.
+        if self.lacks_replica_space(context) { other_plan.or(split_plan) } else { split_plan.or(other_plan) }
     }
 
     fn plan_move(&self, context: &mut Context, state: &mut Reconfiguration) -> Option<SealPlan> {

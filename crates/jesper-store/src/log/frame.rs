@@ -3,6 +3,8 @@
 //! Layout: payload length (u32), kind (u8), payload CRC-64, header CRC-32C, payload. The header
 //! checksum also covers the entry's position, so a misplaced or stale entry is never accepted.
 
+use std::io::{self, Cursor, ErrorKind, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{crc32_iscsi, crc64_nvme};
 
@@ -12,6 +14,8 @@ use crate::{DiskFile, StoreError};
 pub const FRAME_HEADER_BYTES: usize = 17;
 pub(crate) const SYNC_MARKER_BYTES: usize = FRAME_HEADER_BYTES + size_of::<u64>();
 const CHECKED_HEADER_BYTES: usize = FRAME_HEADER_BYTES - size_of::<u32>();
+/// A longer file part continues in the next frame, so no part is limited by `payload_length`.
+const MAX_PART_FRAME_BYTES: usize = 1 << 20;
 /// The bit-reflected polynomial of CRC-64/NVME.
 const PAYLOAD_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 
@@ -144,9 +148,13 @@ pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl BorshSerialize) 
     value.serialize(buffer).expect("writing to a Vec cannot fail");
 }
 
-/// Appends `value` as a frame to be stored at `offset` of a file.
+/// Appends `value` as the frames to be stored from `offset` of a file.
 pub(crate) fn append_file_part(buffer: &mut Vec<u8>, value: &impl BorshSerialize, offset: u64) {
-    append_frame(buffer, offset, EntryKind::FilePart, |payload| append_encoded(payload, value));
+    let start = buffer.len();
+    for bytes in jesper_types::encode(value).chunks(MAX_PART_FRAME_BYTES) {
+        let position = offset + (buffer.len() - start) as u64;
+        append_frame(buffer, position, EntryKind::FilePart, |payload| payload.extend_from_slice(bytes));
+    }
 }
 
 pub(crate) fn encode_file_part(value: &impl BorshSerialize, offset: u64) -> Vec<u8> {
@@ -155,33 +163,86 @@ pub(crate) fn encode_file_part(value: &impl BorshSerialize, offset: u64) -> Vec<
     frame
 }
 
-/// Decodes the frame at `offset` of the file `name`, and advances `offset` past it.
+/// Decodes the part at `offset` of the file `name`, and advances `offset` past it.
 pub(crate) fn read_file_part<T: BorshDeserialize>(
     file: &dyn DiskFile,
     name: &str,
     offset: &mut u64,
 ) -> Result<T, StoreError> {
     let start = *offset;
-    let describe_damage = || StoreError::Damaged(format!("file {name} is corrupt at offset {start}"));
-    let describe_format_error = || StoreError::Undecodable(format!("file {name} at offset {start}"));
-    let read_bytes = |length| {
-        let mut bytes = vec![0; length];
-        match file.read_at(&mut bytes, start) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof || is_media_error(&error) => {
-                Err(describe_damage())
-            }
-            result => Ok(result.map(|()| bytes)?),
-        }
-    };
-    let header_bytes = read_bytes(FRAME_HEADER_BYTES)?;
-    if has_unknown_kind(&header_bytes, start) {
-        return Err(describe_format_error());
+    let payload = Cursor::new(read_part_frame(file, name, offset)?);
+    let mut reader = PartReader { file, name, offset, payload, error: None };
+    match T::deserialize_reader(&mut reader) {
+        Ok(value) if reader.is_frame_consumed() => Ok(value),
+        _ => Err(reader.error.unwrap_or_else(|| describe_undecodable_part(name, start))),
     }
-    let header = FrameHeader::decode(&header_bytes, start).ok_or_else(describe_damage)?;
-    let frame = read_bytes(header.get_frame_length())?;
+}
+
+/// The concatenated payloads of one file part.
+struct PartReader<'a> {
+    file: &'a dyn DiskFile,
+    name: &'a str,
+    offset: &'a mut u64,
+    payload: Cursor<Vec<u8>>,
+    error: Option<StoreError>,
+}
+
+impl PartReader<'_> {
+    fn is_frame_consumed(&self) -> bool {
+        self.payload.position() == self.payload.get_ref().len() as u64
+    }
+}
+
+impl Read for PartReader<'_> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        if self.is_frame_consumed() && self.payload.get_ref().len() == MAX_PART_FRAME_BYTES {
+            match read_part_frame(self.file, self.name, self.offset) {
+                Ok(payload) => self.payload = Cursor::new(payload),
+                Err(error) => self.error = Some(error),
+            }
+        }
+        self.payload.read(output)
+    }
+}
+
+fn describe_undecodable_part(name: &str, offset: u64) -> StoreError {
+    StoreError::Undecodable(format!("file {name} at offset {offset}"))
+}
+
+/// Returns the payload of the frame at `offset` of the file `name`, and advances `offset` past it.
+fn read_part_frame(file: &dyn DiskFile, name: &str, offset: &mut u64) -> Result<Vec<u8>, StoreError> {
+    let header = read_part_header(file, name, *offset)?;
+    let frame = read_part_bytes(file, name, *offset, header.get_frame_length())?;
+    let payload = header.check_payload(&frame).ok_or_else(|| describe_corrupt_part(name, *offset))?;
     *offset += frame.len() as u64;
-    let payload = header.check_payload(&frame).ok_or_else(describe_damage)?;
-    borsh::from_slice(payload).map_err(|_| describe_format_error())
+    Ok(payload.to_vec())
+}
+
+fn read_part_header(file: &dyn DiskFile, name: &str, offset: u64) -> Result<FrameHeader, StoreError> {
+    let bytes = read_part_bytes(file, name, offset, FRAME_HEADER_BYTES)?;
+    if has_unknown_kind(&bytes, offset) {
+        return Err(describe_undecodable_part(name, offset));
+    }
+    FrameHeader::decode(&bytes, offset).ok_or_else(|| describe_corrupt_part(name, offset))
+}
+
+fn read_part_bytes(
+    file: &dyn DiskFile,
+    name: &str,
+    offset: u64,
+    length: usize,
+) -> Result<Vec<u8>, StoreError> {
+    let mut bytes = vec![0; length];
+    match file.read_at(&mut bytes, offset) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
+            Err(describe_corrupt_part(name, offset))
+        }
+        result => Ok(result.map(|()| bytes)?),
+    }
+}
+
+fn describe_corrupt_part(name: &str, offset: u64) -> StoreError {
+    StoreError::Damaged(format!("file {name} is corrupt at offset {offset}"))
 }
 
 /// A CRC is linear, so the change that one bit causes depends only on that bit's distance from the end.
@@ -199,4 +260,37 @@ fn compute_header_checksum(fields: &[u8], position: u64) -> [u8; 4] {
     input[..CHECKED_HEADER_BYTES].copy_from_slice(fields);
     input[CHECKED_HEADER_BYTES..].copy_from_slice(&position.to_le_bytes());
     crc32_iscsi(&input).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Disk, MemoryDisk};
+
+    fn read_two_parts(mut bytes: Vec<u8>) -> Result<(Vec<u8>, u8), StoreError> {
+        bytes.extend(encode_file_part(&9_u8, bytes.len() as u64));
+        let (file, mut offset) = (MemoryDisk::new(0).create_file("parts")?, 0);
+        file.write_at(&bytes, 0)?;
+        Ok((read_file_part(&*file, "parts", &mut offset)?, read_file_part(&*file, "parts", &mut offset)?))
+    }
+
+    #[test]
+    fn a_long_file_part_spans_bounded_frames() {
+        for length in
+            [1, 2].into_iter().flat_map(|count| [5, 4, 3].map(|gap| count * MAX_PART_FRAME_BYTES - gap))
+        {
+            let mut bytes = encode_file_part(&vec![7_u8; length], 0);
+            assert!(FrameHeader::decode(&bytes, 0).unwrap().payload_length as usize <= MAX_PART_FRAME_BYTES);
+            assert!(read_two_parts(bytes.clone()).unwrap() == (vec![7; length], 9));
+            *bytes.last_mut().unwrap() ^= 3;
+            assert!(matches!(read_two_parts(bytes), Err(StoreError::Damaged(_))));
+        }
+    }
+
+    #[test]
+    fn a_long_frame_of_format_2_is_readable() {
+        let (expected, mut bytes) = (vec![7_u8; 3 * MAX_PART_FRAME_BYTES], Vec::new());
+        append_frame(&mut bytes, 0, EntryKind::FilePart, |payload| append_encoded(payload, &expected));
+        assert!(read_two_parts(bytes).unwrap() == (expected, 9));
+    }
 }
