@@ -29,7 +29,7 @@ mod query;
 mod split;
 
 pub use error::{ProofError, UpdateError};
-pub use forest::{Forest, Iter, Root};
+pub use forest::{Forest, Iter, LeafTotals, Root};
 pub use leaf::{Leaf, Summary};
 pub use proof::{MAX_PAGE_BYTES, MAX_PROOF_BYTES, Proof, ProvedEntry, ProvedRange, verify_proof};
 pub use query::{KeyRange, Query};

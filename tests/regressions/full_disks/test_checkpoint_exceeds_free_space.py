@@ -6,7 +6,6 @@ The control moves the padding from the keys to the values.
 import os
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import count_occurrences, mount_tmpfs
 from regressions.harness.pool import Pool
@@ -65,7 +64,6 @@ def check_scenario(is_control):
         return int(unpurged_count > MAX_LAGGING_REPLICAS)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_checkpoint_exceeds_free_space(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

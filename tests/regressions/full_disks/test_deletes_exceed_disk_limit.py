@@ -6,7 +6,6 @@ The control removes nothing.
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import set_disk_limit
 from regressions.harness.pool import Pool
@@ -56,7 +55,6 @@ def check_scenario(is_control):
         return int(measure_bytes(fullest_node) > max_bytes)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_deletes_exceed_disk_limit(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

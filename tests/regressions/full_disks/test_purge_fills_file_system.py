@@ -6,7 +6,6 @@ No other program writes to the file systems. The control purges a hundredth of t
 import os
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import mount_tmpfs
 from regressions.harness.pool import Pool
@@ -64,7 +63,6 @@ def check_scenario(is_control):
         return int(not (is_listed and is_purged))
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purge_fills_file_system(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

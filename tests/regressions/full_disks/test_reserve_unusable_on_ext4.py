@@ -65,7 +65,6 @@ def check_scenario(is_control):
 
 
 @pytest.mark.requires_device("/dev/loop-control")
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_reserve_unusable_on_ext4(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

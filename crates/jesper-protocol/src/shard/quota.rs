@@ -1,6 +1,6 @@
 //! Decides which writes and commits a node has room for: in the tail, on its disk, and in the owner's quota.
 //!
-//! A mutation that does not raise its key's charge, such as the purge of a value, needs neither space nor quota.
+//! A mutation that does not raise its key's charge, such as the purge of a value, needs no quota, and its space is reserved.
 
 use std::collections::BTreeMap;
 
@@ -96,7 +96,8 @@ impl LocalShard {
             return Ok(0);
         }
         match self.measure_growth(context, mutations).map_err(CommitError::from)? {
-            0 => Ok(0),
+            // A commit that cannot become durable would only block the reads of its keys.
+            0 if context.ledger.can_become_durable(commit.count_bytes() as u64) => Ok(0),
             _ if !has_space => Err(Rejection::DiskFull),
             _ if context.excess_growth.get(&owner) > Some(&get_in_flight_bytes(context)) => {
                 Err(Rejection::OverQuota)

@@ -13,6 +13,9 @@ use super::ownership::{LOCK_FILE, SUBDIRECTORY_MARKER, find_foreign_entry, open_
 use super::{Disk, DiskFile, FileInfo};
 use crate::StoreError;
 
+/// With fewer, the file system counts as full. Purges, checkpoints and compactions create files before they free any.
+const MIN_FREE_INODES: u64 = 8;
+
 pub struct FileDisk {
     path: PathBuf,
     /// Locked too, which still excludes local processes if the lock file is deleted.
@@ -127,7 +130,9 @@ impl Disk for FileDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        // A file system without a fixed number of inodes reports 0 for both.
+        let lacks_inodes = statistics.f_files > 0 && statistics.f_favail < MIN_FREE_INODES;
+        Ok(if lacks_inodes { 0 } else { statistics.f_bavail.saturating_mul(statistics.f_frsize) })
     }
 
     fn generate_salt(&self) -> u64 {

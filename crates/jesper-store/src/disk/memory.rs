@@ -24,6 +24,7 @@ impl MemoryDisk {
             synced_files: Directory::new(),
             unsynced_changes: Vec::new(),
             capacity: u64::MAX,
+            is_capacity_hidden: false,
             remaining_operations: None,
             fails_next_sync: false,
             fails_reads: false,
@@ -113,6 +114,16 @@ impl MemoryDisk {
     /// Makes writes fail with `StorageFull` when the files would total more than `capacity` bytes.
     pub fn set_capacity(&self, capacity: u64) {
         self.0.lock().capacity = capacity;
+    }
+
+    /// Makes the capacity act as a user quota, which `get_available_bytes` does not show.
+    pub fn hide_capacity(&self) {
+        self.0.lock().is_capacity_hidden = true;
+    }
+
+    pub(super) fn get_writable_bytes(&self) -> u64 {
+        let state = self.0.lock();
+        state.capacity.saturating_sub(state.get_used_bytes())
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -213,8 +224,8 @@ impl Disk for MemoryDisk {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let state = self.0.lock();
-        Ok(state.capacity.saturating_sub(state.get_used_bytes()))
+        let is_capacity_hidden = self.0.lock().is_capacity_hidden;
+        Ok(if is_capacity_hidden { u64::MAX } else { self.get_writable_bytes() })
     }
 
     fn generate_salt(&self) -> u64 {
@@ -230,6 +241,7 @@ struct DiskState {
     synced_files: Directory,
     unsynced_changes: Vec<DirectoryChange>,
     capacity: u64,
+    is_capacity_hidden: bool,
     remaining_operations: Option<u64>,
     fails_next_sync: bool,
     fails_reads: bool,

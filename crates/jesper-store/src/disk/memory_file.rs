@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
 use super::bad_blocks::BLOCK_BYTES;
-use super::{Disk, DiskFile, MemoryDisk, SECTOR_BYTES};
+use super::{DiskFile, MemoryDisk, SECTOR_BYTES};
 use crate::log::normalize_extents;
 
 pub(super) type SharedInode = Arc<Mutex<Inode>>;
@@ -127,7 +127,7 @@ impl DiskFile for MemoryFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.count_operation()?;
-        let available_bytes = self.disk.get_available_bytes()? as usize;
+        let available_bytes = self.disk.get_writable_bytes() as usize;
         let mut inode = self.inode.lock();
         inode.overwrite_blocks(offset..offset + bytes.len() as u64)?;
         let start = offset as usize;
@@ -163,7 +163,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn preallocate(&self, offsets: Range<u64>) -> io::Result<()> {
-        let available_bytes = self.disk.get_available_bytes()?;
+        let available_bytes = self.disk.get_writable_bytes();
         let bytes = &mut self.inode.lock().bytes;
         assert!(
             offsets.start <= bytes.len() as u64,

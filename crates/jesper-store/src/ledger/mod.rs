@@ -30,6 +30,7 @@ mod release;
 mod resumption;
 mod scrub;
 mod shard;
+mod space;
 mod stage;
 mod tail;
 mod verification;
@@ -106,28 +107,6 @@ impl Ledger {
     /// Never decreases, even across restarts.
     pub fn durable_position(&self) -> u64 {
         self.log.durable_position()
-    }
-
-    /// Returns whether `byte_count` more bytes fit within both the disk limit and the file system.
-    pub fn has_space(&self, byte_count: u64) -> bool {
-        // Nothing can be freed without a new checkpoint, which may be twice the size of the last one.
-        let checkpoint_bytes = 2 * self.background.last_checkpoint.byte_count;
-        self.disk_bytes().saturating_add(byte_count) <= self.log.config().disk_limit_bytes
-            && self.log.has_space(byte_count.saturating_add(checkpoint_bytes))
-    }
-
-    /// Returns whether `byte_count` more bytes can become durable, if necessary from the reserve and by
-    /// exceeding the disk limit by its size. It is for commits that were accepted while there was space.
-    pub fn has_reserve_space(&self, byte_count: u64) -> bool {
-        let config = self.log.config();
-        self.disk_bytes().saturating_add(byte_count)
-            <= config.disk_limit_bytes.saturating_add(config.reserve_bytes)
-            && self.log.has_reserve_space(byte_count)
-    }
-
-    /// The size of the data directory, without the space that is allocated ahead.
-    pub fn disk_bytes(&self) -> u64 {
-        self.log.get_used_bytes() + self.background.last_checkpoint.byte_count
     }
 
     pub fn put_metadata(&mut self, key: &[u8], mut value: Vec<u8>) {

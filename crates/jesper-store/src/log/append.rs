@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
 use super::segment::SegmentName;
-use super::space::{RESERVE_FILE, create_reserve_file};
+use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
 use crate::disk::{BLOCK_BYTES, is_out_of_space, make_fatal};
 use crate::{Disk, DiskFile};
@@ -48,13 +48,15 @@ pub(super) struct SegmentAppend {
     /// The file's new length, if the batch does not fit in it.
     allocated_length: Option<u64>,
     reserve_bytes: u64,
-    has_reserve_file: bool,
+    reserve: ReserveState,
     creates_reserve_file: bool,
 }
 
 pub(super) struct AppendResult {
     pub active_file: io::Result<ActiveFile>,
-    pub has_reserve_file: bool,
+    pub reserve: ReserveState,
+    /// The new length of the former active file, if the reserve has replaced it.
+    pub sealed_length: Option<u64>,
 }
 
 impl SegmentLog {
@@ -82,8 +84,8 @@ impl SegmentLog {
             allocated_length: (zeros.end > length).then(|| grown_length.min(segment_bytes).max(zeros.end)),
             zeros,
             reserve_bytes: self.config.reserve_bytes,
-            has_reserve_file: self.has_reserve_file,
-            creates_reserve_file: !self.has_reserve_file && self.has_space(self.config.reserve_bytes),
+            reserve: self.reserve,
+            creates_reserve_file: self.reserve == ReserveState::Absent && self.may_create_reserve(),
         }
     }
 }
@@ -101,18 +103,52 @@ impl SegmentAppend {
     }
 
     pub fn execute(mut self, disk: &dyn Disk) -> AppendResult {
-        let mut has_reserve_file = self.has_reserve_file
-            || (self.creates_reserve_file && create_reserve_file(disk, self.reserve_bytes).is_ok());
-        let mut active_file = self.write_entries(disk);
-        if has_reserve_file && active_file.as_ref().is_err_and(is_out_of_space) {
-            has_reserve_file = false;
-            // Allocating all of the reserve at once keeps it from the process that filled the disk.
-            self.allocated_length = Some(self.zeros.start.max(self.offset + self.reserve_bytes));
-            if disk.remove_file(RESERVE_FILE).is_ok() {
-                active_file = self.write_entries(disk);
-            }
+        let reserve = if self.creates_reserve_file {
+            create_reserve_file(disk, self.reserve_bytes)
+        } else {
+            self.reserve
+        };
+        let mut result = AppendResult { active_file: self.write_entries(disk), reserve, sealed_length: None };
+        if reserve == ReserveState::Allocated && result.active_file.as_ref().is_err_and(is_out_of_space) {
+            result.reserve = ReserveState::Exhausted;
+            result.active_file = self.seal_active_file(&mut result.sealed_length).and_then(|()| {
+                self.take_reserve(disk)?;
+                self.write_entries(disk)
+            });
         }
-        AppendResult { active_file, has_reserve_file }
+        result
+    }
+
+    /// Cuts off the part of the batch that was written, which no purge would find.
+    fn seal_active_file(&mut self, sealed_length: &mut Option<u64>) -> io::Result<()> {
+        if let Some(ActiveFile { file, .. }) = self.active_file.take() {
+            let length = self.offset + SYNC_MARKER_BYTES as u64;
+            file.truncate(length)?;
+            file.sync().map_err(make_fatal)?;
+            *sealed_length = Some(length);
+        }
+        self.segment_start += std::mem::take(&mut self.offset);
+        let end_offset = (self.bytes.len() + SYNC_MARKER_BYTES) as u64;
+        self.zeros = end_offset..end_offset;
+        self.allocated_length = Some(end_offset.max(self.reserve_bytes));
+        Ok(())
+    }
+
+    /// Makes the reserve the active file. Blocks that an unlink frees can go to root or to another process instead.
+    fn take_reserve(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let name = SegmentName::Plain { start: self.segment_start }.to_string();
+        let reserve =
+            disk.list_files().unwrap_or_default().into_iter().find(|file| file.name == RESERVE_FILE);
+        if disk.rename_file(RESERVE_FILE, &name).is_err() {
+            // The directory needs a block for the name, or an operator has deleted the reserve.
+            let _ = disk.remove_file(RESERVE_FILE);
+            return Ok(());
+        }
+        // A reserve that a crash restores must hold no entries.
+        disk.sync_directory().map_err(make_fatal)?;
+        self.active_file =
+            Some(ActiveFile::new(disk.open_file(&name)?, reserve.map_or(0, |file| file.length)));
+        Ok(())
     }
 
     fn write_entries(&self, disk: &dyn Disk) -> io::Result<ActiveFile> {

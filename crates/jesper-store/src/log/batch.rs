@@ -9,6 +9,7 @@ use super::append::{ActiveFile, AppendResult, SegmentAppend};
 use super::frame::SYNC_MARKER_BYTES;
 use super::operation::OperationError;
 use super::segment::Segment;
+use super::space::{ReserveState, create_reserve_file};
 use super::{FileOperation, OperationStatus, SegmentLog};
 use crate::disk::is_out_of_space;
 use crate::{Disk, StoreError};
@@ -31,11 +32,13 @@ pub struct WriteResult {
 
 enum Work {
     Append(SegmentAppend),
+    CreateReserve { byte_count: u64 },
     Operation(FileOperation),
 }
 
 enum Outcome {
     Append(AppendResult),
+    CreateReserve(ReserveState),
     Operation(Result<(), OperationError>),
 }
 
@@ -45,6 +48,9 @@ impl WriteBatch {
         let disk = &*self.disk;
         let (is_space_changed, outcome) = match self.work {
             Work::Append(append) => (append.allocates_space(), Outcome::Append(append.execute(disk))),
+            Work::CreateReserve { byte_count } => {
+                (true, Outcome::CreateReserve(create_reserve_file(disk, byte_count)))
+            }
             Work::Operation(operation) => (true, Outcome::Operation(operation.execute(disk))),
         };
         let available_bytes = if is_space_changed { disk.get_available_bytes().ok() } else { None };
@@ -57,6 +63,11 @@ impl SegmentLog {
     pub fn take_write_batch(&mut self) -> Option<WriteBatch> {
         if self.is_append_in_flight || self.is_waiting_for_space || self.is_stopped {
             return None;
+        }
+        if self.reserve == ReserveState::RenewalDue {
+            self.is_append_in_flight = true;
+            let work = Work::CreateReserve { byte_count: self.config.reserve_bytes };
+            return Some(WriteBatch { disk: self.disk.clone(), work });
         }
         // Otherwise this is the retry of a write that found the disk full, and it goes to the same file.
         if self.writing.is_empty() {
@@ -82,7 +93,10 @@ impl SegmentLog {
         self.available_bytes = result.available_bytes.unwrap_or(self.available_bytes);
         match result.outcome {
             Outcome::Append(result) => {
-                self.has_reserve_file = result.has_reserve_file;
+                if self.reserve != ReserveState::RenewalDue {
+                    self.reserve = result.reserve;
+                }
+                result.sealed_length.inspect(|&length| self.finish_early_seal(length));
                 match result.active_file {
                     Ok(active_file) => self.finish_append(active_file),
                     Err(error) if is_out_of_space(&error) => self.is_waiting_for_space = true,
@@ -90,6 +104,7 @@ impl SegmentLog {
                 }
                 self.is_append_in_flight = false;
             }
+            Outcome::CreateReserve(reserve) => (self.reserve, self.is_append_in_flight) = (reserve, false),
             Outcome::Operation(Ok(())) => self.operation_status = OperationStatus::Succeeded,
             Outcome::Operation(Err(OperationError::Write(error))) if !is_out_of_space(&error) => {
                 return Err(error.into());
@@ -127,6 +142,17 @@ impl SegmentLog {
         self.is_seal_requested = !self.writing.is_empty() && self.active_file.is_some();
         if self.writing.is_empty() {
             self.active_file = None;
+        }
+    }
+
+    /// Seals the active segment, whose file was cut to `file_length`. The next segment takes the name of an empty one.
+    fn finish_early_seal(&mut self, file_length: u64) {
+        (self.active_file, self.is_seal_requested) = (None, false);
+        let sealed = self.segments.last_mut().expect("the active segment exists");
+        self.segment_file_bytes += file_length;
+        self.segment_file_bytes -= std::mem::replace(&mut sealed.file_length, file_length);
+        if let Some(empty) = self.segments.pop_if(|sealed| sealed.end == sealed.name.get_start()) {
+            self.open_files.get_mut().close_file(empty.name);
         }
     }
 

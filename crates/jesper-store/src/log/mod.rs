@@ -77,7 +77,7 @@ pub struct SegmentLog {
     is_stopped: bool,
     pub(crate) is_unverified: bool,
     available_bytes: u64,
-    has_reserve_file: bool,
+    reserve: space::ReserveState,
     queued_operation: Option<FileOperation>,
     operation_status: OperationStatus,
     /// Freed extents that recovery from the durable checkpoint may still read.

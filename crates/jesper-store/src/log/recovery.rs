@@ -14,7 +14,7 @@ use super::operation::TEMPORARY_FILE;
 use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
 use super::segment::{Extent, Segment, SegmentName};
-use super::space::{RESERVE_FILE, write_with_reserve};
+use super::space::{RESERVE_FILE, ReserveState, write_with_reserve};
 use super::torn_tail::scan_tail;
 use super::{FileOperation, OperationStatus, SegmentLog};
 use crate::disk::{make_fatal, read_with_filler, replace_bad_block};
@@ -75,7 +75,7 @@ impl SegmentLog {
             is_stopped: false,
             is_unverified: disk.list_files()?.iter().any(|file| file.name == UNVERIFIED_FILE),
             available_bytes: 0,
-            has_reserve_file: false,
+            reserve: ReserveState::Absent,
             queued_operation: None,
             operation_status: OperationStatus::Succeeded,
             pending_garbage: Default::default(),
@@ -115,7 +115,9 @@ impl SegmentLog {
         self.segment_file_bytes = self.segments.iter().map(|segment| segment.file_length).sum();
         self.available_bytes = disk.get_available_bytes()?;
         let reserve = FileInfo { name: RESERVE_FILE.into(), length: self.config.reserve_bytes };
-        self.has_reserve_file = disk.list_files()?.contains(&reserve);
+        if disk.list_files()?.contains(&reserve) {
+            self.reserve = ReserveState::Allocated;
+        }
         Ok(self.load_quarantine()?)
     }
 

@@ -1,7 +1,7 @@
 //! Free space, and the reserve that lets accepted commits become durable on a full file system.
 //!
-//! The reserve is a file that only occupies blocks. A write that finds the disk full moves them to the
-//! active segment.
+//! The reserve is a file that only occupies blocks. A write that finds the disk full renames it to the
+//! next segment.
 
 use std::io;
 
@@ -10,6 +10,18 @@ use crate::disk::is_out_of_space;
 use crate::{Disk, StoreError};
 
 pub(super) const RESERVE_FILE: &str = "reserve";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReserveState {
+    /// No creation has been tried since the log was opened.
+    Absent,
+    Allocated,
+    /// The file system has refused an allocation. A user quota does that whatever the free space, which therefore
+    /// counts as zero until a new reserve exists.
+    Exhausted,
+    /// As `Exhausted`, and the next batch tries to create the reserve.
+    RenewalDue,
+}
 
 impl SegmentLog {
     /// Returns the size of all segments, the entries that are not yet written, and the quarantine.
@@ -22,21 +34,38 @@ impl SegmentLog {
 
     /// Returns whether the file system can take `byte_count` more bytes and keep `min_free_bytes`.
     pub fn has_space(&self, byte_count: u64) -> bool {
-        self.can_write(byte_count.saturating_add(self.config.min_free_bytes), self.available_bytes)
+        self.can_write(byte_count.saturating_add(self.config.min_free_bytes), self.get_usable_bytes())
     }
 
     /// Returns whether `byte_count` more bytes fit in the free space and the reserve together.
     pub fn has_reserve_space(&self, byte_count: u64) -> bool {
-        let reserve_bytes = if self.has_reserve_file { self.config.reserve_bytes } else { 0 };
-        let allocated_bytes = reserve_bytes + self.get_preallocated_bytes();
-        self.can_write(byte_count, self.available_bytes.saturating_add(allocated_bytes))
+        let reserve_bytes =
+            if self.reserve == ReserveState::Allocated { self.config.reserve_bytes } else { 0 };
+        // One batch goes to one file.
+        let allocated_bytes = reserve_bytes.max(self.get_preallocated_bytes());
+        self.can_write(byte_count, self.get_usable_bytes().saturating_add(allocated_bytes))
     }
 
     /// Measures the free space again, and allows one retry of a write that found the disk full.
     pub fn refresh_available_space(&mut self) {
         self.available_bytes = self.disk.get_available_bytes().unwrap_or(self.available_bytes);
         self.is_waiting_for_space = false;
+        if self.reserve == ReserveState::Exhausted && self.may_create_reserve() {
+            self.reserve = ReserveState::RenewalDue;
+        }
         self.quarantine.remove_deleted_entries(&*self.disk);
+    }
+
+    pub(super) fn may_create_reserve(&self) -> bool {
+        self.can_write(self.config.reserve_bytes + self.config.min_free_bytes, self.available_bytes)
+    }
+
+    fn get_usable_bytes(&self) -> u64 {
+        match self.reserve {
+            // Free space that is too small for a new reserve explains the refusal, so it is real.
+            ReserveState::Exhausted | ReserveState::RenewalDue if self.may_create_reserve() => 0,
+            _ => self.available_bytes,
+        }
     }
 
     fn can_write(&self, byte_count: u64, capacity: u64) -> bool {
@@ -68,9 +97,14 @@ pub(super) fn write_with_reserve(
 }
 
 /// On a file system that cannot preallocate, the file stays empty.
-pub(super) fn create_reserve_file(disk: &dyn Disk, byte_count: u64) -> io::Result<()> {
-    match disk.create_file(RESERVE_FILE)?.preallocate(0..byte_count) {
-        Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
-        result => result,
+pub(super) fn create_reserve_file(disk: &dyn Disk, byte_count: u64) -> ReserveState {
+    match disk.create_file(RESERVE_FILE).and_then(|file| file.preallocate(0..byte_count)) {
+        Err(error) if is_out_of_space(&error) => {
+            // A partial allocation would take the last free blocks from the log.
+            let _ = disk.remove_file(RESERVE_FILE);
+            ReserveState::Exhausted
+        }
+        Err(error) if error.kind() != io::ErrorKind::Unsupported => ReserveState::Absent,
+        _ => ReserveState::Allocated,
     }
 }

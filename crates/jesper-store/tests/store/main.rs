@@ -10,5 +10,6 @@ mod harness;
 mod quarantine;
 mod reclaiming;
 mod recovery;
+mod space;
 mod transfers;
 mod undecodable;

@@ -31,6 +31,13 @@ pub struct Forest {
     writer: writer::NodeWriter,
 }
 
+/// Totals over leaves of all versions. A leaf that versions share counts once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeafTotals {
+    pub leaf_count: u64,
+    pub key_bytes: u64,
+}
+
 /// A handle to one immutable tree version in a [`Forest`].
 ///
 /// Every method that returns a `Root` gives the caller one reference, to be passed to
@@ -76,6 +83,11 @@ impl Forest {
     /// Returns the size of all nodes that are not freed.
     pub fn get_used_bytes(&self) -> usize {
         self.nodes.used_bytes()
+    }
+
+    /// Returns the totals of the live leaves, or of the tombstones, that are not freed.
+    pub fn get_leaf_totals(&self, is_live: bool) -> LeafTotals {
+        self.nodes.leaf_totals[usize::from(is_live)]
     }
 
     /// Returns the leaf of `key`, also if it is a tombstone.

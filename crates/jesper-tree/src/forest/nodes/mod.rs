@@ -9,6 +9,7 @@ mod transitions;
 
 use std::ops::Range;
 
+use super::LeafTotals;
 use super::arena::{Arena, prefetch_address};
 use crate::hashing::Commitment;
 use crate::key_bits::{BitIndex, SYMBOL_BITS, get_bit};
@@ -67,6 +68,8 @@ pub(crate) struct Nodes {
     references: references::References,
     transitions: transitions::Transitions,
     used_bytes: usize,
+    /// Indexed by `Leaf::is_live`.
+    pub leaf_totals: [LeafTotals; 2],
 }
 
 impl NodeId {
@@ -183,6 +186,9 @@ impl Nodes {
         self.prefetch_free_slots(self.free_leaves.get(word_count).map_or(&[], Vec::as_slice));
         let id = self.allocate_leaf(word_count);
         self.used_bytes += word_count * WORD_BYTES;
+        let totals = &mut self.leaf_totals[usize::from(leaf.is_live)];
+        totals.leaf_count += 1;
+        totals.key_bytes += key.len() as u64;
         let bytes = &mut self.get_leaf_bytes_mut(id)[..KEY_OFFSET + key.len()];
         bytes[KEY_OFFSET..].copy_from_slice(key);
         bytes[KEY_LENGTH].copy_from_slice(&(key.len() as u16).to_le_bytes());

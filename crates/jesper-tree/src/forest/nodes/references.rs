@@ -125,7 +125,11 @@ impl Nodes {
 
     #[inline(always)]
     pub(super) fn free_leaf(&mut self, id: NodeId) {
-        let word_count = count_leaf_words(self.get_key(id).len());
+        let (key_length, is_live) = (self.get_key(id).len(), self.get_leaf(id).is_live);
+        let totals = &mut self.leaf_totals[usize::from(is_live)];
+        totals.leaf_count -= 1;
+        totals.key_bytes -= key_length as u64;
+        let word_count = count_leaf_words(key_length);
         self.get_free_leaves(word_count).push(id);
         self.used_bytes -= word_count * WORD_BYTES;
     }

@@ -1,0 +1,119 @@
+//! A store that is filled until `has_space` is false can still remove everything.
+
+use std::sync::Arc;
+
+use jesper_store::{Disk, Ledger, StoreConfig};
+use jesper_types::{Operation, ShardId};
+
+use crate::harness::*;
+
+const CAPACITY: u64 = 2_000_000;
+
+fn format_long_name(index: u64) -> String {
+    format!("{index:0>1000}")
+}
+
+/// Adds records until `has_space` is false, then deletes and purges them. Returns the highest `disk_bytes`.
+fn fill_and_purge(node: &mut TestNode, shard_id: &ShardId) -> u64 {
+    let (mut record_count, mut max_disk_bytes) = (0, 0);
+    while node.ledger.has_space(2000) {
+        node.commit(
+            shard_id,
+            vec![create_put(&format_long_name(record_count), generate_value(record_count, 16))],
+        );
+        node.flush();
+        record_count += 1;
+    }
+    assert!(record_count > 200, "record_count is {record_count}");
+    for operation in [Operation::Delete, Operation::Purge] {
+        for index in 0..record_count {
+            node.commit(shard_id, vec![create_mutation(&format_long_name(index), operation.clone())]);
+            node.flush();
+            assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+            max_disk_bytes = max_disk_bytes.max(node.ledger.disk_bytes());
+        }
+    }
+    node.run_for_seconds(5);
+    assert!((0..record_count).all(|index| !node.disk.contains_bytes(&generate_value(index, 16))));
+    max_disk_bytes
+}
+
+#[test]
+fn tombstones_and_checkpoints_fit_in_the_file_system() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.disk.set_capacity(CAPACITY);
+    fill_and_purge(&mut node, &shard_id);
+}
+
+#[test]
+fn tombstones_and_checkpoints_fit_in_the_disk_limit() {
+    let mut node = TestNode::new(0);
+    let config = StoreConfig { disk_limit_bytes: CAPACITY, ..StoreConfig::for_simulation() };
+    node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+    let shard_id = node.create_shard(0, true);
+    let max_disk_bytes = fill_and_purge(&mut node, &shard_id);
+    assert!(max_disk_bytes <= CAPACITY, "max_disk_bytes is {max_disk_bytes}");
+}
+
+#[test]
+fn the_reserve_works_if_freed_blocks_are_unavailable_and_leaves_no_purged_value() {
+    for is_restarted in [false, true] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        node.flush();
+        // As on an ext4 file system in which root has taken its reserved blocks.
+        node.disk.set_capacity(0);
+        let value = generate_value(1, 10_000);
+        node.commit(&shard_id, vec![create_put("key", value.clone())]);
+        node.flush();
+        assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+        if is_restarted {
+            node.restart_after_power_loss();
+        }
+        assert_eq!(node.read_latest_value(&shard_id, "key").unwrap(), value);
+
+        node.disk.set_capacity(u64::MAX);
+        node.commit(&shard_id, vec![create_mutation("key", Operation::Purge)]);
+        node.run_for_seconds(5);
+        assert!(!node.disk.contains_bytes(&value[..16]));
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_taking_the_reserve_keeps_the_durable_commits() {
+    for (seed, operation_count) in (0..20).flat_map(|seed| (0..12).map(move |count| (seed, count))) {
+        let mut node = TestNode::new(seed);
+        let shard_id = node.create_shard(0, true);
+        node.commit(&shard_id, vec![create_put("old", "one")]);
+        node.flush();
+        node.disk.set_capacity(0);
+        node.disk.fail_after(operation_count);
+        node.commit(&shard_id, vec![create_put("new", generate_value(1, 10_000))]);
+        let is_durable =
+            node.write_batch().is_ok() && node.ledger.durable_position() == node.ledger.appended_position();
+        node.restart_after_power_loss();
+        node.verify_contents();
+        assert_eq!(node.read_latest_value(&shard_id, "old").unwrap(), "one");
+        assert!(!is_durable || node.read_latest_value(&shard_id, "new").is_some());
+        assert_eq!(node.ledger.incarnation(), 0);
+    }
+}
+
+#[test]
+fn an_exceeded_user_quota_counts_as_a_full_disk_until_it_is_raised() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    node.disk.hide_capacity();
+    node.disk.set_capacity(200_000);
+    for index in 0.. {
+        if !node.ledger.has_space(3000) {
+            break;
+        }
+        node.commit(&shard_id, vec![create_put("key", generate_value(index, 3000))]);
+        node.run_for_seconds(1);
+        assert_eq!(node.ledger.durable_position(), node.ledger.appended_position());
+    }
+    node.run_for_seconds(3);
+    assert!(!node.ledger.has_space(1) && node.ledger.has_reserve_space(3000));
+    node.disk.set_capacity(u64::MAX);
+    node.run_for_seconds(2);
+    assert!(node.ledger.has_space(1 << 20) && node.disk.open_file("reserve").is_ok());
+}
