@@ -21,9 +21,13 @@ const RESERVE_DIVISOR: u64 = 4;
 /// An owner past its limit needs a writer to free space, so it may still open one term in this time.
 const TERM_INTERVAL: u64 = 10 * SECOND;
 
-/// The owners that were past their limits at the last measurement.
 #[derive(Default)]
-pub(crate) struct OwnerLoads(BTreeMap<LabId, Excess>);
+pub(crate) struct OwnerLoads {
+    /// The owners that were past their limits at the last measurement.
+    excesses: BTreeMap<LabId, Excess>,
+    /// Each owner's measured load, plus that of the splits approved since.
+    projected_loads: BTreeMap<LabId, u64>,
+}
 
 #[derive(Default)]
 struct Excess {
@@ -33,35 +37,56 @@ struct Excess {
 
 impl OwnerLoads {
     pub fn is_past_limit(&self, owner: &LabId) -> bool {
-        self.0.contains_key(owner)
+        self.excesses.contains_key(owner)
     }
 
     pub fn has_reserve(&self, owner: &LabId) -> bool {
-        self.0.get(owner).is_none_or(|excess| !excess.is_reserve_used)
+        self.excesses.get(owner).is_none_or(|excess| !excess.is_reserve_used)
     }
 
     pub fn admits_term(&self, owner: &LabId, now: Timestamp) -> bool {
-        self.0.get(owner).is_none_or(|excess| now.abs_diff(excess.term_opened_at) >= TERM_INTERVAL)
+        self.excesses.get(owner).is_none_or(|excess| now.abs_diff(excess.term_opened_at) >= TERM_INTERVAL)
     }
 
     pub fn record_term(&mut self, owner: LabId, now: Timestamp) {
-        self.0.entry(owner).and_modify(|excess| excess.term_opened_at = now);
+        self.excesses.entry(owner).and_modify(|excess| excess.term_opened_at = now);
     }
 }
 
 impl Context {
     /// `loads` holds each owner's disk bytes plus its weighted memory bytes.
     pub fn set_owner_loads(&mut self, loads: BTreeMap<LabId, u64>) {
-        let spare_bytes = self.membership.limits().split_byte_count.saturating_mul(SPARE_SHARD_COUNT);
-        let mut previous = std::mem::take(&mut self.owner_loads.0);
-        for (owner, load) in loads.into_iter().filter(|(_, load)| *load > spare_bytes) {
-            let share = SHARE_FACTOR * self.membership.estimate_replica_share(&self.me.node);
-            let limit = spare_bytes.saturating_add((self.get_quota(&owner) as f64 * share) as u64);
+        let spare_bytes = self.get_spare_load();
+        let mut previous = std::mem::take(&mut self.owner_loads.excesses);
+        for (&owner, &load) in loads.iter().filter(|(_, load)| **load > spare_bytes) {
+            let limit = self.compute_load_limit(&owner);
             if load > limit {
                 let is_reserve_used = load - limit > limit / RESERVE_DIVISOR;
                 let excess = Excess { is_reserve_used, ..previous.remove(&owner).unwrap_or_default() };
-                self.owner_loads.0.insert(owner, excess);
+                self.owner_loads.excesses.insert(owner, excess);
             }
         }
+        self.owner_loads.projected_loads = loads;
+    }
+
+    /// Returns whether a split that adds `added_load` keeps `owner` within its limit, and if so counts it.
+    /// Splits can double a load many times between two measurements.
+    pub fn admit_split(&mut self, owner: LabId, added_load: u64) -> bool {
+        let limit = self.compute_load_limit(&owner);
+        let load = self.owner_loads.projected_loads.entry(owner).or_default();
+        let new_load = load.saturating_add(added_load);
+        if new_load <= limit {
+            *load = new_load;
+        }
+        new_load <= limit
+    }
+
+    fn compute_load_limit(&self, owner: &LabId) -> u64 {
+        let share = SHARE_FACTOR * self.membership.estimate_replica_share(&self.me.node);
+        self.get_spare_load().saturating_add((self.get_quota(owner) as f64 * share) as u64)
+    }
+
+    fn get_spare_load(&self) -> u64 {
+        self.membership.limits().split_byte_count.saturating_mul(SPARE_SHARD_COUNT)
     }
 }

@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.nodes import BENCH_BINARY
 from regressions.harness.pool import Pool
 from regressions.harness.support import require
@@ -76,7 +74,6 @@ def check_load_limit(is_control):
             return f"expected a load of about {MAX_LOAD_BYTES} bytes at most, got {load_bytes} in {shard_count} shards"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_checkpoint_frame_size(is_control):
     violation = check_load_limit(is_control)
     assert not violation, violation

@@ -45,8 +45,8 @@ impl LocalShard {
         let current = &self.descriptor().replicas;
         if plan.is_split {
             is_supported &= plan.replicas == *current && self.is_below_shard_limit(context);
-            // Each successor adds a copy of the head log's index to the owner's load.
-            is_supported &= !context.owner_loads.is_past_limit(&self.descriptor().owner);
+            let added_load = self.measure_inherited_load(context);
+            is_supported = is_supported && context.admit_split(self.descriptor().owner, added_load);
         } else if plan.replicas == *current {
             is_supported &= self.is_reseal_due(context);
         } else {

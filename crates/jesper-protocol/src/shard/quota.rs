@@ -167,12 +167,18 @@ impl LocalShard {
 
     fn measure_load(&self, context: &Context) -> u64 {
         let (state, summary) = (self.get_state(context), context.ledger.get_summary(&self.shard.id));
-        // Each successor holds its ancestors' whole head log, which the charges count only once.
-        let disk_bytes = summary.byte_count + state.next_sequence() * 2 * size_of::<Hash>() as u64;
+        let disk_bytes = summary.byte_count + self.exports.get_pinned_bytes();
         let memory_bytes = summary.leaf_count * LEAF_MEMORY_BYTES
             + state.tail_bytes()
-            + (state.term_heads().len() * MAX_HEAD_BYTES + self.catch_up.buffered_bytes()) as u64;
-        disk_bytes + self.exports.get_pinned_bytes() + memory_bytes * MEMORY_WEIGHT
+            + self.catch_up.buffered_bytes() as u64;
+        disk_bytes + memory_bytes * MEMORY_WEIGHT + self.measure_inherited_load(context)
+    }
+
+    /// Each successor holds its ancestors' whole head log and term heads, which the charges count only once.
+    pub(super) fn measure_inherited_load(&self, context: &Context) -> u64 {
+        let state = self.get_state(context);
+        state.next_sequence() * 2 * size_of::<Hash>() as u64
+            + (state.term_heads().len() * MAX_HEAD_BYTES) as u64 * MEMORY_WEIGHT
     }
 }
 
