@@ -54,9 +54,10 @@ def check_upload_after_loss(is_control):
             status = pool.get_status("lab-00")
             print(describe_status(status))
             # A busy test machine causes `slow_node`.
-            problems = {(row["kind"], row["severity"]) for row in status["problems"] if row["kind"] != "slow_node"}
+            kinds = {problem["kind"] for problem in status["problems"]} - {"slow_node"}
+            is_accepted = all(row["severity"] == "notice" for row in status["problems"] if row.get("owner") == "lab-00")
             shutil.rmtree(pool.directory / "lab-00/state", ignore_errors=True)
-            return problems == {("possible_loss", "notice")} and pool.run_command("ls", "lab-00:raw/").returncode == 0
+            return kinds == {"possible_loss"} and is_accepted and pool.run_command("ls", "lab-00:raw/").returncode == 0
 
         time.sleep(10)
         require_within(accept_losses, 300, "the acceptance of all losses", 2)

@@ -1,12 +1,16 @@
 //! `jesper repair`: lets the lab's key ranges continue empty after every copy of them was destroyed.
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use jesper_client::{Error, ReadOptions};
 use jesper_types::{KeyRange, PossibleLoss};
 use serde_json::json;
 
 use super::accept_loss::resume_with_loss;
 use crate::context::{Context, block_on};
+
+/// The read of an unavailable shard takes a whole timeout.
+const MAX_CONCURRENT_READS: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,12 +22,14 @@ pub struct Arguments {
 pub fn run(_: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
+        let shards = client.list_shards(client.lab(), &KeyRange::full()).await?;
+        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
+        let reads = stream::iter(shards).map(async |shard| {
+            (client.read_range(client.lab(), &shard.descriptor.range, 1, options).await.err(), shard)
+        });
         let (mut shard_count, mut errors) = (0, Vec::new());
-        for shard in client.list_shards(client.lab(), &KeyRange::full()).await? {
-            let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-            if let Err(Error::Unavailable(_)) =
-                client.read_range(client.lab(), &shard.descriptor.range, 1, options).await
-            {
+        for (read_error, shard) in reads.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
+            if let Some(Error::Unavailable(_)) = read_error {
                 // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
                 // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
                 let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
