@@ -16,7 +16,7 @@ pub(crate) const MEMORY_WEIGHT: u64 = 100;
 const SHARE_FACTOR: f64 = 4.0;
 /// and this many full shards more, because a split leaves both halves on the parent's replicas.
 const SPARE_SHARD_COUNT: u64 = 8;
-/// Commits in flight may exceed the limit by the limit divided by this.
+/// Commits in flight may add the limit divided by this.
 const RESERVE_DIVISOR: u64 = 4;
 /// An owner past its limit needs a writer to free space, so it may still open one term in this time.
 const TERM_INTERVAL: u64 = 10 * SECOND;
@@ -31,6 +31,8 @@ pub(crate) struct OwnerLoads {
 
 #[derive(Default)]
 struct Excess {
+    /// The lowest load that was measured past the limit. A burst or a lost tier can put that far above it.
+    reserve_start: Option<u64>,
     is_reserve_used: bool,
     term_opened_at: Timestamp,
 }
@@ -61,8 +63,10 @@ impl Context {
         for (&owner, &load) in loads.iter().filter(|(_, load)| **load > spare_bytes) {
             let limit = self.compute_load_limit(&owner);
             if load > limit {
-                let is_reserve_used = load - limit > limit / RESERVE_DIVISOR;
-                let excess = Excess { is_reserve_used, ..previous.remove(&owner).unwrap_or_default() };
+                let mut excess = previous.remove(&owner).unwrap_or_default();
+                let reserve_start =
+                    *excess.reserve_start.insert(excess.reserve_start.unwrap_or(load).min(load));
+                excess.is_reserve_used = load - reserve_start > limit / RESERVE_DIVISOR;
                 self.owner_loads.excesses.insert(owner, excess);
             }
         }

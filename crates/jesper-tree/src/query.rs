@@ -86,6 +86,11 @@ impl Query {
         Self { range: KeyRange::point(key), changed_since: None, include_deleted: true, limit: 1 }
     }
 
+    /// Selects no leaf, so that its proof holds only the tree's summary.
+    pub fn for_summary() -> Self {
+        Self { changed_since: Some(u64::MAX), ..Self::point([]) }
+    }
+
     /// Whether `summary` shows that no leaf of its subtree passes the filters.
     pub(crate) fn excludes_summary(&self, summary: &Summary) -> bool {
         let candidate_count = if self.include_deleted { summary.leaf_count } else { summary.live_count };

@@ -306,7 +306,8 @@ impl Core {
             member: context.me,
             wall_time: context.now,
             disk_bytes: context.ledger.disk_bytes(),
-            is_disk_full: !context.ledger.has_space(1),
+            is_disk_full: !context.ledger.has_space(1)
+                || self.shards.values().any(|local| local.is_blocked_by_disk(context)),
             quarantine: context.ledger.list_quarantined_data(),
             has_clone: self.has_clone,
             shards: self

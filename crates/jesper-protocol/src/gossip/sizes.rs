@@ -135,14 +135,9 @@ impl SizeTable {
 
 impl ShardSize {
     pub(super) fn verify_byte_count(&self, tree_root: &Hash) -> Result<u64, VerifyError> {
-        let proved = jesper_tree::verify_proof(tree_root, &build_size_query(), &self.proof);
+        let proved = jesper_tree::verify_proof(tree_root, &Query::for_summary(), &self.proof);
         proved.map(|proved| proved.summary().byte_count).map_err(|_| VerifyError::RootMismatch("size proof"))
     }
-}
-
-/// Returns a query that selects no record, so that its proof holds only the root's summary.
-pub(super) fn build_size_query() -> Query {
-    Query { changed_since: Some(u64::MAX), ..Query::point([]) }
 }
 
 fn get_metadata_key(shard: &ShardId) -> Vec<u8> {

@@ -8,7 +8,6 @@ use jesper_tree::{Forest, Leaf, Root};
 use jesper_types::*;
 
 use super::evidence_set::MAX_EVIDENCE_PER_SHARD;
-use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage, ShardSize};
 use crate::context::Context;
 use crate::{Output, PeerMessage, SECOND};
@@ -174,7 +173,7 @@ impl Network {
         ShardSize {
             shard: descriptor.compute_id(),
             head: head.into(),
-            proof: forest.prove(root, &build_size_query()),
+            proof: forest.prove(root, &Query::for_summary()),
         }
     }
 }

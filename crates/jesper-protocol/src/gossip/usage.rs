@@ -17,7 +17,6 @@ use jesper_types::{
 
 use super::message::{compute_checksum, send_batches, send_message};
 use super::overlay::is_directory_node;
-use super::sizes::build_size_query;
 use super::{Gossip, GossipMessage};
 use crate::context::Context;
 use crate::gossip_message::ShardSize;
@@ -67,7 +66,8 @@ impl Gossip {
         if state.counter.replace(counter) == Some(counter) && !has_new_term {
             return;
         }
-        let (proof, _) = context.ledger.prove(&shard.id, counter.sequence, &build_size_query());
+        let (proof, _) =
+            context.ledger.prove(&shard.id, counter.sequence, &jesper_types::Query::for_summary());
         let size = Arc::new(ShardSize { shard: shard.id, head: head.clone(), proof });
         let Ok(byte_count) = size.verify_byte_count(&shard.get_tree_root(&head.head)) else { return };
         let tolerance = self.compute_size_tolerance(context, &shard.descriptor.owner);

@@ -179,21 +179,10 @@ impl LocalShard {
         let is_caught_up = is_exempt
             || recovery.values().all(|counter| *counter <= last_counter)
             || self.may_have_lost_values(context);
-        let lab_count = recovery
-            .keys()
-            .map(|node| node.lab)
-            .filter(|lab| *lab != context.me.node.lab)
-            .collect::<BTreeSet<_>>()
-            .len();
-        let remaining_count =
-            self.list_remaining_replicas(context).filter(|replica| replica.node != context.me.node).count();
         // A former learner never catches up. It needs reports only to find its copy surplus.
         let is_needed = self.is_owner(context) || self.is_following(context);
         let probe_interval = if is_needed { RECOVERY_PROBE_INTERVAL } else { LEARNER_LEASE / 2 };
-        if is_caught_up
-            && lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT)
-            && !self.anti_entropy.has_lost_receipted_head
-        {
+        if is_caught_up && self.has_compared_logs(context) {
             self.anti_entropy.recovery = None;
             self.receipt_last_head(context);
         } else if !self.catch_up.is_fetching()
@@ -203,8 +192,32 @@ impl LocalShard {
         }
     }
 
+    /// Returns the certified counter at which recovery would end, if only a lack of space keeps this replica from it.
+    pub(super) fn find_blocked_recovery_target(&self, context: &Context) -> Option<Counter> {
+        let target = (*self.anti_entropy.recovery.as_ref()?.values().max()?)?;
+        (self.get_replica_index(context).is_some()
+            && self.lacks_space(context)
+            && self.has_compared_logs(context))
+        .then_some(target)
+    }
+
+    /// Returns whether enough labs have reported during recovery, and none has shown an old disk.
+    fn has_compared_logs(&self, context: &Context) -> bool {
+        let Some(recovery) = &self.anti_entropy.recovery else { return true };
+        let lab_count = recovery
+            .keys()
+            .map(|node| node.lab)
+            .filter(|lab| *lab != context.me.node.lab)
+            .collect::<BTreeSet<_>>()
+            .len();
+        let remaining_count =
+            self.list_remaining_replicas(context).filter(|replica| replica.node != context.me.node).count();
+        lab_count >= remaining_count.min(RECOVERY_REPORT_COUNT) && !self.anti_entropy.has_lost_receipted_head
+    }
+
     pub(super) fn tick_anti_entropy(&mut self, context: &mut Context) {
         self.offer_copy(context);
+        self.announce_disk_space(context);
         // All shards of a group have the same periods and select the same peer, so their reports share a packet.
         let phase =
             u64::from(context.me.node.key.0[0] ^ self.descriptor().slot.id as u8) * ROTATION_INTERVAL / 16;
@@ -350,7 +363,7 @@ impl LocalShard {
             incarnation: context.me.incarnation,
             promised_term: self.promise_state.term(),
             is_forked: self.find_stopping_fork(context).is_some(),
-            is_disk_full: self.disk_space.is_full(context) || self.lacks_import_space(context),
+            is_disk_full: self.lacks_space(context),
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
             certified: self.get_certified(context).filter(|_| is_durable).cloned(),

@@ -79,8 +79,11 @@ impl LocalShard {
     pub(super) fn start_fetch(&mut self, context: &mut Context) {
         let Some(counter) = self.catch_up.get_missing_counter() else { return };
         let last_counter = self.get_last_counter(context);
-        if Some(counter) <= last_counter || self.role.is_writer() || self.lacks_import_space(context) {
+        if Some(counter) <= last_counter || self.role.is_writer() || self.has_stopped_fetching(context) {
             return self.catch_up.close_gap();
+        }
+        if self.awaits_size_poll(context) {
+            return;
         }
         let is_urgent = self.is_owner(context) || self.is_recovering() || !self.has_base(context);
         let delay = if is_urgent { 0 } else { self.get_gap_delay(context) };
@@ -310,7 +313,9 @@ impl LocalShard {
         target: TransferTarget,
         page: jesper_store::TransferPage,
     ) -> Result<bool, String> {
-        if !self.admit_page(context, index, page.byte_count() as u64) {
+        let tree_root = (index == 0).then(|| self.verify_transfer_target(context, &target));
+        let tree_root = tree_root.transpose().map_err(|error| error.to_string())?;
+        if !self.admit_page(context, &page, tree_root.as_ref()) {
             self.cancel_fetch(context);
             return Err(Rejection::DiskFull.to_string());
         }
@@ -318,9 +323,7 @@ impl LocalShard {
         if context.ledger.is_short_page(&page) {
             return Err(format!("page {index} is neither full nor the last one"));
         }
-        if index == 0 {
-            let tree_root =
-                self.verify_transfer_target(context, &target).map_err(|error| error.to_string())?;
+        if let Some(tree_root) = tree_root {
             let (head, counter) = (&target.certified.head, target.certified.head.counter);
             if self.has_head(context, head) {
                 self.accept_certificate(context, &target.certified);
@@ -362,7 +365,7 @@ impl LocalShard {
             self.base_position = context.ledger.appended_position();
         }
         if is_complete {
-            self.disk_space.failed_import = None;
+            self.disk_space.import.failed_import = None;
             self.catch_up.needs_replacement = false;
             self.tail = Default::default();
             self.receipt_last_head(context);

@@ -3,7 +3,7 @@
 
 use jesper_types::{status::SuspicionReason, *};
 
-use super::{LocalShard, full_learner::FailedImport, validation::REPLICA_MAJORITY};
+use super::{LocalShard, full_learner::ImportSpace, validation::REPLICA_MAJORITY};
 use crate::{MILLISECOND, context::Context, message::Report};
 
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
@@ -14,9 +14,9 @@ pub(super) struct DiskSpace {
     needed_bytes: u64,
     /// True while this replica replays commits that the shard cannot certify without it.
     pub may_use_reserve: bool,
-    /// The size of the pages of the current state transfer.
-    pub imported_bytes: u64,
-    pub failed_import: Option<FailedImport>,
+    pub import: ImportSpace,
+    /// What this replica has last announced to the writer.
+    is_announced_full: bool,
     probed_at: Timestamp,
 }
 
@@ -26,8 +26,8 @@ impl DiskSpace {
             owner,
             needed_bytes: 0,
             may_use_reserve: false,
-            imported_bytes: 0,
-            failed_import: None,
+            import: ImportSpace::default(),
+            is_announced_full: false,
             probed_at: 0,
         }
     }
@@ -52,6 +52,30 @@ impl DiskSpace {
 }
 
 impl LocalShard {
+    /// Returns whether this is a replica whose disk cannot take the shard's last commit or state transfer.
+    pub fn is_blocked_by_disk(&self, context: &Context) -> bool {
+        let import_bytes =
+            self.disk_space.import.failed_import.as_ref().map_or(0, |failed| failed.byte_count);
+        self.get_replica_index(context).is_some()
+            && !self.catch_up.is_importing()
+            && !context.ledger.has_space(self.disk_space.needed_bytes.max(import_bytes))
+    }
+
+    /// Returns whether this node reports a full disk to the shard's members.
+    pub(super) fn lacks_space(&self, context: &Context) -> bool {
+        self.disk_space.is_full(context) || self.lacks_import_space(context)
+    }
+
+    /// Tells the writer of a change. Otherwise each idle shard's next commits would take a part of the reserve.
+    pub(super) fn announce_disk_space(&mut self, context: &mut Context) {
+        let is_full = self.lacks_space(context) && self.get_replica_index(context).is_some();
+        if std::mem::replace(&mut self.disk_space.is_announced_full, is_full) != is_full
+            && let Some(writer) = self.get_quorum_head(context).map(|head| head.signer.node)
+        {
+            self.send_report(context, writer);
+        }
+    }
+
     /// Fails if full disks leave too few replicas for a value. It then requests new reports.
     pub(super) fn check_replica_space(&mut self, context: &mut Context) -> Result<(), wire::Refusal> {
         if !self.lacks_replica_space(context) {

@@ -1,60 +1,142 @@
-//! Ends the copy of a shard to a learner that has no space for it.
+//! Decides which state transfers a node has space for.
 //!
-//! An aborted transfer frees its pages, so the learner would have space again and start the next one.
+//! An aborted transfer frees its pages, so the node would have space again and start the next one. A full replica
+//! gets a purge only by a transfer, so one that shrinks the shard needs no free space.
 
-use jesper_types::{Member, NodeId, Timestamp};
+use jesper_store::TransferPage;
+use jesper_tree::{Summary, verify_proof};
+use jesper_types::{Hash, Member, NodeId, Query, Timestamp};
 
-use super::LocalShard;
+use super::{LocalShard, quota::measure_tree_load};
 use crate::{SECOND, context::Context};
 
 /// Doubles with each failure, so that transfers which fit only one at a time stop colliding.
 const MIN_RETRY_DELAY: u64 = SECOND;
-/// After this long a learner tries again even without more space, because the shard may have shrunk.
+/// After this long a node tries again even without more space, because the shard may have shrunk.
 const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
+/// A replica compares the shard's size this often. That is less than the store's `reclaim_delay`, so it applies a
+/// purge before the other replicas have space for new values.
+const SIZE_POLL_INTERVAL: u64 = SECOND;
 
-/// The last state transfer that a learner aborted for lack of space.
+#[derive(Default)]
+pub(super) struct ImportSpace {
+    /// The space that the pages of the current state transfer take.
+    imported_bytes: u64,
+    /// The proved summary of that transfer's target.
+    target_summary: Option<Summary>,
+    started_at: Timestamp,
+    /// Only a smaller target has permitted that transfer.
+    is_early_retry: bool,
+    pub failed_import: Option<FailedImport>,
+}
+
+/// The last state transfer that this node aborted for lack of space.
 pub(super) struct FailedImport {
     /// The space that a retry needs: at least the size of its pages, the refused one included.
-    byte_count: u64,
+    pub byte_count: u64,
+    /// The size of its target. A smaller one justifies a retry at once.
+    target_bytes: u64,
     failed_at: Timestamp,
     retry_delay: u64,
 }
 
-impl LocalShard {
-    /// Returns whether page `index` of a state transfer, with `byte_count` bytes, may be imported.
-    pub(super) fn admit_page(&mut self, context: &Context, index: u64, byte_count: u64) -> bool {
-        let is_learner = !self.is_owner(context) && self.get_replica_index(context).is_none();
-        let space = &mut self.disk_space;
-        space.imported_bytes = if index == 0 { byte_count } else { space.imported_bytes + byte_count };
-        if is_learner && !context.ledger.has_space(byte_count) {
-            let retry_delay = space
-                .failed_import
-                .as_ref()
-                .map_or(MIN_RETRY_DELAY, |failed| MAX_RETRY_DELAY.min(2 * failed.retry_delay));
-            // Stored pages are larger than transferred ones, so each repeated failure raises the estimate.
-            let min_byte_count =
-                space.failed_import.as_ref().map_or(0, |failed| failed.byte_count + failed.byte_count / 8);
-            let byte_count = min_byte_count.clamp(space.imported_bytes, 2 * space.imported_bytes);
-            space.failed_import = Some(FailedImport { byte_count, failed_at: context.now, retry_delay });
-        }
-        space.has_space(context, byte_count)
+impl ImportSpace {
+    fn get_target_bytes(&self) -> u64 {
+        self.target_summary.map_or(u64::MAX, |summary| summary.byte_count)
     }
 
-    /// Returns whether this learner must not start another state transfer.
+    fn record_failure(&mut self, now: Timestamp) {
+        let (retry_delay, min_byte_count) = match &self.failed_import {
+            None => (MIN_RETRY_DELAY, 0),
+            Some(failed) if self.is_early_retry => (failed.retry_delay, 0),
+            // Stored pages are larger than transferred ones, so each repeated failure raises the estimate.
+            Some(failed) => {
+                (MAX_RETRY_DELAY.min(2 * failed.retry_delay), failed.byte_count + failed.byte_count / 8)
+            }
+        };
+        let byte_count = min_byte_count.clamp(self.imported_bytes, 2 * self.imported_bytes);
+        let target_bytes = self.get_target_bytes();
+        self.failed_import = Some(FailedImport { byte_count, target_bytes, failed_at: now, retry_delay });
+    }
+}
+
+impl LocalShard {
+    /// Returns whether `page` may be imported. `tree_root` is that of the target, for a transfer's first page.
+    pub(super) fn admit_page(
+        &mut self,
+        context: &Context,
+        page: &TransferPage,
+        tree_root: Option<&Hash>,
+    ) -> bool {
+        let is_delayed = !self.role.is_candidate() && self.is_import_delayed(context);
+        let space = &mut self.disk_space.import;
+        if let Some(tree_root) = tree_root {
+            let proved = verify_proof(tree_root, &Query::for_summary(), &page.summary_proof);
+            space.target_summary = proved.ok().map(|proved| proved.summary());
+            (space.imported_bytes, space.started_at, space.is_early_retry) = (0, context.now, is_delayed);
+            let target_bytes = space.get_target_bytes();
+            if is_delayed
+                && space.failed_import.as_ref().is_some_and(|failed| failed.target_bytes <= target_bytes)
+            {
+                return false;
+            }
+        }
+        let byte_count = page.byte_count() as u64;
+        let needed_bytes = byte_count + page.count_reserved_bytes();
+        space.imported_bytes += needed_bytes;
+        if self.disk_space.has_space(context, needed_bytes)
+            || self.is_shrinking_import(context) && context.ledger.has_shrinking_import_space(byte_count)
+        {
+            return true;
+        }
+        if !context.ledger.has_space(needed_bytes) {
+            self.disk_space.import.record_failure(context.now);
+        }
+        false
+    }
+
+    /// Returns whether the last state transfer did not fit, and another one of that size must wait.
     pub(super) fn lacks_import_space(&self, context: &Context) -> bool {
-        self.disk_space.failed_import.as_ref().is_some_and(|failed| {
-            let delay = if context.ledger.has_space(failed.byte_count) {
-                failed.retry_delay
-            } else {
-                MAX_RETRY_DELAY
-            };
-            !self.catch_up.is_importing() && !context.has_elapsed(failed.failed_at, delay)
-        })
+        self.is_import_delayed(context) && !self.catch_up.is_importing()
+    }
+
+    /// Returns whether this node fetches nothing for lack of space. A candidate's and a replica's attempts continue.
+    pub(super) fn has_stopped_fetching(&self, context: &Context) -> bool {
+        self.lacks_import_space(context)
+            && !self.role.is_candidate()
+            && self.get_replica_index(context).is_none()
+    }
+
+    pub(super) fn awaits_size_poll(&self, context: &Context) -> bool {
+        self.lacks_import_space(context)
+            && !self.role.is_candidate()
+            && !context.has_elapsed(self.disk_space.import.started_at, SIZE_POLL_INTERVAL)
     }
 
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.
     pub(super) fn find_substitute_learner(&self, context: &Context, learners: &[Member]) -> Option<NodeId> {
         let mut full_learners = learners.iter().filter(|learner| self.has_full_disk(learner));
         full_learners.find_map(|learner| self.find_other_candidate(context, learner.node))
+    }
+
+    fn is_import_delayed(&self, context: &Context) -> bool {
+        self.disk_space.import.failed_import.as_ref().is_some_and(|failed| {
+            let has_space = context.ledger.has_space(failed.byte_count);
+            !context
+                .has_elapsed(failed.failed_at, if has_space { failed.retry_delay } else { MAX_RETRY_DELAY })
+        })
+    }
+
+    /// Returns whether the current transfer raises neither the shard's charge nor a load that is past its limit.
+    fn is_shrinking_import(&self, context: &Context) -> bool {
+        let held = context.ledger.get_summary(&self.shard.id);
+        self.disk_space.import.target_summary.is_some_and(|target| {
+            // A full learner must not become the replica of an empty shard.
+            (target.byte_count < held.byte_count
+                || target.byte_count == held.byte_count && self.get_replica_index(context).is_some())
+                && !self.is_owner(context)
+                && (!context.owner_loads.is_past_limit(&self.descriptor().owner)
+                    || measure_tree_load(target) <= measure_tree_load(held))
+        })
     }
 }

@@ -116,6 +116,7 @@ impl LocalShard {
             *context.excess_growth.entry(owner).or_default() += excess_growth;
         }
         self.exports.record_commit(commit);
+        self.disk_space.import.failed_import = None;
     }
 
     /// Returns the sum of the amounts by which each of `mutations` would raise its key's charge after the last head.
@@ -167,11 +168,11 @@ impl LocalShard {
 
     fn measure_load(&self, context: &Context) -> u64 {
         let (state, summary) = (self.get_state(context), context.ledger.get_summary(&self.shard.id));
-        let disk_bytes = summary.byte_count + self.exports.get_pinned_bytes();
-        let memory_bytes = summary.leaf_count * LEAF_MEMORY_BYTES
-            + state.tail_bytes()
-            + self.catch_up.buffered_bytes() as u64;
-        disk_bytes + memory_bytes * MEMORY_WEIGHT + self.measure_inherited_load(context)
+        let buffered_bytes = state.tail_bytes() + self.catch_up.buffered_bytes() as u64;
+        measure_tree_load(summary)
+            + self.measure_inherited_load(context)
+            + self.exports.get_pinned_bytes()
+            + buffered_bytes * MEMORY_WEIGHT
     }
 
     /// Each successor holds its ancestors' whole head log and term heads, which the charges count only once.
@@ -180,6 +181,10 @@ impl LocalShard {
         state.next_sequence() * 2 * size_of::<Hash>() as u64
             + (state.term_heads().len() * MAX_HEAD_BYTES) as u64 * MEMORY_WEIGHT
     }
+}
+
+pub(super) fn measure_tree_load(summary: jesper_tree::Summary) -> u64 {
+    summary.byte_count + summary.leaf_count * LEAF_MEMORY_BYTES * MEMORY_WEIGHT
 }
 
 fn sum_loads(context: &Context, shards: &[&mut LocalShard]) -> BTreeMap<LabId, u64> {

@@ -197,10 +197,15 @@ impl LocalShard {
             .map(|writer| std::mem::take(&mut writer.recent_requests.chain_search))
             .unwrap_or_default();
         let last_timestamp = self.get_state(context).last_head().map_or(0, |head| head.timestamp);
+        // The queue can hold far more than the reserves of replicas that have filled since it admitted a write.
+        let space_refusal = self.check_replica_space(context).err();
         while mutations.len() < MAX_COMMIT_MUTATIONS
             && byte_count < MAX_COMMIT_BYTES
-            && let Some(write) = self.queue.pop_write(context)
+            && let Some(mut write) = self.queue.pop_write(context)
         {
+            if let Some(refusal) = &space_refusal {
+                write.growth_refusal.get_or_insert_with(|| Box::new(refusal.clone()));
+            }
             if ReadTicket::is_pending(&write.ticket) {
                 deferred.push(write);
                 continue;

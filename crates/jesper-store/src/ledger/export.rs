@@ -30,6 +30,8 @@ pub struct TransferPage {
     /// The importer checks their hashes but not their signatures.
     pub term_heads: Vec<Signed<Head>>,
     pub is_last: bool,
+    /// Answers [`Query::for_summary`] in the target's tree. It shows a full receiver whether the transfer frees space.
+    pub summary_proof: Proof,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -165,6 +167,7 @@ impl Ledger {
             return Err(error);
         }
         export.page_bytes = 0;
+        export.page.summary_proof = self.forest.prove(export.root, &Query::for_summary());
         Ok(std::mem::take(&mut export.page))
     }
 
