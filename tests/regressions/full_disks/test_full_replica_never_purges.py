@@ -6,7 +6,6 @@ The control stops writing before any replica is full.
 import os
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import count_occurrences, set_disk_limit
 from regressions.harness.pool import Pool
@@ -60,7 +59,6 @@ def check_scenario(is_control):
         return int(bool(remaining_counts) or put_result != "saved")
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_replica_never_purges(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

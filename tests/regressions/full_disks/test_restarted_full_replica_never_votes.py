@@ -8,8 +8,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -54,7 +52,6 @@ def check_scenario(is_control):
         return 1
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_restarted_full_replica_never_votes(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation
