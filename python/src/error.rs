@@ -38,6 +38,8 @@ pub enum ErrorClass {
     PermissionDenied,
     InvalidArgument,
     Config,
+    /// The base class `JesperError`.
+    Other,
     /// A local file's error, which is a built-in `OSError`.
     Os {
         kind: io::ErrorKind,
@@ -90,6 +92,7 @@ impl Failure {
             ErrorClass::PermissionDenied => "PermissionDeniedError",
             ErrorClass::InvalidArgument => "InvalidArgumentError",
             ErrorClass::Config => "ConfigError",
+            ErrorClass::Other => "JesperError",
         };
         errors.call_method1(name, (message,))
     }
@@ -138,6 +141,7 @@ impl From<ObjectError> for Failure {
             ObjectError::NoEarlierValue(_) => {
                 ErrorClass::NotFound { state: "absent", version: 0, is_stale: false }
             }
+            ObjectError::AmbiguousDate { .. } => ErrorClass::Other,
             ObjectError::NamespaceNotEmpty(_) => ErrorClass::Conflict { version: None },
             _ => classify_exit_code(error.get_exit_code()),
         };

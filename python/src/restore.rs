@@ -31,8 +31,8 @@ impl Connection {
         self.describe_restoration(self.client.restore(&address.key, options).await?).await
     }
 
-    /// Returns one result per key, and the index of the failure to raise. Any failure other than a concurrent write
-    /// or a purged value is the last result.
+    /// Returns one result per key, and the index of the failure to raise. Any failure other than a concurrent write,
+    /// an ambiguous date or a purged value is the last result.
     pub async fn restore_prefix(
         &self,
         prefix: Address,
@@ -46,6 +46,7 @@ impl Connection {
         let mut restorations = self.client.restore_range(KeyRange::prefix(prefix.key.as_bytes()), options);
         let (mut results, mut failure_index) = (Vec::new(), None);
         while let Some(restoration) = restorations.next().await {
+            let is_ambiguous = matches!(restoration, Err(ObjectError::AmbiguousDate { .. }));
             let result = async { self.describe_restoration(restoration?).await }.await;
             let is_last = result.as_ref().is_err_and(|failure| {
                 failure_index = Some(results.len());
@@ -55,7 +56,7 @@ impl Connection {
                 )
             });
             results.push(ItemResult(result));
-            if is_last {
+            if is_last && !is_ambiguous {
                 break;
             }
         }

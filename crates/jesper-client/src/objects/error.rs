@@ -30,6 +30,11 @@ pub enum ObjectError {
     VersionRemoved { key: Key, version: u64 },
     #[error("{} has no such earlier value; `jesper history` lists its versions", format_key(.0))]
     NoEarlierValue(Key),
+    #[error(
+        "cannot determine whether version {version} of {} was written before that time, because clients' clocks disagree; the key keeps its state, so select a version by its number in `jesper history`",
+        format_key(key)
+    )]
+    AmbiguousDate { key: Key, version: u64 },
     #[error("namespace {0:?} does not exist; create it with `jesper namespace create {0}`")]
     NamespaceNotFound(String),
     #[error("namespace {name:?} was created as {visibility}, and a name keeps its visibility")]
@@ -104,7 +109,7 @@ impl ObjectError {
         match self {
             Self::Record(error) => error.get_exit_code(),
             Self::IncompletePurge { cause, .. } => cause.get_exit_code(),
-            Self::Config(_) | Self::Io(_) | Self::NamespaceNotEmpty(_) => 1,
+            Self::Config(_) | Self::Io(_) | Self::NamespaceNotEmpty(_) | Self::AmbiguousDate { .. } => 1,
             Self::InvalidArgument(_) => 2,
             Self::Missing { .. }
             | Self::NoEarlierValue(_)

@@ -33,8 +33,11 @@ pub enum RestoreTarget {
     /// The last value of a deleted key. A live key stays unchanged.
     Undeleted,
     Version(u64),
-    /// The last version that was written before this time, by the owner's clocks.
+    /// The last version that was written before this time, by the owner's clocks. A key with a version whose
+    /// dates contradict each other can fail with [`ObjectError::AmbiguousDate`].
     Before(SystemTime),
+    /// As [`Self::Before`], for a time that is derived from this client's clock, such as now minus an age.
+    BeforeLocalTime(SystemTime),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,7 +74,7 @@ pub enum RestoreOutcome {
 /// What the restorations of one call share.
 struct RestoreContext {
     buffer_permits: Semaphore,
-    /// Present for [`RestoreTarget::Before`].
+    /// Present if the target is a time.
     time: Option<RestoreTime>,
 }
 
@@ -110,7 +113,8 @@ impl Client {
 
     fn create_restore_context(&self, options: RestoreOptions) -> RestoreContext {
         let time = match options.target {
-            RestoreTarget::Before(time) => Some(RestoreTime::new(&self.records, time)),
+            RestoreTarget::Before(time) => Some(RestoreTime::new(&self.records, time, false)),
+            RestoreTarget::BeforeLocalTime(time) => Some(RestoreTime::new(&self.records, time, true)),
             _ => None,
         };
         RestoreContext { buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES), time }

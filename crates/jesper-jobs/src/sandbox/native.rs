@@ -58,7 +58,7 @@ const SUPERVISOR_SCRIPT: &str = r#"signals='HUP INT QUIT TERM USR1 USR2'; trap :
 const IDLE_OUTPUT_MESSAGE: &str = "jesper: killed sleeping background processes that had standard output open; \
     end the script with `wait` if they write results\n";
 const OPEN_OUTPUT_MESSAGE: &str = "jesper: the program exited with 0, but a background process kept standard output \
-    open; end that process, or redirect its output, as with `>&2`\n";
+    open; end that process, or redirect its output, as with `>/dev/null 2>&1`\n";
 
 pub(crate) const DEFAULT_PATH: &str = "/env/bin:/usr/bin:/bin";
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream};
 use jesper_client::{
     Address, Client, Error, ObjectError, Restoration, RestoreOptions, RestoreOutcome, RestoreTarget,
@@ -29,7 +29,7 @@ pub struct Arguments {
     version: Option<u64>,
     /// Restore the last version written before TIME: 2027-01-08T14:30:00Z, or an age such as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    before: Option<SystemTime>,
+    before: Option<RestoreTarget>,
     /// Also delete the keys that had no value at TIME
     #[arg(long, requires = "before", conflicts_with = "version")]
     delete: bool,
@@ -41,8 +41,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     let Arguments { address, recursive, version, before, delete, dry_run } = arguments;
     let default_target = if recursive { RestoreTarget::Undeleted } else { RestoreTarget::Previous };
-    let target =
-        version.map(RestoreTarget::Version).or(before.map(RestoreTarget::Before)).unwrap_or(default_target);
+    let target = version.map(RestoreTarget::Version).or(before).unwrap_or(default_target);
     let options = RestoreOptions { target, deletes_newer_keys: delete, is_dry_run: dry_run };
     block_on_io(async {
         let client = context.connect_as_owner(&address).await?;
@@ -66,12 +65,17 @@ async fn restore_recursively(
     let ranges = stream::iter(list_recursive_ranges(&address.key)?);
     let mut restorations = ranges.flat_map(|range| client.restore_range(range, options));
     let (mut key_count, mut changed_count, mut kept_count, mut purged_count) = (0_u64, 0_u64, 0_u64, 0_u64);
-    let mut conflict = None;
+    let (mut conflict, mut ambiguous_count) = (None, 0_u64);
     while let Some(result) = restorations.next().await {
         key_count += 1;
         let restoration = match result {
             Err(ObjectError::Record(error @ Error::Conflict { .. })) => {
                 conflict = Some(error);
+                continue;
+            }
+            Err(error @ ObjectError::AmbiguousDate { .. }) => {
+                ambiguous_count += 1;
+                eprintln!("warning: {}", escape_control_characters(&error.to_string()));
                 continue;
             }
             result => result?,
@@ -92,14 +96,20 @@ async fn restore_recursively(
         return Err(ExitCode::Absent.with_message(format!("no key matches {address}")));
     }
     if kept_count > 0 {
-        let hint =
-            if matches!(options.target, RestoreTarget::Before(_)) { "; --delete deletes them" } else { "" };
+        let hint = if matches!(options.target, RestoreTarget::Before(_) | RestoreTarget::BeforeLocalTime(_)) {
+            "; --delete deletes them"
+        } else {
+            ""
+        };
         eprintln!("warning: {kept_count} keys have no such value, and stay as they are{hint}");
     }
     if let Some(error) = conflict {
         let message =
             "keys that were written concurrently keep those writes; repeat the command to restore them too";
         return Err(anyhow::Error::new(error).context(message));
+    }
+    if ambiguous_count > 0 {
+        bail!("{ambiguous_count} of {key_count} keys are not restored, because their dates are ambiguous");
     }
     if purged_count > 0 {
         let message =
@@ -134,12 +144,14 @@ fn print_restoration(
 }
 
 /// A time without an offset is refused, because reading it in the wrong zone would restore the wrong versions.
-fn parse_time(text: &str) -> Result<SystemTime> {
+fn parse_time(text: &str) -> Result<RestoreTarget> {
     if let Ok(time) = chrono::DateTime::parse_from_rfc3339(text) {
-        return Ok(SystemTime::UNIX_EPOCH + Duration::from_micros(time.timestamp_micros().max(0) as u64));
+        let since_epoch = Duration::from_micros(time.timestamp_micros().max(0) as u64);
+        return Ok(RestoreTarget::Before(SystemTime::UNIX_EPOCH + since_epoch));
     }
     let age = parse_age(text).map_err(|error| {
         anyhow!("expected an RFC 3339 time with its offset, such as 2027-01-08T14:30:00Z, or an age such as 2h: {error}")
     })?;
-    SystemTime::now().checked_sub(age).ok_or_else(|| anyhow!("the age is out of range"))
+    let time = SystemTime::now().checked_sub(age).ok_or_else(|| anyhow!("the age is out of range"))?;
+    Ok(RestoreTarget::BeforeLocalTime(time))
 }

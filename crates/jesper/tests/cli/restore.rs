@@ -131,7 +131,12 @@ async fn restore_before_a_time_tolerates_fast_and_slow_clients() {
     tokio::time::sleep(Duration::from_secs(5)).await;
     let time = SystemTime::now();
     tokio::time::sleep(Duration::from_secs(10)).await;
-    put_with_clock("slow", -280).await;
     put_with_clock("new", 0).await;
-    assert_eq!(list_deleted_keys(time), json!(["new", "slow"]));
+    assert_eq!(list_deleted_keys(time), json!(["new"]));
+    // This version looks like one of a correct client whose age omits an outage.
+    put_with_clock("delayed", -280).await;
+    let time = humantime::format_rfc3339_micros(time);
+    pool.run_line(0, &format!("restore -r lab-00:raw --before {time} --delete"))
+        .assert_failure(1, "1 of 4 keys are not restored");
+    assert_eq!(list_values(&pool), ["correct=1", "delayed=1", "fast=1"]);
 }

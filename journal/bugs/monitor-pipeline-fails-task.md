@@ -1,0 +1,12 @@
+# A background monitor with a pipeline fails its task
+
+This bug is open.
+
+- **Found by:** a model acting as tester.
+- **Symptom:** A native task that leaves `monitor | while read ...; done &` running fails at `--time`. It succeeded with 0.2.0.
+- **Cause:** Since `background-output-truncated`, a task waits for each process that has standard output open and reads from a pipe.
+- **Why no fix is possible:** When the script exits, this loop and that of `(sleep 5; echo result) | while read line; do echo $line; done &`
+  have the same descriptors, and sleep in the same system call. Only their future differs. Any rule that ends the first one also returns
+  a truncated result for the second, which is worse than a visible failure.
+- **Change:** The log's advice and `docs/jobs.md` give a redirection that works.
+- **Test:** `test_monitor_pipeline_fails_task`, which is expected to fail.
