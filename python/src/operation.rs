@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::panic::AssertUnwindSafe;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use pyo3::prelude::*;
 use pyo3::{IntoPyObjectExt, intern};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::error::Result;
+use crate::error::{ErrorClass, Failure, Result};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
 
 /// The longest delay of a signal handler, such as that of Ctrl-C.
@@ -66,6 +67,9 @@ impl Operation {
     ) -> PyResult<Task> {
         let future = lock_mutex(self.0.get()?).take();
         let future = future.ok_or_else(|| PyRuntimeError::new_err("the operation has already started"))?;
+        let future = AssertUnwindSafe(future).catch_unwind().unwrap_or_else(|_| {
+            Err(Failure::new(ErrorClass::Other, "the operation panicked; a write may have taken effect"))
+        });
         Ok(Task(ProcessLocal::new(spawn_task(py, future.map(deliver_result))?)))
     }
 }
