@@ -29,6 +29,21 @@ def find_aborting_exception() -> BaseException | None:
     return None
 
 
+def is_releasing_exception() -> bool:
+    """Returns whether the caller is at the end of a handler, which releases the frames that its exception aborted."""
+    frame = next((frame for frame in iterate_frames() if get_package(frame) != "jesper"), None)
+    if frame is None:
+        return False
+    code = frame.f_code.co_code
+    executed, following = (
+        [dis.opname[opcode] for opcode in part[::2] if opcode != dis.EXTENDED_ARG]
+        for part in (code[: frame.f_lasti + 2][-16:], code[frame.f_lasti + 2 :][:8])
+    )
+    # `except ... as name` ends with `name = None; del name`.
+    is_clearing_name = executed[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and "".join(following).startswith("DELETE_")
+    return executed[-1:] == ["POP_EXCEPT"] or is_clearing_name
+
+
 def has_literal_caller() -> bool:
     """Returns whether zarr or an fsspec mapper makes the call. Both pass keys to calls that expand patterns."""
     for frame in iterate_frames():

@@ -17,7 +17,7 @@ from fsspec.compression import compr, register_compression
 from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
-from jesper.files import ObjectWriter
+from jesper.files import ObjectReader, ObjectWriter
 
 BUFFERING_WRAPPERS = (io.TextIOWrapper, io.BufferedWriter)
 
@@ -133,6 +133,8 @@ class ClosingCodec:
     codec: Callable[..., Any]
 
     def __call__(self, file: object, *arguments: Any, **options: Any) -> Any:
+        if isinstance(file, ObjectReader):
+            file._has_decompressor = True
         compressor = self.codec(file, *arguments, **options)
         return CompressedWriter(compressor, file) if isinstance(file, ObjectWriter) else compressor
 

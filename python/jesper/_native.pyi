@@ -1,6 +1,6 @@
 import asyncio
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeAlias, TypeVar, final
 
@@ -93,6 +93,11 @@ class Task:
     def cancel(self) -> None: ...
 
 @final
+class DeallocationHook:
+    @staticmethod
+    def from_callback(callback: Callable[[BaseException | None], None]) -> DeallocationHook: ...
+
+@final
 class Completion(Generic[_Result]):
     def take_result(self) -> _Result: ...
 
@@ -138,6 +143,7 @@ class Session:
     def stage_copy(
         self, source: str, selection: _Selection, destination: str
     ) -> Operation[tuple[StagedWrite, int]]: ...
+    def has_prefix_history(self, prefix: str) -> Operation[bool]: ...
     def require_namespace(self, address: str) -> Operation[None]: ...
     def open_writer(self, address: str, arguments: _PutArguments, receipt: FilePath | None) -> Writer: ...
     def delete(self, address: str, if_version: int | None, receipt: FilePath | None) -> Operation[Saved]: ...

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import errno
+import gc
 import inspect
 import io
 import itertools
@@ -13,9 +14,10 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, It
 from types import TracebackType
 from typing import Self, TypeVar
 
-from jesper._callers import find_aborting_exception
-from jesper._native import CHUNK_BYTES, Reader, ReadInfo, Saved, Writer
+from jesper._callers import find_aborting_exception, is_releasing_exception
+from jesper._native import CHUNK_BYTES, DeallocationHook, Reader, ReadInfo, Saved, Writer
 from jesper._types import BytesLike, Readable
+from jesper.errors import JesperError
 
 MAX_READ_AHEAD_BYTES = 32 * CHUNK_BYTES
 
@@ -36,10 +38,11 @@ def record_program_failure() -> None:
 class ObjectReader(io.BufferedReader):
     """A seekable binary file with the bytes of the version `info`, whatever is written later.
 
-    A read that raises leaves the position unchanged, so it can be repeated.
+    A read that raises leaves the position unchanged, so it can be repeated. A text wrapper or decompressor drops
+    its own buffer then, so under one the reads fail until `seek`.
     """
 
-    __slots__ = ("_line_end", "_lock")
+    __slots__ = ("_failure", "_line_end", "_lock")
 
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
@@ -48,10 +51,12 @@ class ObjectReader(io.BufferedReader):
         self._lock = threading.RLock()
         # The position after the last iterated line, unless another call has followed. `tell` is slower than a line.
         self._line_end: int | None = None
+        self._failure: BaseException | None = None
+        self._has_decompressor = False
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
         with self._lock:
-            self._line_end = None
+            self._line_end = self._failure = None
             return super().seek(offset, whence)
 
     def read(self, size: int | None = -1, /) -> bytes:
@@ -91,11 +96,15 @@ class ObjectReader(io.BufferedReader):
     def _read_atomically(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
         """After an exception, `BufferedReader` drops the bytes that it has collected and stays past them."""
         with self._lock:
+            if self._failure is not None:
+                raise JesperError("an earlier read failed; call seek, or open the file again") from self._failure
             position, self._line_end = self.tell(), None
             try:
                 return read(argument)
-            except BaseException:
+            except BaseException as error:
                 self.seek(position)
+                if self._has_decompressor or list_text_wrappers(self):
+                    self._failure = error
                 raise
 
 
@@ -118,6 +127,7 @@ class ObjectWriter(io.BufferedIOBase):
         self._position = 0
         self._is_in_with_block = False
         self._is_wrapper_finalizing = False
+        self._is_abandoned = False
 
     def writable(self) -> bool:
         return True
@@ -149,7 +159,6 @@ class ObjectWriter(io.BufferedIOBase):
         with self._lock:
             if self._is_wrapper_finalizing:
                 self._is_wrapper_finalizing = False
-                self._save_abandoned_file()
             elif self._writer is not None and (error := find_aborting_exception()) is not None:
                 self.discard()
                 report_unsaved_file(error)
@@ -177,6 +186,8 @@ class ObjectWriter(io.BufferedIOBase):
                 report_unsaved_file(error)
 
     def __del__(self) -> None:
+        # In a reference cycle, this precedes the deallocation of the wrapper.
+        self._save_abandoned_file(None)
         is_unsaved = self._writer is not None
         self.discard()
         if is_unsaved:
@@ -185,14 +196,20 @@ class ObjectWriter(io.BufferedIOBase):
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of an unclosed `io` wrapper calls this before `close`."""
         self._is_wrapper_finalizing = True
+        if not self._is_in_with_block:
+            self._is_abandoned = True
+            vars(wrapper)["_jesper_deallocation_hook"] = DeallocationHook.from_callback(self._save_abandoned_file)
 
-    def _save_abandoned_file(self) -> None:
+    def _save_abandoned_file(self, propagating_error: BaseException | None) -> None:
         """Programs such as `json.dump(value, open(...))` leave `close` to the finalizer of the text wrapper."""
-        if self._is_in_with_block:
+        if not self._is_abandoned:
             return
+        self._is_abandoned = False
         try:
             if _has_program_failed:
                 raise RuntimeError("the program ended with an exception")
+            if not isinstance(propagating_error, StopIteration | None) or is_releasing_exception():
+                raise RuntimeError("an exception aborted the code that held the file")
             self._save_contents()
         except BaseException as error:  # noqa: BLE001  # The finalizer would ignore it.
             self.discard()
@@ -216,6 +233,9 @@ class ObjectWriter(io.BufferedIOBase):
     def _record_failure(self, error: BaseException) -> None:
         self._failure = error
         self.discard()
+        # A text wrapper ignores `close` once its buffer is closed.
+        for wrapper in list_text_wrappers(self):
+            vars(wrapper)["close"] = self.close
 
     def _send_buffer(self, writer: Writer) -> None:
         if self._buffer:
@@ -284,6 +304,14 @@ class _RawReader(io.RawIOBase):
     def close(self) -> None:
         self._cache = memoryview(b"")
         super().close()
+
+
+def list_text_wrappers(file: io.IOBase) -> list[io.TextIOWrapper]:
+    """Scans the heap, because fsspec and pandas wrap `file`, or its compressor, without telling it."""
+    layers = [layer for layer in gc.get_referrers(file) if issubclass(type(layer), io.IOBase)]
+    compressors = [layer for layer in layers if isinstance(layer, io.BufferedIOBase)]
+    layers += gc.get_referrers(*compressors) if compressors else []
+    return [layer for layer in layers if issubclass(type(layer), io.TextIOWrapper)]
 
 
 def report_unsaved_file(error: BaseException) -> None:

@@ -235,7 +235,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _expand_path(
         self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> list[str]:
-        """A name that exists, such as `run[1]`, is not a pattern."""
+        """A name that exists or was deleted, such as `run[1]`, is not a pattern."""
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
         literal_paths = {
             path
@@ -390,6 +390,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
                     self._require_readable(self._parse_path(path), version), selection, None
                 ).wait()
             warn_if_stale(reader.info)
+            register_closing_codecs()
             return ObjectReader(reader)
         if mode not in ("wb", "xb"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected 'rb', 'wb' or 'xb'")
@@ -506,11 +507,30 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return sorted(set(self._strip_protocol(list(paths))))
 
     async def _has_literal_magic(self, path: str) -> bool:
-        """Returns whether the key has pattern characters, and exists up to the last segment that has one."""
+        """Returns whether the key has pattern characters, and has ever existed up to the last segment with one."""
         owner, namespace, key = self._parse_path(path)
         while key and not has_magic(key.rpartition("/")[2]):
             key = key.rpartition("/")[0]
-        return bool(key and not has_magic(owner + namespace) and await self._exists(f"{owner}:{namespace}/{key}"))
+        if not key or has_magic(owner + namespace):
+            return False
+        parts = PathParts(owner, namespace, key)
+        # A tombstone stays for ever, and so must not disable a pattern such as `*`.
+        return await self._exists(parts.address) or ("*" not in key and await self._is_deleted_name(parts))
+
+    async def _is_deleted_name(self, parts: PathParts) -> bool:
+        """Returns whether the absent path `parts` has been a file or a directory."""
+        if self._snapshot is not None:
+            return False
+        changes = self._deferred_changes
+        if parts.address in changes.existence_by_address or changes.list_changes(parts.prefix_address):
+            return True
+        with self._convert_read_errors():
+            try:
+                await self.client.stat(parts.address)
+            except NotFoundError as error:
+                if error.state not in ("deleted", "purged"):
+                    return await run_operation(self.client._session.has_prefix_history(parts.prefix_address))
+        return True
 
     async def _pair_literal_source(self, source: str, destination: str, is_directory: bool) -> tuple[Paths, Paths]:
         """fsspec would derive the destinations as it does for the matches of a pattern."""

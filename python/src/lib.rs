@@ -6,6 +6,7 @@
 mod arguments;
 mod batch;
 mod connection;
+mod deallocation;
 mod error;
 mod listing;
 mod operation;
@@ -29,6 +30,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        deallocation::DeallocationHook,
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, ReadInfo, Saved},
         runtime::{get_fork_depth, pause_runtime, resume_runtime},

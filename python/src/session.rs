@@ -115,6 +115,15 @@ impl Session {
         })
     }
 
+    /// Returns whether a key or a tombstone starts with `prefix`.
+    fn has_prefix_history(&self, prefix: AddressArgument) -> Result<Operation> {
+        self.create_operation(async move |connection| {
+            let owner = connection.resolve_owner(Some(&prefix.0.owner)).await?;
+            let range = jesper_types::KeyRange::prefix(prefix.0.key.as_bytes());
+            Ok(connection.client.list_headers(owner, range, 1, true).try_next().await?.is_some())
+        })
+    }
+
     fn open_writer(
         &self,
         py: Python,

@@ -157,6 +157,15 @@ def test_an_existing_name_is_not_a_pattern(filesystem, client, root, tmp_path):
     assert not filesystem.exists(f"{root}/g1")
 
 
+def test_a_deleted_name_is_not_a_pattern(filesystem, client, root):
+    save_values(client, root, {"d1/a": b"other", "d[1]/a": b"own", "d1/*": b""})
+    filesystem.rm(f"{root}/d[1]", recursive=True)
+    filesystem.rm(f"{root}/d1/*")
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(f"{root}/d[1]", recursive=True)
+    assert filesystem.cat(f"{root}/d1/*") == {f"{root}/d1/a": b"other"}
+
+
 def test_a_new_array_with_pattern_characters_deletes_no_other_array(root):
     options = {"storage_options": {"timeout": 60}, "chunks": (2,), "overwrite": True}
     other_array = zarr.create_array(f"jesper://{root}/run1", data=numpy.ones(4), **options)
