@@ -3,6 +3,7 @@
 //! It keeps no durable state of its own. Nodes see its chunks, manifests and markers as ordinary records.
 
 mod address;
+mod chunk_losses;
 mod chunk_windows;
 mod cipher;
 mod comparison;

@@ -135,7 +135,7 @@ impl Object {
         Ok(list)
     }
 
-    async fn fetch_chunk(&self, reference: &ChunkReference) -> ObjectResult<Bytes> {
+    pub(super) async fn fetch_chunk(&self, reference: &ChunkReference) -> ObjectResult<Bytes> {
         let upload_id = self.info.upload_id.expect("only a chunked value has a manifest");
         let key = ChunkKeys::new(self.info.key(), upload_id).build_chunk_key(reference.name);
         let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };

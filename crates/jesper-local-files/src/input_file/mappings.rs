@@ -5,12 +5,25 @@ use std::os::fd::AsRawFd;
 
 use super::get_file_system_type;
 
-/// The `libc` crate lacks this Linux constant.
+/// The `libc` crate lacks these Linux constants.
 const F_SETSIG: libc::c_int = 10;
+const FS_IOC_FIEMAP: libc::Ioctl = libc::_IOWR::<[u64; 4]>(b'f' as u32, 11);
 
 /// In memory file systems, a read maps a page as writable, so even a new mapping can write without a fault.
 pub fn allows_untracked_writes(file: &File) -> bool {
-    matches!(get_file_system_type(file), Some(libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC))
+    match get_file_system_type(file) {
+        Some(libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC) => true,
+        Some(libc::OVERLAYFS_SUPER_MAGIC) => !has_extent_map(file),
+        _ => false,
+    }
+}
+
+/// An overlay hides the type of a file's layer, but passes this request to it. No memory file system implements it.
+fn has_extent_map(file: &File) -> bool {
+    // A `struct fiemap` for the first byte, with no flags and no space for extents.
+    let mut request: [u64; 4] = [0, 1, 0, 0];
+    // SAFETY: the descriptor is open, and the kernel writes only the structure, because `fm_extent_count` is 0.
+    unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP, request.as_mut_ptr()) == 0 }
 }
 
 /// Makes the next write through each mapping of `file` update its timestamps. Returns false if that is impossible.

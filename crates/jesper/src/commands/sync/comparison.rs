@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use jesper_client::{Client, ObjectError, ObjectInfo, ObjectResult, compare_value_offline};
-use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, ShardId, hash_object};
+use jesper_types::{ShardId, hash_object};
 
 use super::attributes::{FileStatus, ObjectAttributes};
 use super::state::SyncState;
@@ -17,13 +17,6 @@ pub struct Comparator {
     pub state: SyncState,
     /// The possible losses of chunks. After each, a large value must be read to show that it is complete.
     pub chunk_loss_ids: Vec<ShardId>,
-}
-
-/// Returns the possible losses in the ranges that hold the chunks of this client's lab.
-pub async fn list_chunk_losses(client: &Client) -> ObjectResult<Vec<ShardId>> {
-    let start = Key::new(CHUNKS_NAMESPACE, "").expect("the namespace is valid");
-    let shards = client.records().list_shards(client.lab(), &KeyRange::prefix(start.as_bytes())).await?;
-    Ok(client.records().list_possible_losses(&shards).iter().map(|loss| loss.get_id()).collect())
 }
 
 impl Comparator {
@@ -122,6 +115,8 @@ fn ignore_unreadable_value<T>(result: ObjectResult<T>) -> ObjectResult<Option<T>
 
 #[cfg(test)]
 mod tests {
+    use jesper_types::Key;
+
     use super::*;
 
     #[test]

@@ -1,10 +1,11 @@
 //! Decides which keys an upload with `--delete` deletes: only those whose source it has read and found absent.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use super::mount_points::MountPoint;
 use super::paths::{Scan, build_source_path, parse_directory_marker};
+use super::source_check::UnconfirmedSources;
 use super::state::{MountPoints, SourceRecord, SyncState};
 
 const EMPTY_REASON: &str =
@@ -45,7 +46,7 @@ impl DeletionGuard {
         scan: &Scan,
         state: &SyncState,
         mounts: &[MountPoint],
-        mut unconfirmed_directories: BTreeSet<PathBuf>,
+        unconfirmed: UnconfirmedSources,
         is_forced: bool,
     ) -> Self {
         let mut non_empty = HashSet::new();
@@ -68,7 +69,11 @@ impl DeletionGuard {
         let directories: HashSet<_> = scan.directories.iter().map(|(path, _)| path.clone()).collect();
         let mount_points: MountPoints =
             mounts.iter().map(|mount| (mount.path.clone(), Some(mount.identity))).collect();
-        let previous = migrate_mount_points(state, mounts);
+        let mut previous = migrate_mount_points(state, mounts);
+        for path in unconfirmed.mount_points {
+            let mount = mounts.iter().find(|mount| mount.scanned_path == path);
+            previous.insert(mount.map_or(path, |mount| mount.path.clone()), None);
+        }
         let mut mark_unavailable = |mount_point: &Path, reason| {
             unavailable.insert(mount_point.into(), reason);
             for (link, target) in &scan.links {
@@ -96,6 +101,7 @@ impl DeletionGuard {
         // The record of the mount point protects these, and ends when its disk returns.
         let is_missing_disk =
             |path: &Path| unavailable.get(path).is_some_and(|reason| *reason != EMPTY_REASON);
+        let mut unconfirmed_directories = unconfirmed.directories;
         unconfirmed_directories.retain(|path| !path.ancestors().any(is_missing_disk));
         let previous_directories =
             state.previous_source.iter().flat_map(|source| &source.unconfirmed_directories);

@@ -12,6 +12,7 @@ mod partial_file;
 mod paths;
 mod piece_log;
 mod source_check;
+mod source_volumes;
 mod state;
 mod upload;
 
@@ -107,7 +108,7 @@ struct TransferQueue {
     options: Options,
     context: Context,
     progress: ProgressBar,
-    tasks: JoinSet<(String, Result<Outcome>)>,
+    tasks: JoinSet<(Vec<u8>, Result<Outcome>)>,
     byte_permits: Arc<Semaphore>,
     summary: Summary,
     first_error: Option<anyhow::Error>,
@@ -155,7 +156,7 @@ impl TransferQueue {
             self.join_transfer().await?;
         }
         let permits = self.byte_permits.clone().try_acquire_many_owned(permit_count)?;
-        let name = String::from_utf8_lossy(name).into_owned();
+        let name = name.to_vec();
         self.tasks.spawn(async move {
             let _permits = permits;
             (name, transfer.await)
@@ -171,7 +172,8 @@ impl TransferQueue {
     }
 
     async fn join_transfer(&mut self) -> Result<()> {
-        let Some((name, result)) = self.tasks.join_next().await.transpose()? else { return Ok(()) };
+        let Some((name_bytes, result)) = self.tasks.join_next().await.transpose()? else { return Ok(()) };
+        let name = String::from_utf8_lossy(&name_bytes).into_owned();
         let action = match result {
             Ok(Outcome::Copied { byte_count }) => {
                 self.summary.copied_count += 1;
@@ -197,7 +199,11 @@ impl TransferQueue {
         };
         if self.options.dry_run {
             let text = format!("would {action} {}", escape_control_characters(&name));
-            self.context.print_result(&serde_json::json!({ "action": action, "path": name }), text)?;
+            let mut row = serde_json::json!({ "action": action, "path": name });
+            if name.as_bytes() != name_bytes {
+                row["path_hex"] = hex::encode(name_bytes).into();
+            }
+            self.context.print_result(&row, text)?;
         }
         Ok(())
     }

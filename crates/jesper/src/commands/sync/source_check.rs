@@ -13,18 +13,27 @@ use super::attributes::ObjectAttributes;
 use super::comparison::Comparator;
 use super::mount_points::MountPoint;
 use super::paths::{Scan, build_source_path};
+use super::source_volumes::SourceVolumes;
 
-/// Returns the directories that lack a file which `sync` uploaded, and have no file that equals its object.
-pub async fn find_unconfirmed_directories(
+#[derive(Default)]
+pub struct UnconfirmedSources {
+    /// These lack a file which `sync` uploaded, and have no file that equals its object.
+    pub directories: BTreeSet<PathBuf>,
+    /// The object of a missing file names these, and its volume is not there. Only a first run has any.
+    pub mount_points: BTreeSet<PathBuf>,
+}
+
+pub async fn find_unconfirmed_sources(
     comparator: &Arc<Comparator>,
     scan: &Scan,
     mount_points: &[MountPoint],
+    volumes: &SourceVolumes,
     prefix: &Key,
-) -> Result<BTreeSet<PathBuf>> {
+) -> Result<UnconfirmedSources> {
     let Comparator { client, state, .. } = &**comparator;
     let ambiguous_devices = Vec::from_iter(mount_points.iter().filter_map(|mount| mount.ambiguous_device));
     if state.has_complete_source && ambiguous_devices.is_empty() {
-        return Ok(BTreeSet::new());
+        return Ok(UnconfirmedSources::default());
     }
     // A file confirms no directory of another file system.
     let links = scan.links.iter().map(|(path, _)| &**path);
@@ -35,6 +44,7 @@ pub async fn find_unconfirmed_directories(
         scan.directories.iter().map(|(path, metadata)| (&**path, metadata)).collect();
     let ignored: HashSet<&Path> = scan.ignored.iter().map(|(path, _)| &**path).collect();
     let mut unconfirmed = BTreeSet::<PathBuf>::new();
+    let mut missing_mounts = BTreeSet::new();
     let mut objects = list_objects();
     while let Some(info) = objects.try_next().await? {
         let key_suffix = &info.key().name()[prefix.name().len()..];
@@ -45,6 +55,9 @@ pub async fn find_unconfirmed_directories(
         if path.ancestors().any(|path| ignored.contains(path)) {
             continue;
         }
+        if !state.has_complete_source {
+            missing_mounts.extend(volumes.find_missing_mount(&path, &info.metadata).map(PathBuf::from));
+        }
         let nearest = path.ancestors().skip(1).find_map(|path| directories.get_key_value(path));
         let Some((directory, metadata)) = nearest else { continue };
         if ambiguous_devices.contains(&metadata.dev()) {
@@ -54,9 +67,6 @@ pub async fn find_unconfirmed_directories(
         if !state.has_complete_source && !state.is_known_directory(directory, metadata) {
             unconfirmed.insert(directory.into());
         }
-    }
-    if unconfirmed.is_empty() {
-        return Ok(unconfirmed);
     }
 
     let mut objects = list_objects();
@@ -77,5 +87,5 @@ pub async fn find_unconfirmed_directories(
             }
         }
     }
-    Ok(unconfirmed)
+    Ok(UnconfirmedSources { directories: unconfirmed, mount_points: missing_mounts })
 }

@@ -12,11 +12,12 @@ use jesper_client::{Address, Client, Metadata, ObjectInfo, PutOptions};
 use jesper_types::{Key, KeyRange};
 
 use super::attributes::{FileStatus, ObjectAttributes};
-use super::comparison::{Comparator, list_chunk_losses};
+use super::comparison::Comparator;
 use super::deletion_guard::{DeletionGuard, SourceState};
 use super::mount_points::list_mount_points;
 use super::paths::{SourceFile, scan_directory};
-use super::source_check::find_unconfirmed_directories;
+use super::source_check::find_unconfirmed_sources;
+use super::source_volumes::SourceVolumes;
 use super::state::SyncState;
 use super::{Options, Outcome, TransferQueue, is_small_file, run_blocking};
 use crate::connection::build_directory_prefix;
@@ -37,13 +38,13 @@ pub async fn upload_directory(
     let address = Address { key: prefix.clone(), ..address.clone() };
     let state = SyncState::load(context, options, "upload", directory, &address)?;
     let has_large_file = scan.files.iter().any(|file| !is_small_file(file.status.size));
-    let chunk_loss_ids = if has_large_file { list_chunk_losses(&client).await? } else { Vec::new() };
+    let chunk_loss_ids = if has_large_file { client.list_chunk_losses().await? } else { Vec::new() };
     let comparator = Arc::new(Comparator { client: client.clone(), state, chunk_loss_ids });
     let state = &comparator.state;
     let mount_points = list_mount_points(&scan)?;
-    let unconfirmed_directories =
-        find_unconfirmed_directories(&comparator, &scan, &mount_points, &prefix).await?;
-    let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed_directories, options.force);
+    let volumes = SourceVolumes::new(&scan.root, &mount_points);
+    let unconfirmed = find_unconfirmed_sources(&comparator, &scan, &mount_points, &volumes, &prefix).await?;
+    let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed, options.force);
     // An interrupted run must not leave keys of an unrecorded mount point.
     state.save_source(guard.get_source(false))?;
     let total_bytes = scan.files.iter().map(|file| file.status.size).sum();
@@ -59,6 +60,7 @@ pub async fn upload_directory(
         options,
         progress: queue.progress.clone(),
         comparator: comparator.clone(),
+        volumes,
     });
     // Both sides are sorted by key, so one pass pairs them.
     let mut objects = client.list(client.lab(), KeyRange::prefix(prefix.as_bytes()), u64::MAX);
@@ -137,6 +139,7 @@ struct Uploader {
     options: Options,
     progress: ProgressBar,
     comparator: Arc<Comparator>,
+    volumes: SourceVolumes,
 }
 
 enum Contents {
@@ -165,7 +168,8 @@ impl Uploader {
             // Versions share no chunks, so the contents are uploaded anyway.
             has_equal_contents = true;
         }
-        let (status, contents) = run_blocking(scanned.size, move || open_contents(&path)).await?;
+        let input_path = path.clone();
+        let (status, contents) = run_blocking(scanned.size, move || open_contents(&input_path)).await?;
         if !self.options.dry_run {
             // Metadata such as an ETag describes the contents, which may have changed since the comparison.
             let is_same_file = (status.inode, status.modified_ns) == (scanned.inode, scanned.modified_ns);
@@ -175,7 +179,8 @@ impl Uploader {
                         .checksum
                         .map_or(has_equal_contents && is_same_file, |stored| stored == checksum)
                 };
-                existing.filter(is_equal).map(|info| info.metadata).unwrap_or_default()
+                let metadata = existing.filter(is_equal).map(|info| info.metadata).unwrap_or_default();
+                self.volumes.set_volume(&path, metadata)
             };
             let checksum = self.save_contents(&key, status, contents, select_metadata).await?;
             self.comparator.record_copy(&status, checksum);
