@@ -64,6 +64,7 @@ impl Client {
     ) -> ObjectResult<SnapshotInfo> {
         let (records, owner) = (self.records(), self.lab());
         let cuts = self.read_cuts(namespace).await?;
+        let may_lack_chunks = !self.list_chunk_losses().await?.is_empty();
         let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
         let mut parts = Vec::new();
         for scope in list_scope_ranges(namespace) {
@@ -87,6 +88,9 @@ impl Client {
                     record_count += 1;
                     byte_count =
                         byte_count.saturating_add(crate::objects::Envelope::from_header(header).size);
+                }
+                if may_lack_chunks {
+                    Box::pin(self.require_complete_values(headers)).await?;
                 }
                 let count_losses = |page: &PageProof| list_possible_losses(&page.lineage).len();
                 require(
