@@ -59,7 +59,14 @@ impl StateDirectory {
 
     /// Returns the watermark of the first shard in `lineage_ids` that has one.
     pub fn load_watermark(&self, lineage_ids: &[ShardId]) -> Result<Option<Watermark>> {
-        lineage_ids.iter().find_map(|id| read_file(&self.get_path(id, "head")).transpose()).transpose()
+        let stored = lineage_ids.iter().find_map(|id| read_file(&self.get_path(id, "head")).transpose());
+        if stored.is_none()
+            && let Some(queue) = lineage_ids.first().and_then(|id| self.queues.lock().get(id).cloned())
+        {
+            // The user has deleted the file, so no head is durable any more.
+            queue.state.send_if_modified(|state| state.durable_head.take().is_some());
+        }
+        stored.transpose()
     }
 
     pub fn load_succession(&self, shard: &ShardId) -> Result<Option<Arc<Succession>>> {
@@ -101,7 +108,12 @@ impl StateDirectory {
             let mut durable_head = None;
             let lock_shard = |shard: &ShardId| directory.lock_shard(shard, started_at, lock_timeout);
             let write_head = || {
-                if is_first_write {
+                // The user can delete the directory while this process runs.
+                if is_first_write || !directory.get_path(&lineage_ids[0], "head").exists() {
+                    if !directory.path.exists() {
+                        jesper_types::create_directory(&directory.path)
+                            .map_err(|error| create_error(&directory.path, error))?;
+                    }
                     for succession in &lineage {
                         let _lock = lock_shard(&succession.parent())?;
                         directory.store_succession(succession)?;

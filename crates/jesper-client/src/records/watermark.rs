@@ -21,7 +21,7 @@ use super::{
     state_directory::StateDirectory,
     view::Route,
 };
-use crate::{Result, Violation};
+use crate::{Error, Result, Violation};
 
 /// After this long without a log path from a head's signer, a replica is asked.
 const SIGNER_TIMEOUT_US: u64 = 250_000;
@@ -116,7 +116,7 @@ impl<E: Environment> RecordClient<E> {
             self.check_for_fork(route, [&older.head, &newer.head]).await?;
             return Err(Violation::DivergentHead { sequence: older.head.counter.sequence }.into());
         }
-        if self.link_heads_at_signer(route, &older.head, &newer.head, deadline).await {
+        if self.link_heads_at_signer(route, &older.head, &newer.head, SIGNER_TIMEOUT_US, deadline).await {
             return Ok(());
         }
         let query = Query::point(key);
@@ -131,7 +131,14 @@ impl<E: Environment> RecordClient<E> {
                 min_counter,
                 watermark,
             };
-            match self.fetch_page(&route, request, &mut deadline).await? {
+            let result = self.fetch_page(&route, request, &mut deadline).await;
+            // Only the signer answers a user without `read`, however long that takes.
+            if matches!(result, Err(Error::PermissionDenied(_)))
+                && self.link_heads_at_signer(&route, &older.head, &newer.head, u64::MAX, deadline).await
+            {
+                return Ok(());
+            }
+            match result? {
                 Some(page) if page.head.head.counter.term == min_counter.term => return Ok(()),
                 // A third term has started, so its head must extend `newer` too.
                 Some(page) => older = std::mem::replace(&mut newer, page.head),
@@ -147,6 +154,7 @@ impl<E: Environment> RecordClient<E> {
         route: &Route,
         older: &Head,
         newer: &Head,
+        timeout_us: u64,
         deadline: Timestamp,
     ) -> bool {
         if newer.signer.node.lab != self.lab() {
@@ -156,7 +164,7 @@ impl<E: Environment> RecordClient<E> {
             (route.shard.id, older.counter.sequence, newer.counter.sequence);
         let mut exchange = Exchange::new(self, route, &route.shard.descriptor.range.start, deadline);
         exchange.send_request(newer.signer.node, Request::LogPath { shard, sequence, later_sequence }, ());
-        let event = exchange.wait_for_event(exchange.now + SIGNER_TIMEOUT_US).await;
+        let event = exchange.wait_for_event(exchange.now.saturating_add(timeout_us)).await;
         matches!(event, Event::Reply(_, Ok(Response::LogPath(path))) if newer.verify_ancestor(older, &path).is_ok())
     }
 }

@@ -1,0 +1,8 @@
+# A distant write-only user got no confirmation in a new term
+
+- **Found by:** a model, by reading.
+- **Symptom:** A verified save exited with 4. By reading, it was 8 before the fix of `denied-put-applies`.
+- **Cause:** The client waits 250 ms for the signer to link the new head with its watermark, and then reads from a replica, which needs `read`.
+- **Fix:** If that read is denied, it asks the signer again and waits until the deadline. If the signer fails too, the outcome stays unknown.
+- **Cost:** One more round trip per term for such a user.
+- **Test:** `test_distant_write_only_user_fails`.
