@@ -5,4 +5,5 @@
 - **Cause:** The client waits 250 ms for the signer to link the new head with its watermark, and then reads from a replica, which needs `read`.
 - **Fix:** If that read is denied, it asks the signer again and waits until the deadline. If the signer fails too, the outcome stays unknown.
 - **Cost:** One more round trip per term for such a user.
-- **Test:** `test_distant_write_only_user_fails`.
+- **Test:** `write_only_user_asks_a_slow_signer_again`. A scenario that delays each send of the writer by 300 ms failed before the fix, and in
+  one of ten runs after it. The probable cause is a repeated attempt, which such a user cannot confirm (`denied-put-applies.md`).

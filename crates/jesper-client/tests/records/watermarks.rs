@@ -1,7 +1,7 @@
 //! A session's counters never decrease, even if all five replicas lie.
 
 use jesper_client::*;
-use jesper_types::wire::{Request, Response};
+use jesper_types::wire::{Refusal, Request, Response};
 
 use crate::{driver::*, fake_pool::*};
 
@@ -128,5 +128,25 @@ fn write_in_a_new_term_asks_a_replica_only_without_a_valid_log_path_from_the_wri
             }
         });
         assert_eq!((result.is_ok(), read_count), (true, expected_read_count), "{answer}");
+    }
+}
+
+#[test]
+fn write_only_user_asks_a_slow_signer_again() {
+    let mut pool = FakePool::new();
+    let client = create_client(&pool);
+    run_operation(&client, client.put(create_key("a"), "old"), |_, request| pool.respond(request)).unwrap();
+    for is_path_valid in [true, false] {
+        pool.start_term();
+        let mut is_first_request = true;
+        let result = run_operation(&client, client.put(create_key("a"), "new"), |_, request| match request {
+            Request::LogPath { .. } if std::mem::take(&mut is_first_request) => Reaction::Ignore,
+            Request::LogPath { .. } if !is_path_valid => Response::LogPath(vec![[0; 32]; 3]).into(),
+            Request::Read(_) => {
+                Response::Refused(Refusal::PermissionDenied("no read permission".into())).into()
+            }
+            _ => pool.respond(request).into(),
+        });
+        assert_eq!(result.is_ok(), is_path_valid, "{result:?}");
     }
 }

@@ -1,8 +1,8 @@
 //! A range that has lost saved writes refuses what depends on its state, until its owner accepts the loss.
 
 use jesper_admin::DevLayout;
-use jesper_client::RecordClient;
-use jesper_types::{ClientConfig, Key, KeyRange};
+use jesper_client::{Client, RecordClient};
+use jesper_types::{ClientConfig, Key, KeyRange, Operation};
 use serde_json::{Value, json};
 
 use crate::harness::{Output, TestPool, wait_until};
@@ -85,6 +85,27 @@ fn repair_continues_past_a_shard_that_only_lacks_a_quorum() {
     wait_until("the repair has tried both shards", || {
         run_line(&pool, 0, "repair --force --timeout 2s").stderr.contains("cannot repair 2 of 2")
     });
+}
+
+#[tokio::test]
+async fn snapshot_after_a_loss_requires_every_chunk() {
+    let pool = start_pool_with_lost_writes();
+    delete_owner_state(&pool);
+    run_line(&pool, 0, "accept-loss").assert_success();
+    pool.run_with_stdin(0, &["put", "-", "lab-00:raw/complete"], &vec![2; 5 << 20]).assert_success();
+    // Chunk keys depend on the value's key, so this copy of the manifest refers to absent chunks.
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let [source, copy] = ["complete", "incomplete"].map(|name| Key::new("raw", name).unwrap());
+    let page = client.records().get(client.lab(), &source, Default::default()).await.unwrap();
+    let record = page.into_inner().records.pop().unwrap();
+    let put = Operation::Put { value: record.value.unwrap(), metadata: record.header.metadata.to_vec() };
+    client.records().write(copy, put, Default::default()).await.unwrap();
+
+    run_line(&pool, 0, "snapshot create paper")
+        .assert_failure(6, "raw/incomplete is not a valid object: a chunk");
+    run_line(&pool, 0, "rm lab-00:raw/incomplete").assert_success();
+    run_line(&pool, 0, "snapshot create paper").assert_success();
+    pool.run_line(0, "snapshot export paper -o paper.snapshot").assert_success();
 }
 
 /// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
