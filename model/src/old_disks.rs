@@ -1,14 +1,16 @@
 //! One write, while members return from disks that lack it. Nobody lies.
 //!
-//! Member 0 is the writer. Each comparison reads one peer at its own time, so its result can be outdated when it counts.
+//! Member 0 is the writer, and member 6 an earlier one. Each comparison reads one peer at its own time, so its result can
+//! be outdated when it counts.
 
 use stateright::{Model, Property};
 
 use crate::COVERAGE_PROPERTY;
 
-const MEMBER_COUNT: usize = 6;
+const MEMBER_COUNT: usize = 7;
 const QUORUM_SIZE: usize = 4;
 const WRITER: usize = 0;
+const FORMER_WRITER: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -17,12 +19,20 @@ pub struct Config {
     pub marks_old_disks: bool,
     /// How many peers suffice if some of them are unverified themselves. The protocol requires four.
     pub unverified_peer_count: u32,
+    /// Whether the old disks also predate the writer's term, so that their last head is the former writer's.
+    pub has_failover: bool,
+    /// Whether the former writer's own promise keeps it from counting as a peer.
+    pub reads_former_writer_promise: bool,
+    pub restores_promises: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Member {
     has_write: bool,
     has_receipted: bool,
+    has_promise: bool,
+    has_signed_promise: bool,
+    has_compared_promise: bool,
     is_unverified: bool,
     /// The bit set of the peers whose logs this one covers.
     covered_peers: u8,
@@ -44,17 +54,13 @@ pub enum Action {
 }
 
 impl State {
-    fn is_saved(&self) -> bool {
-        self.members.iter().filter(|member| member.has_receipted).count() >= QUORUM_SIZE
-    }
-
     fn can_join_quorum(&self, member: usize) -> bool {
         member == WRITER || !self.members[member].is_unverified
     }
 
     /// Promises and read votes have the same quorum here.
     fn has_quorum_without_write(&self) -> bool {
-        let members = (0..MEMBER_COUNT).filter(|&member| self.can_join_quorum(member));
+        let members = (0..FORMER_WRITER).filter(|&member| self.can_join_quorum(member));
         members.filter(|&member| !self.members[member].has_write).count() >= QUORUM_SIZE
     }
 }
@@ -63,26 +69,50 @@ impl Model for Config {
     type State = State;
     type Action = Action;
 
-    /// The write is saved on any four members or more.
+    /// The write is saved on any four members or more, or on none. A failover had four replicas' promises, or those of three and
+    /// the former writer. Replicas are symmetric, so one set of each kind suffices.
     fn init_states(&self) -> Vec<State> {
-        let create_state = |holders: u8| State {
+        let create_state = |(holders, promisers): (u8, u8)| State {
             members: std::array::from_fn(|index| {
-                let has_write = holders >> index & 1 == 1;
-                Member { has_write, has_receipted: has_write, ..Member::default() }
+                let [has_write, has_promise] =
+                    [holders, holders | promisers].map(|set| set >> index & 1 == 1);
+                Member {
+                    has_write,
+                    has_receipted: has_write,
+                    has_promise,
+                    has_signed_promise: promisers >> index & 1 == 1,
+                    ..Member::default()
+                }
             }),
             rollback_count: 0,
         };
-        (0..1 << MEMBER_COUNT).map(create_state).filter(State::is_saved).collect()
+        let promiser_sets: &[u8] = if self.has_failover { &[0b001_1110, 0b100_1110] } else { &[0] };
+        let is_initial = |holders: &u8| match holders.count_ones() as usize {
+            0 => self.has_failover,
+            QUORUM_SIZE => true,
+            count => count > QUORUM_SIZE && !self.has_failover,
+        };
+        let holder_sets = (0..1 << FORMER_WRITER).filter(is_initial);
+        holder_sets
+            .flat_map(|holders| promiser_sets.iter().map(move |&promisers| (holders, promisers)))
+            .map(create_state)
+            .collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        for (member, own) in state.members.iter().enumerate() {
+        for (member, own) in
+            state.members[..FORMER_WRITER + usize::from(self.has_failover)].iter().enumerate()
+        {
             actions.push(Action::Store { member });
             if state.rollback_count < self.rollback_count {
                 actions.push(Action::Restore { member });
             }
-            let is_covered =
-                |peer: &usize| *peer != member && own.has_write >= state.members[*peer].has_write;
+            let last_writer = if self.has_failover && !own.has_write { FORMER_WRITER } else { WRITER };
+            let is_covered = |peer: &usize| {
+                *peer != member
+                    && (*peer == last_writer || !matches!(*peer, WRITER | FORMER_WRITER))
+                    && own.has_write >= state.members[*peer].has_write
+            };
             if own.is_unverified {
                 actions.extend(
                     (0..MEMBER_COUNT).filter(is_covered).map(|peer| Action::Compare { member, peer }),
@@ -94,21 +124,39 @@ impl Model for Config {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
-            Action::Store { member } => next.members[member].has_write = true,
+            Action::Store { member } => {
+                next.members[member].has_write = true;
+                next.members[member].has_promise = true;
+            }
             Action::Restore { member } => {
                 next.rollback_count += 1;
-                let has_receipted = state.members[member].has_receipted;
-                next.members[member] =
-                    Member { has_receipted, is_unverified: self.marks_old_disks, ..Member::default() };
+                let Member { has_receipted, has_signed_promise, .. } = state.members[member];
+                next.members[member] = Member {
+                    has_receipted,
+                    has_signed_promise,
+                    is_unverified: self.marks_old_disks,
+                    ..Member::default()
+                };
             }
             Action::Compare { member, peer } => {
                 let own = &mut next.members[member];
                 own.covered_peers |= 1 << peer;
                 own.verified_peers |= u8::from(!state.members[peer].is_unverified) << peer;
-                if own.covered_peers.count_ones() >= self.unverified_peer_count
-                    || own.verified_peers.count_ones() as usize + 1 >= QUORUM_SIZE
+                own.has_compared_promise |= self.has_failover
+                    && state.members[peer].has_promise
+                    && (peer != FORMER_WRITER || self.reads_former_writer_promise);
+                let counted_peers = !(u8::from(own.has_compared_promise || own.has_promise) << FORMER_WRITER);
+                if (own.covered_peers & counted_peers).count_ones() >= self.unverified_peer_count
+                    || (own.verified_peers & counted_peers).count_ones() as usize + 1 >= QUORUM_SIZE
                 {
-                    *own = Member { is_unverified: false, covered_peers: 0, verified_peers: 0, ..*own };
+                    own.has_promise |= own.has_compared_promise && self.restores_promises;
+                    *own = Member {
+                        is_unverified: false,
+                        has_compared_promise: false,
+                        covered_peers: 0,
+                        verified_peers: 0,
+                        ..*own
+                    };
                 }
             }
         }
@@ -118,7 +166,13 @@ impl Model for Config {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no quorum lacks the saved write", |_, state: &State| {
-                !state.has_quorum_without_write()
+                !state.members.iter().any(|member| member.has_receipted) || !state.has_quorum_without_write()
+            }),
+            Property::always("a verified member has each promise that it signed", |_, state: &State| {
+                state
+                    .members
+                    .iter()
+                    .all(|member| member.is_unverified || member.has_promise >= member.has_signed_promise)
             }),
             Property::sometimes(COVERAGE_PROPERTY, |config: &Config, state: &State| {
                 state.rollback_count == config.rollback_count

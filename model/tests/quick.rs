@@ -82,9 +82,31 @@ fn possible_loss_mutations_cause_violations() {
     }
 }
 
+const OLD_DISKS_CONFIG: old_disks::Config = old_disks::Config {
+    rollback_count: 2,
+    marks_old_disks: true,
+    unverified_peer_count: 4,
+    has_failover: false,
+    reads_former_writer_promise: true,
+    restores_promises: true,
+};
+
+#[test]
+fn two_old_disks_from_before_a_failover_lose_no_write_and_no_promise() {
+    let config = old_disks::Config { has_failover: true, ..OLD_DISKS_CONFIG };
+    let outcome = check_model(config, false);
+    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+    for config in [
+        old_disks::Config { reads_former_writer_promise: false, ..config },
+        old_disks::Config { restores_promises: false, ..config },
+    ] {
+        assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
+    }
+}
+
 #[test]
 fn two_old_disks_hide_no_write_if_they_are_marked_and_compared_with_four_peers() {
-    let config = old_disks::Config { rollback_count: 2, marks_old_disks: true, unverified_peer_count: 4 };
+    let config = OLD_DISKS_CONFIG;
     let outcome = check_model(config, false);
     assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
     let unmarked = old_disks::Config { marks_old_disks: false, ..config };

@@ -40,7 +40,8 @@ pub fn check_origin(
     }
     let identity = fs::metadata(directory.join(jesper_store::log::IDENTITY_FILE)).map_err(StoreError::Io)?;
     let origin = (node, get_change_time(&identity));
-    let is_copy = stored != Some(origin) && ledger.appended_position() > 0;
+    // Without an origin, only the segment can show a copy.
+    let is_copy = stored.is_some_and(|stored| stored != origin);
     if is_copy || has_restored_segment {
         ledger.mark_unverified().map_err(StoreError::Io)?;
     }
@@ -89,6 +90,19 @@ mod tests {
         assert!(!open_store(directory.path(), 0).unwrap());
         assert!(matches!(open_store(directory.path(), 1), Err(NodeError::ForeignStore(_))));
         assert!(!open_store(directory.path(), 0).unwrap());
+    }
+
+    #[test]
+    fn store_without_origin_is_unverified_only_with_a_restored_segment() {
+        for is_restored in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+            let mut ledger = Ledger::format(disk, StoreConfig::default(), 0).unwrap();
+            ledger.put_metadata(b"key", vec![1]);
+            let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
+            check_origin(&mut ledger, node, directory.path(), is_restored).unwrap();
+            assert_eq!(ledger.is_unverified(), is_restored);
+        }
     }
 
     #[test]

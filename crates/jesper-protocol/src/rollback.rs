@@ -14,6 +14,8 @@ use crate::{
 };
 
 const POSITION_PREFIX: &[u8] = b"position/";
+/// Marks a store that was ever unverified. It stays, because a node cannot list the shards that its store lacks.
+pub(crate) const INCOMPLETE_STORE_KEY: &[u8] = b"incomplete-store";
 const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 const PERSISTENCE_INTERVAL: u64 = 10 * SECOND;
 
@@ -30,6 +32,9 @@ pub(crate) struct RollbackDetector {
 
 impl RollbackDetector {
     pub fn new(context: &mut Context) -> Self {
+        if context.has_unverified_disk {
+            context.ledger.put_metadata(INCOMPLETE_STORE_KEY, Vec::new());
+        }
         let process_nonce = context.rng.random();
         let own = sign_position(context, process_nonce, context.ledger.durable_position());
         Self {

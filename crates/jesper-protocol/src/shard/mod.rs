@@ -95,6 +95,7 @@ pub(crate) struct LocalShard {
 impl LocalShard {
     /// Opens the ledger's copy of `shard`, or creates an empty one.
     pub fn open(context: &mut Context, gossip: &Gossip, shard: Arc<Shard>) -> Self {
+        let rejoin = rejoin::Rejoin::load(context, &shard.id);
         if context.ledger.get_shard(&shard.id).is_none() {
             context.ledger.create_shard(&shard.descriptor, shard.descriptor.owner != context.me.node.lab);
         }
@@ -103,7 +104,7 @@ impl LocalShard {
             opened_at: context.now,
             move_counts: Default::default(),
             promise_state: PromiseState::load(context, &shard),
-            rejoin: rejoin::Rejoin::load(context, &shard.id),
+            rejoin,
             tail: Tail::default(),
             anti_entropy: AntiEntropy::new(context.now),
             catch_up: CatchUp::default(),

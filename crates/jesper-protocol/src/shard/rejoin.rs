@@ -10,11 +10,12 @@ use jesper_types::{
     *,
 };
 
-use super::LocalShard;
+use super::{LocalShard, election::select_term_number};
 use crate::{
     MILLISECOND,
     context::Context,
     message::{LogState, ShardMessage},
+    rollback::INCOMPLETE_STORE_KEY,
 };
 
 const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
@@ -32,8 +33,11 @@ pub(crate) struct Rejoin {
 }
 
 impl Rejoin {
+    /// Must run before the ledger creates the shard.
     pub(super) fn load(context: &mut Context, id: &ShardId) -> Self {
-        let is_marked = context.ledger.get_metadata(&get_metadata_key(id)).is_some();
+        let is_stored = context.ledger.get_shard(id).is_some();
+        let key = if is_stored { get_metadata_key(id) } else { INCOMPLETE_STORE_KEY.to_vec() };
+        let is_marked = context.ledger.get_metadata(&key).is_some();
         let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
         let is_unverified = (is_marked || context.has_unverified_disk) && is_enforced(Rule::VerifyOldLog);
         rejoin.set_log_unverified(context, id, is_unverified);
@@ -74,6 +78,7 @@ impl LocalShard {
         let was_rejoining = self.is_rejoining(context);
         self.rejoin.may_be_retired = self.rejoin.may_be_retired && !self.can_exclude_retirement(context);
         if self.rejoin.is_log_unverified && self.holds_saved_writes(context) {
+            self.restore_promise(context);
             self.rejoin.set_log_unverified(context, &self.shard.id, false);
         }
         if !self.rejoin.is_pending() {
@@ -123,9 +128,42 @@ impl LocalShard {
 
     /// Lists the other remaining replicas and the last writer. No other node of the owner need hold a saved write.
     fn list_compared_members(&self, context: &Context) -> impl Iterator<Item = Member> {
-        let signer = self.get_quorum_head(context).map(|head| head.signer);
         let replicas = self.descriptor().replicas.into_iter();
-        replicas.chain(signer).filter(|member| member.node != context.me.node)
+        replicas.chain(self.find_last_writer(context)).filter(|member| member.node != context.me.node)
+    }
+
+    /// Before a lab's first commit, that is the candidate with the highest promise.
+    fn find_last_writer(&self, context: &Context) -> Option<Member> {
+        let signer = self.get_quorum_head(context).map(|head| head.signer);
+        signer.or_else(|| self.find_highest_promise(context).map(|(writer, _)| writer))
+    }
+
+    /// Lists the promises of this member and of all compared ones.
+    fn list_known_promises(&self) -> impl Iterator<Item = (Member, Term)> {
+        let reported = self.rejoin.log_states.values().flat_map(|state| state.promised_terms.iter().copied());
+        reported.chain(self.promise_state.list_promises())
+    }
+
+    /// Skips a promise to an unknown writer, or far above all others. It may be a lie that would prevent later terms.
+    fn find_highest_promise(&self, context: &Context) -> Option<(Member, Term)> {
+        let get_highest_number =
+            |state: &LogState| state.promised_terms.iter().map(|(_, term)| term.number).max();
+        let numbers = self.rejoin.log_states.values().filter_map(get_highest_number).collect();
+        let limit = select_term_number(numbers, self.promise_state.term().number, false, |number| number);
+        let nodes = context.membership.list_lab_nodes(&self.descriptor().owner);
+        let is_known = |writer: &Member| {
+            nodes.contains(&writer.node) && context.membership.get_member(&writer.node) == *writer
+        };
+        let promises =
+            self.list_known_promises().filter(|(writer, term)| term.number <= limit && is_known(writer));
+        promises.max_by_key(|(_, term)| *term)
+    }
+
+    /// An old disk also lacks promises. If a term has started with one of them, a compared member reports that term.
+    fn restore_promise(&mut self, context: &mut Context) {
+        if let Some((writer, term)) = self.find_highest_promise(context) {
+            self.raise_promise(context, writer, term);
+        }
     }
 
     fn request_log_states(&self, context: &mut Context) {
@@ -165,13 +203,16 @@ impl LocalShard {
         {
             return true;
         }
-        if let Some(head) = self.get_quorum_head(context) {
-            // The last writer knows nothing of the writes in another node's later term.
-            let promises = states.iter().flat_map(|state| state.promised_terms.iter().copied());
-            let has_other_writer = promises
-                .chain(self.promise_state.list_promises())
-                .any(|(writer, term)| writer != head.signer && term > head.counter.term);
-            states.extend(find_covered_state(&head.signer).filter(|_| !has_other_writer));
+        let last_term = self.get_quorum_head(context).map(|head| head.counter.term);
+        let writer = self.find_last_writer(context);
+        // The last writer knows nothing of the writes in another node's later term. It may alone report that promise.
+        if self.list_known_promises().all(|(member, term)| Some(member) == writer || Some(term) <= last_term)
+        {
+            let Some(writer) = writer else {
+                // A lab's first term needs four replicas' promises, and at most one of these three has an old disk.
+                return states.len() + 1 >= QUORUM_SIZE;
+            };
+            states.extend(find_covered_state(&writer));
         }
         states.len() >= QUORUM_SIZE
             || states.iter().filter(|state| !state.is_unverified).count() + 1 >= QUORUM_SIZE

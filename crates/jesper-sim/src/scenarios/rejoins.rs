@@ -1,7 +1,8 @@
 //! Scenarios for several members that return from backups, or after their retirement.
 
+use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
-    KeyRange, ShardId,
+    KeyRange, NodeState, ShardId, Term,
     wire::{Request, Response},
 };
 use rand::{Rng, seq::SliceRandom};
@@ -9,8 +10,9 @@ use rand::{Rng, seq::SliceRandom};
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
+    liar::is_fetch_reply,
     node::open_ledger,
-    scheduler::SECOND,
+    scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
 };
 
@@ -44,6 +46,87 @@ pub fn restore_two_random_holders(
         simulation.try_get()?;
     }
     simulation.try_put()?;
+    simulation.finish_run()
+}
+
+/// The backups predate a handover. Of the running members, only the former writer has promised the new term.
+pub fn restore_two_replicas_beside_former_writer(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[replicas[0], replicas[1], replicas[2], writers[0], writers[1]]);
+    replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    simulation.drop_messages_to(&writers[..1], |message| {
+        is_fetch_reply(message)
+            || matches!(
+                message,
+                PeerMessage::Position { .. } | PeerMessage::Shard(_, ShardMessage::Append { .. })
+            )
+    });
+    let delegation = ShardMessage::Delegate(simulation.nodes[writers[1]].id);
+    let message = PeerMessage::Shard(get_first_shard(simulation), delegation);
+    simulation.send_peer_message(writers[0], writers[1], message.clone());
+    simulation.send_peer_message(writers[1], writers[0], message);
+    simulation.run_for(2 * SECOND)?;
+    simulation.connect_only(&[replicas[0], replicas[1], replicas[2], writers[1]]);
+    simulation.try_put()?;
+    restart_from_backups(simulation, &replicas[..2])?;
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[3], replicas[4]]);
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// Four replicas promise a term, and two of them return from backups. They must save no write in an earlier term.
+pub fn restore_two_replicas_without_promise(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let promisers = [replicas[0], replicas[1], replicas[3], replicas[4]];
+    let (shard, term) = (get_first_shard(simulation), Term { number: 100, nonce: 0 });
+    simulation.connect_only(&[&promisers[..], &writers[1..2]].concat());
+    replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    for index in promisers {
+        let prepare = ShardMessage::Prepare { term, incarnation: 0 };
+        simulation.send_peer_message(writers[1], index, PeerMessage::Shard(shard, prepare));
+    }
+    simulation.run_for(100 * MILLISECOND)?;
+    restart_from_backups(simulation, &replicas[..2])?;
+    simulation.connect_only(&replicas);
+    simulation.run_for(3 * SECOND)?;
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    simulation.try_put()?;
+    let shards = simulation.get_core(writers[0]).expect("the node runs").get_status().shards;
+    let counter = shards.iter().find(|status| status.id == shard).and_then(|status| status.certified_counter);
+    let is_saved = simulation.history.last().is_some_and(|call| call.get_saved_write().is_some());
+    ensure!(
+        !is_saved || counter.is_none_or(|counter| counter.term > term),
+        Durability,
+        "a write was saved at {counter:?}, below the promised {term:?}"
+    );
+    simulation.finish_run()
+}
+
+/// An unverified store restarts again before it learns of a shard. It must still compare that shard's log.
+pub fn open_shard_after_second_restart(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    simulation.replace_node(replicas[0], NodeState::Draining)?;
+    let index = simulation.nodes.len() - 1;
+    simulation.connect_only(&[]);
+    simulation.crash_node(index, false);
+    mark_unverified(simulation, index);
+    simulation.start_node(index)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.restart_immediately(index)?;
+    simulation.heal_network();
+    let request_count = simulation.count_shard_messages(move |[source, _], message| {
+        source == index && matches!(message, ShardMessage::RequestLogState(_))
+    });
+    simulation.wait_until(SECOND, 60 * SECOND, |_| {
+        Ok((request_count.get() == 0).then_some("the new replica has compared no log"))
+    })?;
     simulation.finish_run()
 }
 
@@ -117,13 +200,18 @@ pub fn restart_replicas_with_owner_offline(
 
 /// Saves a write on `holders` only, and restarts all nodes. The first two holders start from earlier backups.
 fn save_write_and_restore(simulation: &mut Simulation, holders: &[usize; 4]) -> CheckResult {
-    let nodes = Vec::from_iter(0..simulation.nodes.len());
     simulation.connect_only(holders);
     holders[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
     simulation.require_put()?;
+    restart_from_backups(simulation, &holders[..2])
+}
+
+/// Restarts all nodes without connections. Those in `restored` start from their backups.
+fn restart_from_backups(simulation: &mut Simulation, restored: &[usize]) -> CheckResult {
+    let nodes = Vec::from_iter(0..simulation.nodes.len());
     nodes.iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.connect_only(&[]);
-    for &index in &holders[..2] {
+    for &index in restored {
         simulation.restore_or_create_backup(index);
         mark_unverified(simulation, index);
     }

@@ -1,0 +1,10 @@
+# Two old disks forgot a promise
+
+- **Found by:** A model acting as tester, against the fix of [two rollbacks](two-rollbacks-lose-write.md).
+- **Symptom:** Two replicas returned from backups that predate their promise. They saved a write with the former writer, and the candidate's
+  unsent term start later replaced it, without any report.
+- **Cause:** An unverified replica compared only commits with its peers.
+- **Fix:** Before it joins quorums, it promises the highest term that a compared member reports. It skips an unknown writer and a term far
+  above all others, which a liar could use to exhaust the terms.
+- **Cost:** A false report causes one needless failover.
+- **Tests:** `test_old_disks_forget_promise`, the scenario `restore_two_replicas_without_promise`, and the model `old_disks`.

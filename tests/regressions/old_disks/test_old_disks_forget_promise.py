@@ -1,0 +1,50 @@
+"""Four replicas promise a term, whose start only the candidate stores. Two of them then return from backups.
+
+They must save no write in the former writer's term, which that start would replace. `--control` keeps their disks.
+"""
+
+import time
+
+from regressions.harness.disk_faults import delay_log_syncs
+from regressions.harness.network_faults import heal_partitions, partition_nodes, run_nft
+from regressions.harness.pool import Pool
+
+from .support import ADDRESS, create_backups, restore_backups, start_campaign, start_with_second_writer
+
+
+def drop_outgoing_data(pool, node):
+    """Acknowledgements still pass, so `node` keeps receiving."""
+    selectors = [f"ct mark {pool.group_ids[node]} ct direction original", f"tcp sport {pool.get_port(node)}"]
+    run_nft(
+        "add chain inet faults data { type filter hook output priority 1; }",
+        *(f"add rule inet faults data {selector} meta length gt 80 drop" for selector in selectors),
+    )
+
+
+def test_old_disks_forget_promise(is_control):
+    with Pool("--labs=6", "--nodes-per-lab=2") as pool:
+        candidate, former_writer, replicas = start_with_second_writer(pool)
+        shard, restored, promisers = pool.locate_key(ADDRESS)["shard"], replicas[:2], replicas[3:]
+        # No peer may remember a log position above that of a backup.
+        partition_nodes(pool, restored, [node for node in pool.nodes if node not in [candidate, *restored]])
+        partition_nodes(pool, [former_writer, replicas[2]], [candidate, *promisers])
+        create_backups(pool, restored)
+        tracer = delay_log_syncs(pool, promisers[0], 1)
+        start_campaign(pool, candidate, shard, [*restored, *promisers])
+        drop_outgoing_data(pool, candidate)
+        time.sleep(2)
+        tracer.kill()
+        pool.stop_nodes([candidate, *restored])
+        restore_backups(pool, [] if is_control else restored)
+        heal_partitions()
+        partition_nodes(pool, [former_writer, replicas[2]], promisers)
+        pool.start_nodes(restored)
+        is_saved = pool.put_value(ADDRESS, "new", timeout="20s").returncode == 0
+        pool.stop_node(former_writer)
+        heal_partitions()
+        run_nft("flush chain inet faults data")
+        pool.start_node(candidate)
+        pool.put_value(ADDRESS + "-2", "value", config=pool.create_client("lab-00"), timeout="20s")
+        answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "60s")
+        expected = [(0, "new")] if is_saved else [(0, "new"), (0, "old")]
+        assert answer in expected, f"expected one of {expected}, got {answer}"

@@ -1,0 +1,37 @@
+"""Two of a write's three replicas return from backups that predate a failover, while its other holders are down.
+
+The former writer has promised the new term, and holds none of its commits. It must not count as a verified member.
+`--control` keeps the two disks.
+"""
+
+import time
+
+from regressions.harness.disk_faults import delay_log_syncs
+from regressions.harness.network_faults import heal_partitions, partition_nodes
+from regressions.harness.pool import Pool
+from regressions.harness.support import MissedTriggerError
+
+from .support import ADDRESS, create_backups, restore_backups, start_campaign, start_with_second_writer
+
+
+def test_old_disks_trust_former_writer(is_control):
+    with Pool("--labs=6", "--nodes-per-lab=2") as pool:
+        writer, former_writer, replicas = start_with_second_writer(pool)
+        shard, restored, third_holder = pool.locate_key(ADDRESS)["shard"], replicas[:2], replicas[2]
+        # No peer may remember a log position above that of a backup.
+        pool.stop_nodes(set(pool.processes) - {former_writer, *replicas[:3]})
+        partition_nodes(pool, [former_writer], replicas[:3])
+        create_backups(pool, restored)
+        tracer = delay_log_syncs(pool, third_holder, 3)
+        start_campaign(pool, writer, shard, [former_writer])
+        time.sleep(2)
+        pool.stop_node(former_writer)
+        tracer.kill()
+        if pool.put_value(ADDRESS, "new", timeout="30s").returncode != 0:
+            raise MissedTriggerError("the former writer stopped before it had sent its promise")
+        pool.stop_nodes(pool.processes)
+        restore_backups(pool, [] if is_control else restored)
+        heal_partitions()
+        pool.start_nodes([former_writer, *restored, *replicas[3:]])
+        answer = pool.get_value(ADDRESS, pool.create_client("lab-00"), "15s")
+        assert answer != (0, "old"), f"expected 'new' or a refusal, got {answer}"
