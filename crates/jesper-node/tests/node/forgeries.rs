@@ -94,6 +94,8 @@ async fn a_replica_rejects_a_wrong_signer_pool_or_value_and_a_replay() {
         client.call_node(replica, Request::Deliver(valid.clone())).await,
         "replayed old head",
     );
+    // The status shows a commit only once it is durable.
+    wait_until(async || get_last_counter(&client, replica).await != first_counter).await;
     assert_eq!(get_last_counter(&client, replica).await, Some(valid.head.counter));
 }
 
