@@ -27,6 +27,9 @@ use crate::xml_body::record_xml_body;
 const MAX_CONNECTIONS: usize = 1024;
 /// Closes a connection that sends no complete request head for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Closes a connection whose client accepts no byte of a response for this long, which frees the prefetched chunks.
+#[cfg(target_os = "linux")]
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -102,12 +105,18 @@ async fn accept_connection(
 ) -> (TcpStream, OwnedSemaphorePermit) {
     let permit = permits.acquire_owned().await.expect("the semaphore is never closed");
     loop {
-        match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+        match listener.accept().await.and_then(|(socket, _)| configure_socket(&socket).map(|()| socket)) {
             Ok(socket) => return (socket, permit),
             Err(error) => tracing::warn!(%error, "cannot accept a connection"),
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
+}
+
+fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+    socket.set_nodelay(true)
 }
 
 async fn handle_request(
