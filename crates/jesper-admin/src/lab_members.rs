@@ -187,9 +187,10 @@ fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr, AdminEr
     let (host, port) = parse_address(advertised_address)?;
     let ip: IpAddr = match advertised_address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address.ip(),
-        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // A host name can have addresses of either family, and this listener accepts both.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port))
 }

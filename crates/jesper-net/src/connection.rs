@@ -240,7 +240,7 @@ impl Dispatcher {
         if let Some(instance_id) = hello.instance_id {
             self.guard.register_established(hello.lane, instance_id);
         }
-        self.has_hello = true;
+        (self.has_hello, self.guard.unauthenticated_permit) = (true, None);
         Ok(())
     }
 }

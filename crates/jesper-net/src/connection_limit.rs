@@ -1,21 +1,34 @@
 //! Limits accepted connections by the process's limit on open files, so that peers cannot take the file descriptors
 //! that the store needs.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{LabBytes, NetError};
 
 /// For files, jobs and dialed connections. The reserve is between a quarter and a half of the limit on open files.
 const RESERVED_FILE_COUNT: usize = 1024;
+/// Any key can complete a TLS handshake. Such connections may also hold at most a quarter of the sockets.
+const MAX_UNAUTHENTICATED_COUNT: usize = 4096;
+
+type EvictionSender = Mutex<Option<oneshot::Sender<()>>>;
 
 pub(crate) struct ConnectionLimit {
     sockets: Arc<Semaphore>,
     /// A lab's nodes and clients have separate shares, so that its clients do not disconnect its nodes.
     /// Each connection holds a clone of its share.
     shares: Mutex<foldhash::HashMap<(LabBytes, bool), Arc<()>>>,
+    /// Oldest first.
+    unauthenticated: Mutex<VecDeque<Weak<EvictionSender>>>,
+    max_unauthenticated_count: usize,
+}
+
+/// Counts one connection as unauthenticated until it is dropped.
+pub(crate) struct UnauthenticatedPermit {
+    _sender: Arc<EvictionSender>,
 }
 
 /// Counts one connection in its lab's share until it is dropped.
@@ -27,7 +40,29 @@ impl ConnectionLimit {
     pub fn new(max_open_files: u64) -> Self {
         let file_count = max_open_files.min(Semaphore::MAX_PERMITS as u64) as usize;
         let reserved_count = RESERVED_FILE_COUNT.clamp(file_count / 4, file_count / 2);
-        Self { sockets: Arc::new(Semaphore::new(file_count - reserved_count)), shares: Mutex::default() }
+        let socket_count = file_count - reserved_count;
+        Self {
+            sockets: Arc::new(Semaphore::new(socket_count)),
+            shares: Mutex::default(),
+            unauthenticated: Mutex::default(),
+            max_unauthenticated_count: MAX_UNAUTHENTICATED_COUNT.min(socket_count / 4),
+        }
+    }
+
+    /// The connection must close if the receiver gets a value. At the limit the oldest one does, because a member
+    /// sends its hello at once.
+    pub fn acquire_unauthenticated_permit(&self) -> (UnauthenticatedPermit, oneshot::Receiver<()>) {
+        let mut senders = self.unauthenticated.lock();
+        senders.retain(|sender| sender.strong_count() > 0);
+        if senders.len() >= self.max_unauthenticated_count
+            && let Some(oldest) = senders.pop_front().and_then(|sender| sender.upgrade()?.lock().take())
+        {
+            let _ = oldest.send(());
+        }
+        let (sender, receiver) = oneshot::channel();
+        let sender = Arc::new(Mutex::new(Some(sender)));
+        senders.push_back(Arc::downgrade(&sender));
+        (UnauthenticatedPermit { _sender: sender }, receiver)
     }
 
     /// Waits until one more socket may be accepted.

@@ -2,12 +2,13 @@
 
 use std::fmt::Display;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use parking_lot::{Mutex, RwLock};
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,14 +16,13 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::run_connection;
-use crate::connection_limit::ConnectionLimit;
+use crate::connection_limit::{ConnectionLimit, UnauthenticatedPermit};
 use crate::frame::{EncodedMessage, Hello, Kind};
 use crate::lab_buffers::LabBuffers;
 use crate::link::Link;
+use crate::resolver::Resolver;
 use crate::statistics::Counters;
-use crate::stream::{
-    SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes, resolve_address,
-};
+use crate::stream::{SecureStream, configure_socket, connect_socket, create_socket, limit_unsent_bytes};
 use crate::{
     Handler, Identity, Lane, NetError, PROTOCOL_VERSION, PeerId, PendingResponse, Statistics, TransferClock,
 };
@@ -156,6 +156,7 @@ impl Endpoint {
             connection_limit: ConnectionLimit::new(rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)),
             transfer_clock,
             version_mismatch_logged_at,
+            resolver: Resolver::default(),
             instance_id,
             slots,
         };
@@ -185,6 +186,7 @@ impl Endpoint {
             link: link.clone(),
             peer: target.peer,
             lane: Some(lane),
+            unauthenticated_permit: None,
         };
         tokio::spawn(run_dialer(guard, target.address.to_string()));
         Ok(link)
@@ -198,8 +200,16 @@ impl Drop for Endpoint {
 }
 
 /// Binds a listener that a restarted process can bind again at once.
+/// The IP address `::` also accepts IPv4, and only IPv4 on a system without IPv6.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
+    let is_dual_stack = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let socket = match create_socket(address) {
+        Err(_) if is_dual_stack => return bind_listener((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        result => result?,
+    };
+    if is_dual_stack {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -213,6 +223,7 @@ pub(crate) struct Shared {
     pub connection_limit: ConnectionLimit,
     pub transfer_clock: Arc<TransferClock>,
     pub version_mismatch_logged_at: Mutex<Option<Instant>>,
+    resolver: Resolver,
     instance_id: u64,
     slots: RwLock<foldhash::HashMap<(PeerId, Lane), Slot>>,
 }
@@ -255,6 +266,8 @@ pub(crate) struct LinkGuard {
     pub peer: PeerId,
     /// Set while the link may be in the table: from the start if dialed, from a node's hello if accepted.
     pub lane: Option<Lane>,
+    /// An accepted connection holds it until a member's hello arrives.
+    pub unauthenticated_permit: Option<UnauthenticatedPermit>,
 }
 
 impl LinkGuard {
@@ -333,7 +346,7 @@ impl Drop for LinkGuard {
 }
 
 async fn run_dialer(mut guard: LinkGuard, address: String) {
-    let addresses = resolve_address(&address).await;
+    let addresses = guard.shared.resolver.resolve_address(guard.peer.lab, &address).await;
     let handshake = async {
         let mut socket = connect_socket(addresses?.into_iter()).await?;
         if guard.shared.handler.is_none() {
@@ -372,11 +385,13 @@ async fn run_acceptor(
     match result {
         Ok((key, stream)) => {
             let link = Link::new(shared.counters.clone());
-            run_connection(
-                stream,
-                LinkGuard { shared, link, peer: PeerId { lab: [0; 16], key }, lane: None },
-            )
-            .await;
+            let (permit, eviction) = shared.connection_limit.acquire_unauthenticated_permit();
+            let peer = PeerId { lab: [0; 16], key };
+            let guard = LinkGuard { shared, link, peer, lane: None, unauthenticated_permit: Some(permit) };
+            tokio::select! {
+                () = run_connection(stream, guard) => {}
+                Ok(()) = eviction => tracing::debug!("closed the oldest connection without a valid hello"),
+            }
         }
         Err(error) => tracing::debug!(%error, "an incoming TLS handshake failed"),
     }
@@ -385,4 +400,28 @@ async fn run_acceptor(
 /// Adds the timeout, and boxes the handshake so that its large state is freed when it ends.
 fn limit_handshake<T>(handshake: impl Future<Output = io::Result<T>>) -> impl Future<Output = io::Result<T>> {
     Box::pin(async { timeout(HANDSHAKE_TIMEOUT, handshake).await? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_without_a_hello_cannot_take_every_socket() {
+        let create_identity = |seed| Identity::new(&[seed; 32], [0; 32], [0; 16]);
+        let mut endpoint = Endpoint::new_client(create_identity(1));
+        Arc::get_mut(&mut endpoint.shared).unwrap().connection_limit = ConnectionLimit::new(64);
+        let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let (address, mut sockets) = (listener.local_addr().unwrap(), Vec::new());
+        tokio::spawn(endpoint.accept_connections(listener));
+        for _ in 0..100 {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            let session = create_identity(2).connect_tls(&mut socket).await.unwrap();
+            let mut stream = SecureStream::new(socket, session, Arc::default());
+            std::future::poll_fn(|context| stream.poll_flush(context)).await.unwrap();
+            sockets.push(stream);
+            let connection_count = endpoint.read_statistics().open_connections;
+            assert!(connection_count <= 16, "{connection_count} of 32 sockets wait for a hello");
+        }
+    }
 }

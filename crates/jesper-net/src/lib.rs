@@ -17,6 +17,7 @@ mod handler;
 mod lab_buffers;
 mod link;
 mod records;
+mod resolver;
 mod statistics;
 mod stream;
 mod tls;
@@ -29,7 +30,9 @@ pub use handler::{Handler, Session};
 pub use link::{PendingResponse, Responder};
 pub use statistics::Statistics;
 pub use tls::Identity;
-pub use transfer_clock::{Direction, ExpectedTransfer, TransferClock, TransferTimer};
+pub use transfer_clock::{
+    Direction, ExpectedTransfer, TransferClock, TransferLimit, TransferTimer, UnsizedDownload,
+};
 
 /// An Ed25519 public key.
 pub type KeyBytes = [u8; 32];

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
@@ -29,8 +29,6 @@ use crate::tls::TlsSession;
 
 /// The most bytes that a connection reads, or encrypts, before the thread's other tasks run.
 pub(crate) const IO_QUANTUM_BYTES: usize = 256 << 10;
-/// By default, glibc waits 5 s for each of up to three name servers, in two rounds.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(35);
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// A connection fails when sent data stays unacknowledged for this long, as in a partition.
 #[cfg(target_os = "linux")]
@@ -67,12 +65,6 @@ pub(crate) async fn connect_socket(mut addresses: impl Iterator<Item = SocketAdd
             Err(_) => {}
         }
     }
-}
-
-/// Returns the addresses of the `host:port` in `address`.
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
-    let result = timeout(RESOLUTION_TIMEOUT, lookup_host(address)).await;
-    Ok(result.map_err(|_| io::Error::new(ErrorKind::TimedOut, "the DNS lookup timed out"))??.collect())
 }
 
 pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {

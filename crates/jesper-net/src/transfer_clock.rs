@@ -41,12 +41,30 @@ pub enum Direction {
 pub struct TransferClock {
     meters: Mutex<[Meter; 2]>,
     expected_bytes: [AtomicU64; 2],
+    /// The sum of the greatest possible sizes of the open [`UnsizedDownload`]s.
+    unsized_bytes: AtomicU64,
+    /// The sum of the sizes of the completed ones.
+    verified_bytes: AtomicU64,
 }
 
 /// Measures the transfer time during one wait.
 pub struct TransferTimer {
     started_at: u64,
     readings: [Reading; 2],
+    initial_verified_bytes: u64,
+    max_unsized_bytes: u64,
+}
+
+/// The most time that one wait excludes, and the traffic during which it does.
+pub struct TransferLimit {
+    pub duration_us: u64,
+    pub byte_count: u64,
+}
+
+/// A download whose size only the reply proves.
+pub struct UnsizedDownload<'a> {
+    clock: &'a TransferClock,
+    max_byte_count: u64,
 }
 
 /// Raises the limits of all timers until it is dropped.
@@ -93,6 +111,11 @@ impl TransferClock {
         ExpectedTransfer { clock: self.clone(), direction, byte_count }
     }
 
+    pub fn start_unsized_download(&self, max_byte_count: u64) -> UnsizedDownload<'_> {
+        self.unsized_bytes.fetch_add(max_byte_count, Relaxed);
+        UnsizedDownload { clock: self, max_byte_count }
+    }
+
     pub fn get_expected_bytes(&self, direction: Direction) -> u64 {
         self.expected_bytes[direction as usize].load(Relaxed)
     }
@@ -105,7 +128,12 @@ impl TransferClock {
             busy_us: meter.get_busy_time(now),
             ..Reading::default()
         });
-        TransferTimer { started_at: now, readings }
+        TransferTimer {
+            started_at: now,
+            readings,
+            initial_verified_bytes: self.verified_bytes.load(Relaxed),
+            max_unsized_bytes: self.unsized_bytes.load(Relaxed),
+        }
     }
 
     /// Returns the time since the previous call in which the network was busy in `direction`.
@@ -153,13 +181,21 @@ impl TransferClock {
         upload.max(download)
     }
 
+    /// Returns what unsized downloads have delivered during `timer`, up to what they can have had in flight at once.
+    fn count_verified_bytes(&self, timer: &mut TransferTimer) -> u64 {
+        timer.max_unsized_bytes = timer.max_unsized_bytes.max(self.unsized_bytes.load(Relaxed));
+        (self.verified_bytes.load(Relaxed) - timer.initial_verified_bytes).min(timer.max_unsized_bytes)
+    }
+
     fn advance_timer(&self, timer: &mut TransferTimer, direction: Direction, is_delayed: bool) -> u64 {
         let index = direction as usize;
+        let verified_bytes =
+            if direction == Direction::Download { self.count_verified_bytes(timer) } else { 0 };
         let (meter, reading) = (self.meters.lock()[index], &mut timer.readings[index]);
-        let expected_bytes = reading.max_expected_bytes.max(self.get_expected_bytes(direction));
-        // Connections share the network unequally, so later transfers can overtake this one.
-        let byte_limit = reading.initial_byte_count + 4 * expected_bytes + UNEXPECTED_BYTE_LIMIT;
-        let time_limit = (expected_bytes as f64 / MIN_BYTES_PER_US) as u64 + UNEXPECTED_TIME_LIMIT_US;
+        let expected_bytes =
+            reading.max_expected_bytes.max(self.get_expected_bytes(direction) + verified_bytes);
+        let limit = TransferLimit::from_expected_bytes(expected_bytes);
+        let (byte_limit, time_limit) = (reading.initial_byte_count + limit.byte_count, limit.duration_us);
         let busy_us = meter.get_busy_time(get_time());
         let excluded_us = match is_delayed && reading.byte_count <= byte_limit {
             true => busy_us.saturating_sub(reading.busy_us).min(time_limit - reading.excluded_us),
@@ -175,6 +211,29 @@ impl TransferClock {
 impl Drop for ExpectedTransfer {
     fn drop(&mut self) {
         self.clock.expected_bytes[self.direction as usize].fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
+impl TransferLimit {
+    pub fn from_expected_bytes(expected_bytes: u64) -> Self {
+        Self {
+            duration_us: (expected_bytes as f64 / MIN_BYTES_PER_US) as u64 + UNEXPECTED_TIME_LIMIT_US,
+            // Connections share the network unequally, so later transfers can overtake this one.
+            byte_count: 4 * expected_bytes + UNEXPECTED_BYTE_LIMIT,
+        }
+    }
+}
+
+impl UnsizedDownload<'_> {
+    /// Adds the verified `byte_count` to the expected bytes of the running timers.
+    pub fn complete(self, byte_count: u64) {
+        self.clock.verified_bytes.fetch_add(byte_count, Relaxed);
+    }
+}
+
+impl Drop for UnsizedDownload<'_> {
+    fn drop(&mut self) {
+        self.clock.unsized_bytes.fetch_sub(self.max_byte_count, Relaxed);
     }
 }
 
