@@ -10,8 +10,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.network_faults import limit_lab_bandwidth
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -89,7 +87,6 @@ def check_failover(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_failover_floods_uplink(is_control):
     violation = check_failover(is_control)
     assert not violation, violation

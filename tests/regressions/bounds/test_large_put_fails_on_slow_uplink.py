@@ -6,8 +6,6 @@ A large value must need no longer timeout on a slow link. With --control the lin
 import os
 import time
 
-import pytest
-
 from regressions.harness.network_faults import limit_lab_bandwidth
 from regressions.harness.pool import Pool
 
@@ -26,7 +24,6 @@ def check_put(is_control):
         return f"expected a saved put after about 25 s; got exit code {result.returncode} after {time.monotonic() - started_at:.0f} s"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_large_put_fails_on_slow_uplink(is_control):
     violation = check_put(is_control)
     assert not violation, violation

@@ -39,6 +39,8 @@ pub(super) struct Writer {
     /// Per replica, the sequence up to which its waiting reads need certificates at once.
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
     retransmitted_at: Timestamp,
+    /// A commit's timeout restarts at each earlier commit's certificate, because a slow link carries them in turn.
+    certified_at: Timestamp,
 }
 
 /// A commit whose head awaits the node's batch signature.
@@ -122,6 +124,7 @@ impl LocalShard {
             awaited_sequences: [None; REPLICA_COUNT],
             deferred_prepare: None,
             retransmitted_at: context.now,
+            certified_at: context.now,
         }));
     }
 
@@ -317,8 +320,10 @@ impl LocalShard {
         if writer.is_stalled(context)
             && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
         {
-            let expired =
-                writer.pipeline.iter_mut().filter(|pending| context.has_elapsed(pending.signed_at, timeout));
+            let expired = writer
+                .pipeline
+                .iter_mut()
+                .filter(|pending| context.has_elapsed(pending.signed_at.max(writer.certified_at), timeout));
             for token in expired.flat_map(|pending| std::mem::take(&mut pending.tokens)).collect::<Vec<_>>() {
                 context.send_refusal(token, Refusal::OutcomeUnknown(self.describe_missing_quorum(context)));
             }
@@ -402,7 +407,7 @@ impl LocalShard {
                 );
             }
         }
-        writer.unsent_certificate = Some((notice, context.now));
+        (writer.unsent_certificate, writer.certified_at) = (Some((notice, context.now)), context.now);
         let count = writer.pipeline.partition_point(|pending| pending.commit.head.counter <= counter);
         let completed: Vec<_> = writer.pipeline.drain(..count).collect();
         let update_count: u64 = completed.iter().map(|pending| pending.batch.headers.len() as u64).sum();

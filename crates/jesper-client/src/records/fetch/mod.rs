@@ -41,7 +41,16 @@ impl<E: Environment> RecordClient<E> {
         self.shared.retry_budget.record_operation();
         let mut fetch =
             Fetch::new(Exchange::new(self, route, &request.query.range.start, *deadline), request);
+        let download = request.start_unsized_download(self.environment());
         let result = fetch.run().await;
+        if let (Some(download), Ok(Some(page))) = (download, &result) {
+            let byte_count: usize =
+                page.records.iter().flat_map(|record| &record.value).map(|value| value.len()).sum();
+            // The pages of hedged requests arrive too.
+            let hedge_count =
+                fetch.exchange.calls.iter().filter(|call| call.purpose.min_counter.is_some()).count();
+            download.complete((byte_count * (1 + hedge_count)) as u64);
+        }
         *deadline = fetch.exchange.deadline;
         drop(permit);
         if request.needs_quorum {

@@ -1,6 +1,6 @@
 //! The parameters of a fetch.
 
-use jesper_net::Direction;
+use jesper_net::{Direction, UnsizedDownload};
 use jesper_types::{
     CHUNKS_NAMESPACE, Counter, Head, Query, Signed,
     wire::{Content, Record},
@@ -13,6 +13,8 @@ use crate::{
 
 const TIME_PER_CHUNK_US: u64 = 250_000;
 const TIME_PER_ENTRY_US: u64 = 50;
+/// The size limit of an inline value, and about that of a page of a range.
+const UNSIZED_PAGE_BYTES: u64 = 1 << 20;
 const LARGE_DOWNLOAD_BYTES: u64 = 256 << 10;
 
 /// What to read, and what the served head must satisfy.
@@ -36,6 +38,16 @@ impl PageRequest<'_> {
 
     pub(super) fn is_chunk(&self) -> bool {
         self.query.limit == 1 && self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
+    }
+
+    /// Returns `None` if the page has no values, or if the caller announces their size.
+    pub(super) fn start_unsized_download<'a>(
+        &self,
+        environment: &'a impl Environment,
+    ) -> Option<UnsizedDownload<'a>> {
+        let clock =
+            environment.transfer_clock().filter(|_| self.content == Content::Values && !self.is_chunk())?;
+        Some(clock.start_unsized_download(UNSIZED_PAGE_BYTES))
     }
 
     /// Returns the estimate of how much longer than a vote this page takes, and a lower limit for it.

@@ -46,7 +46,8 @@ impl<E: Environment> Submission<'_, E> {
         let result = self.run_attempts(permits[1].take()).await;
         let (now, is_saved) = (self.exchange.now, matches!(result, Ok(Some(_))));
         let transfer_time = self.exchange.deadline - std::mem::replace(deadline, self.exchange.deadline);
-        let latency = now.saturating_sub(started_at + transfer_time);
+        // The windows must shrink while writes wait behind each other on the writer.
+        let latency = (now + self.queue_timer.excluded_us).saturating_sub(started_at + transfer_time);
 
         if self.outage.is_some() && result.is_ok() {
             let write_windows = windows.iter().flatten().map(|&(window, _)| &**window);

@@ -5,6 +5,7 @@
 mod admission;
 mod failover;
 mod large_values;
+mod queue_time;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,7 +14,8 @@ use jesper_types::{
     wire::{Refusal, Request, Response, WriteRequest},
 };
 
-use self::failover::SILENCE_TIMEOUT_US;
+pub(super) use self::queue_time::SaveProgress;
+use self::{failover::SILENCE_TIMEOUT_US, queue_time::QueueTimer};
 use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
     circuit_breaker::OutageGuard,
@@ -62,6 +64,7 @@ pub(super) struct Submission<'a, E: Environment> {
     redirect_count: u32,
     /// The attempts only locate the writer: see [`Self::build_attempt`].
     is_preflight: bool,
+    queue_timer: QueueTimer,
     outage: Option<OutageGuard>,
     /// Released before a response is verified, because that can need a read with a permit of its own.
     pool_permit: Option<Permit<'a>>,
@@ -118,6 +121,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             resend_at: 0,
             redirect_count: 0,
             is_preflight: false,
+            queue_timer: QueueTimer::default(),
             outage: None,
             pool_permit: None,
         }
@@ -143,6 +147,7 @@ impl<'a, E: Environment> Submission<'a, E> {
                     continue;
                 }
                 Event::Wake => {
+                    self.exclude_queue_time();
                     self.follow_published_redirect(waiting_since);
                     continue;
                 }
@@ -167,7 +172,10 @@ impl<'a, E: Environment> Submission<'a, E> {
                 Err(answer) => Err(answer),
             };
             match result.and_then(require_receipts) {
-                Ok(saved) => return Ok(Some(saved)),
+                Ok(saved) => {
+                    self.record_save_progress(node);
+                    return Ok(Some(saved));
+                }
                 Err(answer) => self.handle_failure(node, answer)?,
             }
         }
