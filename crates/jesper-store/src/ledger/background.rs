@@ -1,6 +1,6 @@
 //! Write batches and the scheduling of background work.
 //!
-//! At most one checkpoint or compaction runs at a time, as a sequence of bounded file operations. Those
+//! At most one checkpoint, compaction or copy runs at a time, as a sequence of bounded file operations. Those
 //! are separate from the log's batches, so no commit waits for them.
 
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use jesper_types::Timestamp;
 use jesper_types::status::QuarantinedData;
 
+use super::abandoned::QuarantineCopy;
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
 use super::{Ledger, ReadAccount, ReadTicket};
 use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus, WrittenBytes};
@@ -37,7 +38,7 @@ const MAX_JITTER_PERCENT: u64 = 60;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatistics {
-    /// `"checkpoint"` or `"compaction"` while one runs.
+    /// `"checkpoint"`, `"compaction"` or `"quarantine"` while one runs.
     pub running_task: Option<&'static str>,
     /// The log bytes that a restart would replay.
     pub replay_bytes: u64,
@@ -65,6 +66,8 @@ pub(super) struct Background {
     pub last_checkpoint: CheckpointInfo,
     /// Since the last checkpoint started, the release queue has freed removed values, or a record was found corrupt.
     pub needs_checkpoint: bool,
+    /// A copy to the quarantine does not fit, so nothing can be freed.
+    pub is_copy_blocked: bool,
     pub statistics: StoreStatistics,
     task: Option<Task>,
     scrub_ticket: Option<ReadTicket>,
@@ -85,6 +88,7 @@ enum Task {
     Checkpoint(CheckpointWriter),
     Compaction(Compaction),
     HolePunch(HolePunch),
+    Quarantine(QuarantineCopy),
 }
 
 impl Background {
@@ -175,6 +179,7 @@ impl Ledger {
             running_task: self.background.task.as_ref().map(|task| match task {
                 Task::Checkpoint(_) => "checkpoint",
                 Task::Compaction(_) | Task::HolePunch(_) => "compaction",
+                Task::Quarantine(_) => "quarantine",
             }),
             replay_bytes: self.appended_position() - self.background.last_checkpoint.position,
             index_bytes: self.forest.get_used_bytes() as u64,
@@ -218,6 +223,14 @@ impl Ledger {
 
     /// Compaction goes first: its work is finite until the next checkpoint, and it frees space for that.
     fn start_task(&mut self) -> Option<Task> {
+        if self.has_pending_copy() {
+            let result = self.start_quarantine_copy();
+            self.background.is_copy_blocked = matches!(result, Ok(None));
+            if self.background.is_copy_blocked {
+                self.background.next_task_at = self.background.uptime + RETRY_DELAY;
+            }
+            return self.convert_copy_step(result);
+        }
         if let Some(punch) = self.log.start_hole_punch() {
             return Some(Task::HolePunch(punch));
         }
@@ -243,6 +256,10 @@ impl Ledger {
                 self.background.statistics.compaction_count += u64::from(compaction.is_none());
                 return compaction.map(Task::Compaction);
             }
+            (Task::Quarantine(copy), OperationStatus::Succeeded) => {
+                let result = self.continue_quarantine_copy(copy);
+                return self.convert_copy_step(result);
+            }
             (Task::HolePunch(punch), status) => {
                 self.log.finish_hole_punch(punch, status == OperationStatus::Succeeded);
                 return None;
@@ -251,10 +268,16 @@ impl Ledger {
                 self.background.needs_checkpoint = true;
                 self.abort_checkpoint(writer);
             }
+            (Task::Quarantine(_), _) => self.background.is_copy_blocked = true,
             (Task::Compaction(_), _) => {}
         }
         self.background.next_task_at = self.background.uptime + RETRY_DELAY;
         None
+    }
+
+    /// An error stops the node, with the records still in its log.
+    fn convert_copy_step(&self, result: Result<Option<QuarantineCopy>, StoreError>) -> Option<Task> {
+        result.map_err(|error| self.damage.get_or_init(|| error)).ok()?.map(Task::Quarantine)
     }
 
     /// Returns whether disk bandwidth is scarcer than space, so that reclaiming should wait.

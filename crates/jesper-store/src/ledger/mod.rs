@@ -127,9 +127,12 @@ impl Ledger {
 
     /// Returns the entries whose key starts with `prefix`, in key order.
     pub fn list_metadata(&self, prefix: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.iterate_metadata(prefix).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    fn iterate_metadata(&self, prefix: &[u8]) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
         let entries = self.state.metadata.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
-        let entries = entries.take_while(|(key, _)| key.starts_with(prefix));
-        entries.map(|(key, value)| (key.clone(), value.clone())).collect()
+        entries.take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     /// Remembers `error` if a retry cannot succeed, so that the next background batch stops the node.

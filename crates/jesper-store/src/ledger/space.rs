@@ -22,6 +22,7 @@ impl Ledger {
         let checkpoint_bytes = self.estimate_checkpoint_bytes();
         let needed_bytes = byte_count.saturating_add(tombstone_bytes.iter().sum::<u64>() + checkpoint_bytes);
         self.log.get_used_bytes().saturating_add(needed_bytes) <= self.log.config().disk_limit_bytes
+            && !self.background.is_copy_blocked
             // A checkpoint is written beside the previous one.
             && self.log.has_space(needed_bytes.saturating_add(checkpoint_bytes))
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
-use super::quarantine::write_cause;
+use super::quarantine::{create_entry, write_cause};
 use super::read::describe_read_error;
 use crate::disk::{make_fatal, read_with_filler};
 use crate::{Disk, DiskFile, StoreError};
@@ -26,6 +26,11 @@ pub(crate) enum FileOperation {
     },
     /// Makes the temporary file durable under this name.
     PublishTemporary(String),
+    /// Makes the temporary file durable under `name` in a new subdirectory of the quarantine.
+    QuarantineTemporary {
+        name: &'static str,
+        cause: String,
+    },
     Remove(Vec<String>),
     PunchHoles {
         name: String,
@@ -87,6 +92,12 @@ impl FileOperation {
             Self::PublishTemporary(name) => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
                 disk.rename_file(TEMPORARY_FILE, &name)?;
+            }
+            Self::QuarantineTemporary { name, cause } => {
+                disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
+                let directory = create_entry(disk, &cause)?;
+                disk.rename_file(TEMPORARY_FILE, &format!("{directory}/{name}"))?;
+                return Ok(disk.sync_subdirectory(&directory).map_err(make_fatal)?);
             }
             Self::MarkDamaged(cause) => write_cause(disk, DAMAGE_FILE, &cause)?,
             Self::NotifyDriver => return Ok(()),

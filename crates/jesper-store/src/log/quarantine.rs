@@ -105,7 +105,7 @@ pub(super) fn quarantine_tail(log: &SegmentLog, start: u64, bytes: &[u8]) -> Res
 }
 
 /// Creates the next subdirectory, and returns its path.
-fn create_entry(disk: &dyn Disk, cause: &str) -> io::Result<String> {
+pub(super) fn create_entry(disk: &dyn Disk, cause: &str) -> io::Result<String> {
     let names = disk.list_subdirectories(QUARANTINE_DIRECTORY)?;
     let number = names.iter().filter_map(|name| name.parse::<u32>().ok()).max().map_or(0, u64::from) + 1;
     let directory = format!("{QUARANTINE_DIRECTORY}/{number}");

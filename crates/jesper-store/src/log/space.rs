@@ -34,7 +34,11 @@ impl SegmentLog {
 
     /// Returns whether the file system can take `byte_count` more bytes and keep `min_free_bytes`.
     pub fn has_space(&self, byte_count: u64) -> bool {
-        self.can_write(byte_count.saturating_add(self.config.min_free_bytes), self.get_usable_bytes())
+        self.has_free_bytes(byte_count.saturating_add(self.config.min_free_bytes))
+    }
+
+    pub(crate) fn has_free_bytes(&self, byte_count: u64) -> bool {
+        self.can_write(byte_count, self.get_usable_bytes())
     }
 
     /// Returns whether `byte_count` more bytes fit in the free space and the reserve together.

@@ -65,20 +65,27 @@ fn abandoned_records_are_archived_or_else_not_dropped() {
     )
     .unwrap();
     node.run_for_seconds(2);
-    let expected = node.verify_contents();
-    let abandon_shard = |node: &mut TestNode| {
-        node.ledger.quarantine_records(&shard_id, "test", |counter| counter.sequence > 0);
-        node.ledger.drop_shard(&shard_id);
-        node.write_batch()
-    };
-    node.disk.set_capacity(node.disk.get_used_bytes());
-    assert!(matches!(abandon_shard(&mut node), Err(StoreError::Io(_))));
-    node.disk.set_capacity(u64::MAX);
-    node.restart_after_power_loss();
-    assert_eq!(node.verify_contents(), expected);
+    // A checkpoint and a compaction would fit, but the archive does not.
+    node.disk.set_capacity(node.disk.get_used_bytes() + 4000);
+    node.ledger.quarantine_records(&shard_id, "test", |counter| counter.sequence > 0);
+    node.ledger.drop_shard(&shard_id);
+    // Enough garbage for a checkpoint to be due.
+    node.ledger.put_metadata(b"garbage", vec![0; 1500]);
+    node.ledger.delete_metadata(b"garbage");
+    for _ in 0..2 {
+        node.run_for_seconds(5);
+        assert!(node.ledger.list_quarantined_data().is_empty() && node.disk.contains_bytes(b"settled"));
+        node.restart_after_power_loss();
+    }
 
-    abandon_shard(&mut node).unwrap();
-    node.restart_after_power_loss();
+    node.disk.set_capacity(u64::MAX);
+    for operation_count in 0..20 {
+        node.disk.fail_after(operation_count);
+        let _ = (0..10).try_for_each(|_| node.write_batch().map(drop));
+        node.restart_after_power_loss();
+    }
+    node.run_for_seconds(5);
+    assert!(node.ledger.has_space(1) && !node.disk.contains_bytes(b"settled"));
     let files = read_files(&node.disk, &node.ledger.list_quarantined_data().pop().unwrap().directory);
     let mut archive = tar::Archive::new(&files["records.tar"][..]);
     let values = archive
