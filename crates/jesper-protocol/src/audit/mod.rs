@@ -64,6 +64,8 @@ struct Challenge {
     started_at: Timestamp,
     /// The peer has reported that its disk filled up before the unanswered records.
     is_beyond_full_disk: bool,
+    /// The latest certified counter that was known when the challenge became overdue.
+    required_counter: Option<Counter>,
 }
 
 impl Challenge {
@@ -72,6 +74,14 @@ impl Challenge {
         let grace_period = context.membership.limits().repair_grace_ms * MILLISECOND;
         self.attempt_count >= MAX_ATTEMPT_COUNT && context.has_elapsed(self.started_at, grace_period)
             || self.period_count >= MAX_ATTEMPT_COUNT + 2 * grace_period / RETRY_INTERVAL
+    }
+
+    /// Returns whether this auditor may lack the removal of the records. The counter is fixed at the first call,
+    /// because an auditor under load is nearly always behind the latest one.
+    fn may_lack_removal(&mut self, context: &Context, local: &LocalShard) -> bool {
+        let required =
+            self.required_counter.get_or_insert_with(|| local.find_reported_certified_counter(context));
+        local.get_last_counter(context) < Some(*required)
     }
 
     /// Passes the challenge to the node of the same lab that has replaced `peer`, and returns that node. Its deadline
@@ -244,6 +254,7 @@ impl Auditor {
             period_count: 0,
             started_at: context.now,
             is_beyond_full_disk: false,
+            required_counter: None,
         };
         self.send_challenge(context, local, peer, challenge);
     }
@@ -298,7 +309,7 @@ impl Auditor {
             let peer = challenge.transfer_to_successor(context, local, peer).unwrap_or(peer);
             let is_replaced = !local.descriptor().has_replica_node(&peer)
                 || context.get_suspicion(&peer) == Some(SuspicionReason::Unreachable);
-            let Some(first) = challenge.headers.first().filter(|_| !is_replaced) else { continue };
+            let Some(first) = &challenge.headers.first().filter(|_| !is_replaced).cloned() else { continue };
             challenge.period_count += 1;
             challenge.is_beyond_full_disk |=
                 challenge.headers.iter().all(|header| local.is_full_before(&peer, header.counter.commit));
@@ -306,6 +317,11 @@ impl Auditor {
                 // A full replica never receipted these records. It is replaced like an unreachable one, and can return.
                 if challenge.is_beyond_full_disk {
                     context.liveness.full_replicas.insert((local.shard.id, peer));
+                } else if challenge.may_lack_removal(context, local) {
+                    // A full auditor may never catch up.
+                    if !local.lacks_space(context) {
+                        self.send_challenge(context, local, peer, challenge);
+                    }
                 } else if find_retained_record(context, &local.shard.id, &get_address(first)).is_some() {
                     record_failure(context, local, peer, first);
                 }

@@ -302,6 +302,19 @@ impl LocalShard {
         self.get_report(member).filter(|_| self.anti_entropy.reports[&member.node].1 >= time)
     }
 
+    /// Returns the highest counter among the valid certificates in the members' reports.
+    pub fn find_reported_certified_counter(&self, context: &Context) -> Counter {
+        let certificates =
+            self.anti_entropy.reports.values().filter_map(|(report, _)| report.certified.as_ref());
+        certificates
+            .filter(|certified| {
+                self.shard.verify_head(certified, &context.membership, &context.verifier).is_ok()
+            })
+            .map(|certified| certified.head.counter)
+            .max()
+            .unwrap_or_default()
+    }
+
     /// Lists the promises that members report. A lying lab can also have a learner and a replaced replica.
     pub(super) fn list_promised_terms(&self) -> impl Iterator<Item = (NodeId, Term)> {
         let reports = self.anti_entropy.reports.iter().filter(|(node, _)| self.is_member_node(node));

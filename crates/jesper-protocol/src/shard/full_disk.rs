@@ -62,7 +62,7 @@ impl LocalShard {
     }
 
     /// Returns whether this node reports a full disk to the shard's members.
-    pub(super) fn lacks_space(&self, context: &Context) -> bool {
+    pub fn lacks_space(&self, context: &Context) -> bool {
         self.disk_space.is_full(context) || self.lacks_import_space(context)
     }
 
