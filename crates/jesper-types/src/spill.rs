@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap, fs::File, hash::BuildHasher, io, ops::Range, os::unix::fs::FileExt, path::Path,
-    sync::Arc,
+    sync::Arc, time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,8 +14,10 @@ use crate::{decode, encode};
 const BLOCK_BYTES: u32 = 256;
 const PAGE_BYTES: u64 = 4096;
 const COPY_COUNT: u64 = 2;
-/// The reads of each copy, because an error can be transient.
-const READ_ATTEMPT_COUNT: u64 = 4;
+/// A caller waits this long for failed reads to succeed, as it does for a slow disk. A restart then rebuilds the file.
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The default has no file, and keeps every value in memory.
 #[derive(Default)]
@@ -51,12 +53,7 @@ impl SpillFile {
             Spillable::Spilled { first_block, byte_count, checksum } => {
                 let mut bytes = vec![0; byte_count as usize];
                 let file = self.file.as_ref().expect("a spilled value has a file");
-                let mut copy_indexes = (0..COPY_COUNT * READ_ATTEMPT_COUNT).map(|index| index % COPY_COUNT);
-                let intact_index = copy_indexes.find(|&copy_index| {
-                    list_parts(first_block, bytes.len(), copy_index)
-                        .all(|(range, offset)| file.read_exact_at(&mut bytes[range], offset).is_ok())
-                        && compute_checksum(&bytes) == checksum
-                });
+                let intact_index = read_intact_copy(file, first_block, checksum, &mut bytes);
                 if intact_index.expect("the spill file is corrupt or unreadable") > 0 {
                     // If this fails, the next read uses the second copy again.
                     let _ = write_copy(file, first_block, &bytes, 0);
@@ -83,6 +80,29 @@ impl SpillFile {
         (0..COPY_COUNT).try_for_each(|copy_index| write_copy(file, first_block, &bytes, copy_index)).ok()?;
         self.block_count = self.block_count.max(end_block);
         Some(Spillable::Spilled { first_block, byte_count, checksum: compute_checksum(&bytes) })
+    }
+}
+
+/// Fills `bytes` from the first intact copy, and returns its index. Waits while a copy is unreadable.
+fn read_intact_copy(file: &File, first_block: u32, checksum: u32, bytes: &mut [u8]) -> Option<u64> {
+    let mut waited = Duration::ZERO;
+    loop {
+        let mut has_read_error = false;
+        for copy_index in 0..COPY_COUNT {
+            let result = list_parts(first_block, bytes.len(), copy_index)
+                .try_for_each(|(range, offset)| file.read_exact_at(&mut bytes[range], offset));
+            if result.is_ok() && compute_checksum(bytes) == checksum {
+                return Some(copy_index);
+            }
+            has_read_error |= result.is_err();
+        }
+        // Wrong bytes can be transient too.
+        if waited >= if has_read_error { READ_TIMEOUT } else { MAX_RETRY_DELAY } {
+            return None;
+        }
+        let delay = waited.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        std::thread::sleep(delay);
+        waited += delay;
     }
 }
 

@@ -8,7 +8,7 @@ use std::io::{self, Cursor, ErrorKind, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{crc32_iscsi, crc64_nvme};
 
-use crate::disk::is_media_error;
+use crate::disk::{is_media_error, read_confirming_errors};
 use crate::{DiskFile, StoreError};
 
 pub const FRAME_HEADER_BYTES: usize = 17;
@@ -233,7 +233,7 @@ fn read_part_bytes(
     length: usize,
 ) -> Result<Vec<u8>, StoreError> {
     let mut bytes = vec![0; length];
-    match file.read_at(&mut bytes, offset) {
+    match read_confirming_errors(file, &mut bytes, offset) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
             Err(describe_corrupt_part(name, offset))
         }
