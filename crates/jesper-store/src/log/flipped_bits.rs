@@ -1,12 +1,20 @@
-//! Corrects one flipped bit per entry from its checksums. Recovery must not write, so a correction first applies to
-//! reads only, and a later tick stores it.
+//! Corrects one flipped bit of an entry from its checksums, and a corrupt frame header from its payload. Recovery must
+//! not write, so a correction first applies to reads only, and a later tick stores it.
 
-use super::frame::{FRAME_HEADER_BYTES, FrameHeader, repair_flipped_bit};
+use super::frame::{
+    EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind, repair_flipped_bit,
+};
 use super::{Extent, SegmentLog};
 use crate::StoreError;
 
 /// The longest entry whose frame header can be corrected.
 const MAX_FRAME_BYTES: usize = 5 << 20;
+/// The 96 checksum bits of a corrupt payload are this close to the stored ones with a probability of 2^-59.
+const MAX_FLIPPED_HEADER_BITS: u32 = 8;
+/// A value can imitate any number of frame headers.
+const MAX_FRAME_END_COUNT: usize = 16;
+const KIND_OFFSET: usize = size_of::<u32>();
+const HEADER_CHECKSUM_OFFSET: usize = FRAME_HEADER_BYTES - size_of::<u32>();
 
 impl SegmentLog {
     /// Returns `error` unless it concerns the entry at `location` and that entry is now intact.
@@ -17,14 +25,19 @@ impl SegmentLog {
         let length =
             FrameHeader::decode(&frame, location).map_or(MAX_FRAME_BYTES, |header| header.get_frame_length());
         self.read_bytes(location, length, &mut frame)?;
+        let indexes = match repair_flipped_bit(&mut frame, location) {
+            Some(index) => index..index + 1,
+            None if rebuild_frame_header(&mut frame, location) => 0..FRAME_HEADER_BYTES,
+            None => return Err(error),
+        };
         let mut corrections = self.corrected_bytes.borrow_mut();
-        match repair_flipped_bit(&mut frame, location) {
-            Some(index) if corrections.insert(location + index as u64, frame[index]).is_none() => {
-                self.read_error_count.update(|count| count + 1);
-                Ok(())
-            }
-            _ => Err(error),
+        let previous_count = corrections.len();
+        corrections.extend(indexes.map(|index| (location + index as u64, frame[index])));
+        if corrections.len() == previous_count {
+            return Err(error);
         }
+        self.read_error_count.update(|count| count + 1);
+        Ok(())
     }
 
     /// `bytes` are those of `extent`.
@@ -38,6 +51,83 @@ impl SegmentLog {
     pub(crate) fn store_corrections(&mut self) {
         for (position, byte) in self.corrected_bytes.take() {
             let _ = self.overwrite_bytes(position, &[byte]);
+        }
+    }
+}
+
+/// Replaces the corrupt frame header at the start of `bytes` by the nearest one that fits the bytes up to a later
+/// frame header or the end. Returns false if none is near, or has the stored header checksum.
+fn rebuild_frame_header(bytes: &mut [u8], position: u64) -> bool {
+    if FrameHeader::decode(bytes, position).is_some() || has_unknown_kind(bytes, position) {
+        return false;
+    }
+    let decode_kind = |byte: u8| borsh::from_slice::<EntryKind>(&[byte]).ok();
+    let kinds: [_; 256] = std::array::from_fn(|byte| decode_kind(byte as u8));
+    let is_frame_end = |&offset: &usize| {
+        offset == bytes.len()
+            || bytes.get(offset + KIND_OFFSET).is_some_and(|&byte| kinds[usize::from(byte)].is_some())
+                && FrameHeader::decode(&bytes[offset..], position + offset as u64).is_some()
+    };
+    let mut candidates = Vec::new();
+    for end in (FRAME_HEADER_BYTES..=bytes.len()).filter(is_frame_end).take(MAX_FRAME_END_COUNT) {
+        for kind in kinds.into_iter().flatten() {
+            let mut frame = Vec::new();
+            append_frame(&mut frame, position, kind, |buffer| buffer.extend(&bytes[FRAME_HEADER_BYTES..end]));
+            let header = frame[..FRAME_HEADER_BYTES].to_vec();
+            let distance: u32 = header.iter().zip(&*bytes).map(|(new, old)| (new ^ old).count_ones()).sum();
+            if distance <= MAX_FLIPPED_HEADER_BITS
+                || bytes[HEADER_CHECKSUM_OFFSET..].starts_with(&header[HEADER_CHECKSUM_OFFSET..])
+            {
+                candidates.push((distance, header));
+            }
+        }
+    }
+    let Some((_, header)) = candidates.into_iter().min() else { return false };
+    bytes[..FRAME_HEADER_BYTES].copy_from_slice(&header);
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POSITION: u64 = 1000;
+
+    /// Returns a value that imitates a frame, and an event after it.
+    fn create_frames() -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let append_event = |buffer: &mut Vec<u8>| {
+            append_frame(buffer, POSITION + buffer.len() as u64, EntryKind::Event, |payload| payload.push(7))
+        };
+        append_frame(&mut bytes, POSITION, EntryKind::Value, append_event);
+        append_event(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn any_two_flipped_bits_and_overwritten_fields_of_a_frame_header_are_corrected() {
+        let expected = create_frames();
+        let check_correction = |mut bytes: Vec<u8>| {
+            assert!(rebuild_frame_header(&mut bytes, POSITION));
+            assert_eq!(bytes, expected);
+        };
+        for first_index in 0..8 * FRAME_HEADER_BYTES {
+            for second_index in 0..first_index {
+                let mut bytes = expected.clone();
+                [first_index, second_index].iter().for_each(|index| bytes[index / 8] ^= 1 << (index % 8));
+                check_correction(bytes);
+            }
+        }
+        check_correction([&[0xff; HEADER_CHECKSUM_OFFSET], &expected[HEADER_CHECKSUM_OFFSET..]].concat());
+    }
+
+    #[test]
+    fn frame_header_is_not_rebuilt_over_a_corrupt_payload() {
+        for index in FRAME_HEADER_BYTES..=2 * FRAME_HEADER_BYTES {
+            let mut bytes = create_frames();
+            bytes[0] ^= 3;
+            bytes[index] ^= 1;
+            assert!(!rebuild_frame_header(&mut bytes, POSITION));
         }
     }
 }
