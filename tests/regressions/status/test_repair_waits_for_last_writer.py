@@ -3,8 +3,6 @@
 The shard must return to five copies. With --control the writer stays up.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -48,7 +46,6 @@ def check_repair(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_repair_waits_for_last_writer(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

@@ -145,10 +145,11 @@ impl LocalShard {
         let replicas = &self.descriptor().replicas;
         let signer = self.get_quorum_head(context).map(|head| head.signer);
         let answer_count = replicas.iter().chain(&signer).filter(|member| has_answered(member)).count();
-        let have_all_answered = replicas
-            .iter()
-            .chain(&signer)
-            .all(|member| has_answered(member) || is_permanently_removed(context, member));
+        let have_all_answered = replicas.iter().chain(&signer).all(|member| {
+            has_answered(member)
+                || is_permanently_removed(context, member)
+                || self.is_overdue_writer(context, member)
+        });
         if answer_count < QUORUM_SIZE && !have_all_answered && is_enforced(Rule::FourPromises) {
             return;
         }

@@ -4,6 +4,7 @@
 
 use jesper_types::{
     fault_injection::{Rule, is_enforced},
+    status::SuspicionReason,
     *,
 };
 
@@ -18,6 +19,8 @@ use crate::{SECOND, context::Context, gossip::Gossip, message::Report};
 
 /// A writer abandons a forced seal that no replica has accepted within this time.
 const SEAL_TIMEOUT: u64 = 10 * SECOND;
+/// A node that has been down for `repair_grace_ms` gets this long to promise, in case the candidate itself was cut off.
+const OVERDUE_PROMISE_TIMEOUT: u64 = 3 * SECOND;
 
 impl LocalShard {
     /// Returns whether the remaining replicas are too few for a quorum without the owner, or have lost the base.
@@ -32,6 +35,16 @@ impl LocalShard {
 
     pub(super) fn list_remaining_replicas(&self, context: &Context) -> impl Iterator<Item = Member> {
         self.descriptor().replicas.into_iter().filter(|member| !is_permanently_removed(context, member))
+    }
+
+    /// Returns whether `member` is a node of the owner for which a forced seal with three replicas no longer waits.
+    ///
+    /// Only a lying one can hide a write that `member` would report, and clients derive a possible loss from that seal.
+    pub(super) fn is_overdue_writer(&self, context: &Context, member: &Member) -> bool {
+        member.node.lab == self.descriptor().owner
+            && context.get_suspicion(&member.node) == Some(SuspicionReason::Unreachable)
+            && self.list_remaining_replicas(context).count() == REPLICA_MAJORITY
+            && !self.may_have_lost_base(context)
     }
 
     /// Returns the promises of the remaining replicas, once all have promised.
@@ -131,9 +144,11 @@ impl LocalShard {
             self.resume_requests.find_forced()?;
         }
         let mut covered = self.list_covered_promises(context, election);
+        let has_waited = context.has_elapsed(election.started_at(), OVERDUE_PROMISE_TIMEOUT);
         // A node that lost its disk can have a lower incarnation than before, if that one was never announced.
         let is_excused = |member: &Member| {
             is_permanently_removed(context, member)
+                || has_waited && self.is_overdue_writer(context, member)
                 || election.promises().keys().any(|other| other.node == member.node && other != member)
         };
         remove_contested_promises(&mut covered, self.get_last_term(context), is_excused);

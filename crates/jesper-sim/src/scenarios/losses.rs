@@ -1,11 +1,12 @@
 //! Scenarios in which three or more replicas are destroyed, so that a shard needs a forced seal.
 
 use jesper_protocol::{PeerMessage, ShardMessage};
-use jesper_types::{NodeState, wire::Request};
+use jesper_types::{NodeState, list_possible_losses, wire::Request};
 
 use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
+    config::Config,
     faults::Fault,
     liar::carries_commits,
     network::{Endpoint, Payload},
@@ -129,6 +130,56 @@ pub fn hide_write_of_three_removed_members(
     save_checked_losable_write(simulation)?;
     simulation.retire_nodes(&[writers[0], replicas[3], replicas[4]])?;
     simulation.require_forced_seal()
+}
+
+pub fn set_short_grace_period(config: &mut Config) {
+    config.limits.repair_grace_ms = 20_000;
+}
+
+/// Two replicas lose their disks while the last writer is down. One of the three others holds the last saved write.
+pub fn repair_without_last_writer(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.connect_only(&[writers[0], replicas[2], replicas[3], replicas[4]]);
+    simulation.require_put()?;
+    erase_replicas_beside_stopped_writer(simulation, writers[0], &replicas[3..])?;
+    let has_possible_loss = |simulation: &mut Simulation| -> CheckResult<bool> {
+        let directory = simulation.merge_directories()?;
+        let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+        Ok(!list_possible_losses(&directory.get_lineage(&shard)).is_empty())
+    };
+    simulation.run_for(15 * SECOND)?;
+    ensure!(!has_possible_loss(simulation)?, Durability, "the repair did not wait for repair_grace_ms");
+    simulation.wait_until(SECOND, 120 * SECOND, |simulation| {
+        Ok((!has_possible_loss(simulation)?).then_some("the repair waits for the last writer"))
+    })?;
+    simulation.require_forced_seal()
+}
+
+/// As [`repair_without_last_writer`], but that holder lies. No client may silently miss the write.
+pub fn hide_write_of_stopped_writer(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.start_lying(replicas[2]);
+    simulation.connect_only(&[writers[0], replicas[2], replicas[3], replicas[4]]);
+    save_checked_losable_write(simulation)?;
+    erase_replicas_beside_stopped_writer(simulation, writers[0], &replicas[3..])?;
+    // In some seeds the liar takes a new incarnation too, and the two remaining replicas wait for the writer.
+    simulation.run_for(90 * SECOND)?;
+    simulation.finish_run()
+}
+
+fn erase_replicas_beside_stopped_writer(
+    simulation: &mut Simulation,
+    writer: usize,
+    erased: &[usize],
+) -> CheckResult {
+    simulation.crash_node(writer, false);
+    erased.iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.heal_network();
+    Ok(())
 }
 
 /// The fork needs a forced seal, but its four promises exclude a certificate of every other branch.
