@@ -12,7 +12,7 @@ that never was the writer. It also waited only for certified heads, and the cert
 across restarts. Its replica joins no quorum until its log covers the last heads of three verified members, or of any four (`shard/rejoin.rs`).
 
 **Cost.** Wire version 3. With two unverified stores among four running members, or one if the last writer is down, a shard waits for a fifth.
-A power loss during writes can cause that, and so does a simultaneous upgrade from 0.2.0.
+A power loss during writes can cause that.
 
 **Wrong guess.** The first version let a later promise stand in for a missing commit. A node of the owner promises while it is unverified,
 so it verified itself by campaigning. Seed 17 of `restore_two_random_holders` showed that.
