@@ -49,7 +49,11 @@ class Upgrade:
         return is_saved
 
     def assert_nothing_lost(self) -> None:
-        wait_until("the upgraded pool has no problem", lambda: not self.new.list_problem_kinds())
+        try:
+            wait_until("the upgraded pool has no problem", lambda: not self.new.list_problem_kinds())
+        except TimeoutError:
+            print(self.new.try_command("status").stdout.decode())
+            raise
         assert all(self.try_put(self.new, lab, "upgraded") for lab in LABS)
         for (lab, key), value in self.saved_values.items():
             assert self.new.run_command(f"--timeout 60s get {lab}:data/{key}", lab) == value, (lab, key)
