@@ -45,7 +45,8 @@ impl Gateway {
     }
 
     pub async fn open_own_bucket(&self, name: &str) -> S3Result<Bucket> {
-        self.require_ownership(self.open_bucket(name).await?)
+        let bucket = self.open_bucket(name).await?;
+        require_ownership(name).map(|()| bucket)
     }
 
     pub async fn build_own_key(&self, bucket_name: &str, name: &str) -> S3Result<Key> {
@@ -75,7 +76,8 @@ impl Gateway {
 
     /// Creates a private namespace, unless the name exists with either visibility.
     pub async fn create_namespace(&self, name: &str, headers: &HeaderMap) -> S3Result<()> {
-        let Bucket { owner, namespace } = self.require_ownership(self.resolve_bucket(name).await?)?;
+        let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
+        require_ownership(name)?;
         let result = match self.client.get_namespace(owner, &namespace).await {
             Err(ObjectError::NamespaceNotFound(_)) => {
                 self.client.create_namespace(&namespace, Visibility::Private).await
@@ -129,16 +131,16 @@ impl Gateway {
         };
         Ok(Bucket { owner, namespace: namespace.into() })
     }
+}
 
-    fn require_ownership(&self, bucket: Bucket) -> S3Result<Bucket> {
-        if bucket.owner != self.client.lab() {
-            return Err(s3_error!(
-                AccessDenied,
-                "namespace {} belongs to another lab and is read-only",
-                bucket.namespace
-            ));
+/// This lab's own `OWNER.NAMESPACE` is read-only too. A client takes it for another bucket than `NAMESPACE`, so a move
+/// between the two would delete the objects.
+fn require_ownership(name: &str) -> S3Result<()> {
+    match split_name(name)? {
+        (Some(_), _) => {
+            Err(s3_error!(AccessDenied, "bucket {name} is read-only, because its name includes an owner"))
         }
-        Ok(bucket)
+        (None, _) => Ok(()),
     }
 }
 

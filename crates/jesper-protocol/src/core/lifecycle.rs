@@ -52,14 +52,22 @@ impl Core {
         std::mem::take(&mut self.lifecycle.has_new_forced_seal)
     }
 
-    /// Sends a retired `node` that tried to connect the list that retires it. It gets no gossip, so retired replicas
-    /// would otherwise keep serving a shard that a forced seal has ended.
+    /// Sends a retired `node` that tried to connect the list or removal that retires it. It gets no gossip, so retired
+    /// replicas would otherwise keep serving a shard that a forced seal has ended.
     pub fn notify_retired_node(&mut self, node: NodeId) {
         let notified_at = self.lifecycle.retirement_notice_times.entry(node).or_default();
         if self.context.poll_interval(notified_at, RETIREMENT_NOTICE_INTERVAL) {
             let mut updates = self.context.membership.list_missing_updates(&MembershipDigest::default());
             let names_node = |list: &NodeList| list.nodes.iter().any(|entry| entry.key == node.key);
-            updates.retain(|update| matches!(update, MembershipUpdate::NodeList(list) if names_node(list)));
+            let is_removed = self.context.membership.get_lab(&node.lab).is_some_and(|lab| lab.is_removed());
+            // A removal verifies only with its sponsors' admissions and root key rotations.
+            updates.retain(|update| match update {
+                MembershipUpdate::NodeList(list) => {
+                    names_node(list) || is_removed && !list.rotations.is_empty()
+                }
+                MembershipUpdate::Certificate(_) => is_removed,
+                _ => false,
+            });
             self.context.send_message(node, PeerMessage::Gossip(GossipMessage::Membership(updates)));
         }
     }

@@ -167,8 +167,13 @@ impl Lab {
         for entry in entries {
             let Some(&index) = self.node_indexes.get(&entry.key) else {
                 let state = if is_current || entry.is_retired() { entry.state } else { NodeState::Draining };
+                let mut name = entry.name.clone();
+                // Two copies of a lab directory can give one name to two keys, and commands select nodes by name.
+                if !is_current && self.nodes.iter().any(|node| node.name == name) {
+                    name = format!("{name:.31}-{}", hex::encode(&entry.key.0[..8]));
+                }
                 self.node_indexes.insert(entry.key, self.nodes.len() as u16);
-                self.nodes.push(NodeEntry { state, ..entry.clone() });
+                self.nodes.push(NodeEntry { name, state, ..entry.clone() });
                 has_contributed = true;
                 continue;
             };

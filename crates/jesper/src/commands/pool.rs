@@ -7,13 +7,14 @@ use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
 use jesper_client::{Publisher, RecordClient};
 use jesper_types::{
-    Decision, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate, SponsorCertificate,
-    Verifier,
+    Decision, LabId, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate,
+    SponsorCertificate, Verifier,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::{LabArguments, LabSession};
+use super::node_drain::count_shards_dependent_on_lab;
 use super::pool_settings::SettingsArguments;
 use super::publication::publish_lab_file;
 use crate::context::{Context, block_on};
@@ -73,6 +74,9 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
+        /// Remove a lab even if that can lose other labs' saved writes
+        #[arg(long)]
+        force: bool,
     },
     /// List the pool's labs
     Labs,
@@ -122,7 +126,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let file = CertificateFile::load(&path, session.lab.get_membership()?.pool_id())?;
                 sign_certificate(session, file.certificate, &path, context).await
             }
-            PoolCommand::Publish { file } => publish_file(&file, context).await,
+            PoolCommand::Publish { file, force } => publish_file(&file, force, context).await,
             PoolCommand::Labs => list_labs(context).await,
         }
     })
@@ -169,12 +173,13 @@ async fn sign_certificate(
     CertificateFile { pool: membership.pool_id(), certificate: certificate.clone() }.save(path)?;
     let is_published = signature_count >= required_count && session.is_online;
     let next_step = if is_published {
+        let failure = "the certificate is complete, but not published; retry with `jesper pool publish`";
+        if let Decision::Remove(id) = certificate.decision {
+            check_remaining_copies(&session.connect(&membership).await?, id).await.context(failure)?;
+        }
         let update = MembershipUpdate::Certificate(Arc::new(certificate));
         membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
-        session
-            .publish_certificate(membership, update)
-            .await
-            .context("the certificate is complete, but not published; retry with `jesper pool publish`")?;
+        session.publish_certificate(membership, update).await.context(failure)?;
         "It is published and in effect.".into()
     } else if signature_count >= required_count {
         format!("It takes effect after `jesper pool publish {}`.", path.display())
@@ -223,22 +228,39 @@ fn check_decision(decision: &Decision, membership: &Membership) -> Result<String
     }
 }
 
-async fn publish_file(path: &Path, context: &Context) -> Result<()> {
+/// A removed lab's copies are lost to the pool, so its removal must wait for the repair of earlier losses.
+async fn check_remaining_copies(client: &RecordClient, lab: LabId) -> Result<()> {
+    let shard_count = count_shards_dependent_on_lab(client, lab).await?;
+    ensure!(
+        shard_count == 0,
+        "this removal would leave {shard_count} shards with fewer than three copies; wait until `jesper status` shows their repair, or risk their saved writes with `jesper pool publish --force`"
+    );
+    Ok(())
+}
+
+async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
     match PublicFile::load(path, client.get_membership().pool_id())? {
         PublicFile::Lab(file) => publish_lab_file(&client, &file).await?,
-        PublicFile::Certificate(file) => publish_certificate(client, file.certificate).await?,
+        PublicFile::Certificate(file) => publish_certificate(client, file.certificate, is_forced).await?,
     }
     context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
 }
 
-async fn publish_certificate(client: RecordClient, certificate: SponsorCertificate) -> Result<()> {
+async fn publish_certificate(
+    client: RecordClient,
+    certificate: SponsorCertificate,
+    is_forced: bool,
+) -> Result<()> {
     let mut membership = client.fetch_published_membership(&[client.lab()]).await?;
     // Other labs can have left since the sponsors signed a removal.
     if let Decision::Remove(id) = &certificate.decision
         && membership.get_lab(id).is_some_and(|lab| !lab.is_removed())
     {
         check_decision(&certificate.decision, &membership)?;
+        if !is_forced {
+            check_remaining_copies(&client, *id).await?;
+        }
     }
     let (update, lab) = (MembershipUpdate::Certificate(certificate.into()), client.lab());
     membership.apply_update(&update, client.verifier())?;

@@ -36,12 +36,43 @@ pub async fn list_dependent_shards(client: &RecordClient, node: &NodeId) -> Resu
     Ok(shards)
 }
 
+/// Counts the shards of which `lab` reports a copy, while fewer than three replicas in other labs do.
+pub async fn count_shards_dependent_on_lab(client: &RecordClient, lab: LabId) -> Result<usize> {
+    client.refresh_membership().await?;
+    let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
+    let membership = client.get_membership();
+    let mut shards = list_other_labs_shards(client, lab).await?;
+    let nodes = membership.list_lab_nodes(&lab);
+    let own_copies = join_all(nodes.iter().map(|node| fetch_node_copies(&status_client, node))).await;
+    shards.retain(|shard| {
+        let copies =
+            own_copies.iter().flatten().filter_map(|copies| find_overlapping_copy(copies, &shard.descriptor));
+        copies.into_iter().any(|copy| copy.certified_counter.is_some())
+    });
+    let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
+    let holders = replicas.filter(|node| node.lab != lab && !membership.is_retired(node));
+    let copies = fetch_shard_copies(&status_client, holders.collect()).await;
+    let is_dependent = |shard: &&Arc<Shard>| {
+        let required_counter = Some(shard.base().map(|base| base.counter).unwrap_or_default());
+        let copies = copies.get(&shard.id).into_iter().flatten().filter(|(member, copy)| {
+            shard.descriptor.replicas.contains(member) && copy.certified_counter >= required_counter
+        });
+        copies.count() + 1 < QUORUM_SIZE
+    };
+    Ok(shards.iter().filter(is_dependent).count())
+}
+
+async fn list_other_labs_shards(client: &RecordClient, lab: LabId) -> Result<Vec<Arc<Shard>>> {
+    let (membership, range) = (client.get_membership(), KeyRange::full());
+    let owners = membership.list_labs().filter(|owner| owner.id != lab);
+    Ok(try_join_all(owners.map(|owner| client.list_shards(owner.id, &range))).await?.concat())
+}
+
 async fn check_shards(client: &RecordClient, node: &NodeId) -> Result<Vec<Arc<Shard>>> {
     client.refresh_membership().await?;
     let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
-    let (membership, range) = (client.get_membership(), KeyRange::full());
-    let owners = membership.list_labs().filter(|lab| lab.id != node.lab);
-    let mut shards = try_join_all(owners.map(|lab| client.list_shards(lab.id, &range))).await?.concat();
+    let membership = client.get_membership();
+    let mut shards = list_other_labs_shards(client, node.lab).await?;
     // Copies match by range, so an outdated listing cannot hide a shard that has moved to `node`.
     let own_copies = fetch_node_copies(&status_client, node).await;
     let find_own_copy = |shard: &Shard| find_overlapping_copy(own_copies.as_ref()?, &shard.descriptor);

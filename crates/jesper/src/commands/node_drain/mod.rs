@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use jesper_client::RecordClient;
 use jesper_types::{NodeId, Shard};
 
-pub use self::copies::list_dependent_shards;
+pub use self::copies::{count_shards_dependent_on_lab, list_dependent_shards};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves a writer time to try the other node of a full learner's lab.

@@ -1,0 +1,8 @@
+# Removals in sequence discarded every copy of a shard
+
+- **Found by** a model acting as tester.
+- **Symptom:** the removal of five labs from a healthy pool emptied a remaining lab's range, without a fault or `--force`.
+- **Cause:** a removal checked only that six labs remain. Only `node retire` checked the copies.
+- **Fix:** the last signature and `pool publish` refuse a lab that reports a copy of a shard for which fewer than three other replicas do. A lab that is down is not counted, because its removal is what starts a repair. `pool publish --force` overrides the check, so lying reports cannot block a removal.
+- **Cost:** a removal lists all shards and queries their replicas. Two publications at the same moment can still both pass the check.
+- **Test:** `test_lab_removals_destroy_last_copies`.
