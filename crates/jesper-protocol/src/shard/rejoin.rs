@@ -92,7 +92,9 @@ impl LocalShard {
             if self.rejoin.is_log_unverified {
                 self.request_log_states(context);
             }
-            if self.rejoin.may_be_retired && !self.is_recovering() {
+            if self.rejoin.may_be_retired
+                && (!self.is_recovering() || self.find_blocked_recovery_target(context).is_some())
+            {
                 self.probe_for_retirement(context);
             }
         }

@@ -91,7 +91,7 @@ pub fn drain_to_small_disk(simulation: &mut Simulation, Roles { replicas, .. }: 
     simulation.finish_run()
 }
 
-fn put_value(simulation: &mut Simulation, value: Vec<u8>) -> CheckResult {
+pub(super) fn put_value(simulation: &mut Simulation, value: Vec<u8>) -> CheckResult {
     let operation = Operation::Put { value: value.into(), metadata: Vec::new() };
     let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
     simulation.run_call(0, simulation.pool.labs[0].id, action).map(drop)

@@ -1,0 +1,80 @@
+//! Scenarios for a replica that lags because its disk is full.
+
+use jesper_types::{
+    KeyRange, Operation,
+    wire::{Request, Response},
+};
+
+use super::{Roles, quarantine::put_value};
+use crate::{
+    checkers::{CheckResult, ensure},
+    client::{Action, Write},
+    scheduler::SECOND,
+    simulation::Simulation,
+    workload::create_key,
+};
+
+const PURGED_VALUE: [u8; 4000] = [0xa7; 4000];
+
+/// It must erase the purged values, and then count in write quorums again.
+pub fn purge_on_lagging_full_replica(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    fill_replicas(simulation, &replicas[..1])?;
+    let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
+    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
+    simulation.wait_until(SECOND, 20 * SECOND, |simulation| {
+        let has_value = simulation.nodes[replicas[0]].disk.contains_bytes(&PURGED_VALUE);
+        Ok(has_value.then_some("the full replica keeps a purged value"))
+    })?;
+    replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// Its vote must cover the writes that it lacks, and complete a read quorum without the owner.
+pub fn read_with_restarted_full_replica(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fill_replicas(simulation, &roles.replicas[..1])?;
+    let saved = simulation.require_put()?.get_saved_write().expect("the put is saved");
+    let (shard, counter) = (saved.shard.id, saved.header.counter.commit);
+    simulation.run_for(12 * SECOND)?;
+    restart_process(simulation, roles.replicas[0])?;
+    simulation.run_for(5 * SECOND)?;
+    let range = KeyRange::point(create_key(0).as_bytes());
+    let response = simulation.call_node(roles.replicas[0], Request::Freshness { shard, range })?;
+    let covers_write = matches!(&response, Some(Response::Freshness(vote)) if vote.counter >= counter);
+    ensure!(covers_write, Convergence, "expected a vote of at least {counter:?}, got {response:?}");
+    for index in roles.writers.into_iter().chain([roles.replicas[4]]) {
+        simulation.crash_node(index, true);
+    }
+    let error = simulation.try_get()?.get_error();
+    ensure!(error.is_none(), Convergence, "a get with four replicas up failed: {error:?}");
+    simulation.finish_run()
+}
+
+/// As above, but no node of the owner can show it that it is not retired.
+pub fn restart_full_replica_without_owner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fill_replicas(simulation, &roles.replicas[..2])?;
+    roles.writers.into_iter().for_each(|index| simulation.crash_node(index, true));
+    roles.replicas[..2].iter().try_for_each(|&index| restart_process(simulation, index))?;
+    simulation.run_for(10 * SECOND)?;
+    let error = simulation.try_get()?.get_error();
+    ensure!(error.is_none(), Convergence, "a get with five replicas up failed: {error:?}");
+    simulation.finish_run()
+}
+
+/// A power loss could leave an unverified store, which must catch up before it votes.
+fn restart_process(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.crash_node(index, false);
+    simulation.start_node(index)
+}
+
+/// Writes three times what the nodes `indexes` have space for, and waits until the others have settled it.
+fn fill_replicas(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    for disk in indexes.iter().map(|&index| &simulation.nodes[index].disk) {
+        disk.set_capacity(disk.get_used_bytes() + 150_000);
+    }
+    (0..110).try_for_each(|_| put_value(simulation, PURGED_VALUE.to_vec()))?;
+    simulation.run_for(12 * SECOND)
+}
