@@ -19,7 +19,10 @@ use crate::{
 };
 
 const MAX_PIPELINE_LENGTH: usize = 16;
-const MAX_PIPELINE_BYTES: usize = 16 << 20;
+/// A replica that fills must complete all commits in flight from its reserve of 8 MiB, or they block reads and purges.
+const MAX_PIPELINE_BYTES: usize = (8 << 20) - (512 << 10);
+/// The largest commit of values up to the 1 MiB of a chunk.
+const MAX_CHUNK_COMMIT_BYTES: usize = 3 << 20;
 const RETRANSMIT_INTERVAL: u64 = 400 * MILLISECOND;
 const CERTIFICATE_DELAY: u64 = SECOND;
 
@@ -339,9 +342,10 @@ impl LocalShard {
 
     fn can_commit(&self, context: &Context) -> bool {
         self.role.as_writer().is_some_and(|writer| {
+            let byte_counts = writer.pipeline.iter().map(|pending| pending.byte_count);
+            let next_commit_bytes = byte_counts.clone().fold(MAX_CHUNK_COMMIT_BYTES, usize::max);
             writer.pipeline.len() < MAX_PIPELINE_LENGTH
-                && writer.pipeline.iter().map(|pending| pending.byte_count).sum::<usize>()
-                    < MAX_PIPELINE_BYTES
+                && byte_counts.sum::<usize>() + next_commit_bytes <= MAX_PIPELINE_BYTES
                 && writer.deferred_prepare.is_none()
                 && !self.is_sealed(context)
         })
