@@ -20,6 +20,7 @@ use crate::{
     commit_clock::CommitClock,
     commit_pacer::CommitPacer,
     copy_window::CopyWindow,
+    disk_stalls::DiskStalls,
     divergence::Divergences,
     import_credit::ImportCredit,
     liveness::{Liveness, Urgency},
@@ -69,6 +70,7 @@ pub(crate) struct Context {
     pub receipt_cache: ReceiptCache,
     pub unlogged_heads: UnloggedHeads,
     pub liveness: Liveness,
+    pub disk_stalls: DiskStalls,
     pub peer_latencies: PeerLatencies,
     pub peer_clocks: PeerClocks,
     /// The peers that have told this process which of its node's log positions they remember.
@@ -141,6 +143,7 @@ impl Context {
             ledger,
             receipt_cache: ReceiptCache::default(),
             liveness: Liveness::new(node.lab),
+            disk_stalls: DiskStalls::default(),
             peer_latencies: PeerLatencies::default(),
             peer_clocks: PeerClocks::default(),
             compared_peers: Default::default(),
@@ -224,6 +227,11 @@ impl Context {
         self.liveness.get_down_since(node).is_some()
     }
 
+    /// Returns since when `node` has been unable to store a copy, because it is down or its disk is stalled.
+    pub fn get_failed_since(&self, node: &NodeId) -> Option<Timestamp> {
+        self.disk_stalls.get_stalled_since(node).or(self.liveness.get_down_since(node))
+    }
+
     /// Returns whether `node`, which may be this one, is neither down nor stopping.
     pub fn is_available(&self, node: &NodeId) -> bool {
         if *node == self.me.node { !self.is_stopping } else { !self.is_down(node) }
@@ -254,8 +262,7 @@ impl Context {
             return Some(SuspicionReason::FailedAudit);
         }
         let grace_period = self.membership.limits().repair_grace_ms * crate::MILLISECOND;
-        self.has_elapsed(self.liveness.get_down_since(node)?, grace_period)
-            .then_some(SuspicionReason::Unreachable)
+        self.has_elapsed(self.get_failed_since(node)?, grace_period).then_some(SuspicionReason::Unreachable)
     }
 
     /// Stores `tiers`, so that a restarted node does not apply the base tier's quota to every lab.

@@ -36,6 +36,8 @@ pub enum PeerMessage {
     Audit(ShardId, AuditMessage),
     Age(ShardId, AgeMessage),
     Link(ShardId, LinkMessage),
+    /// A log sync of the sender does not return. While that lasts, this precedes its other messages once a second.
+    DiskStalled,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +90,8 @@ pub enum ShardMessage {
     /// From a member whose disk may be old, with an id that the answer repeats.
     RequestLogState(u64),
     LogState(Box<LogState>),
+    /// A node of the owner that makes no progress asks another one to become the delegate.
+    RequestTakeover(TakeoverRequest),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -96,6 +100,15 @@ pub struct LineageRequest {
     /// Shards that the sender knows, newest first. The answer starts at the newest one that is an ancestor of `shard`.
     #[borsh(deserialize_with = "decode_bounded_list::<MAX_COMPACT_ITEMS, ShardId, _>")]
     pub known_ids: Vec<ShardId>,
+}
+
+/// What the receiver must have to accept.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct TakeoverRequest {
+    /// The number of replicas that it must reach.
+    pub min_replica_count: u8,
+    /// The limit for its recent log syncs, in microseconds.
+    pub max_sync_duration: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -287,6 +300,7 @@ impl PeerMessage {
                 | Self::Ping
                 | Self::Pong(_)
                 | Self::Leaving
+                | Self::DiskStalled
         )
     }
 

@@ -8,8 +8,6 @@ import re
 import signal
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -60,7 +58,6 @@ def check_progress(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_preferred_writer(is_control):
     violation = check_progress(is_control)
     assert not violation, violation

@@ -6,8 +6,6 @@ Five replicas and the owner's third node stay healthy, so writes must make progr
 import signal
 import time
 
-import pytest
-
 from regressions.harness.disk_faults import hang_disk
 from regressions.harness.network_faults import drop_incoming_packets
 from regressions.harness.pool import Pool
@@ -59,7 +57,6 @@ def check_failover(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_hung_disk_blocks_failover(is_control):
     violation = check_failover(is_control)
     assert not violation, violation

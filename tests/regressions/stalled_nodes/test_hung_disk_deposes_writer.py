@@ -6,7 +6,6 @@ Nothing else fails: the writer, a third node of the owner and all replicas stay 
 import time
 
 import jesper
-import pytest
 
 from regressions.harness.disk_faults import hang_disk
 from regressions.harness.network_faults import drop_incoming_packets
@@ -58,7 +57,6 @@ def check_progress(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_hung_disk_deposes_writer(is_control):
     violation = check_progress(is_control)
     assert not violation, violation

@@ -3,8 +3,6 @@
 A second lab is free and healthy. With --control the disk does not hang.
 """
 
-import pytest
-
 from regressions.harness.disk_faults import hang_disk
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
@@ -41,7 +39,6 @@ def check_repair(is_control):
         return f"expected {replica} to be replaced; got the replicas {sorted(list_replicas())} after {REPAIR_TIMEOUT_SECONDS} s, while the disk of {learner} hung"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_hung_learner_blocks_repair(is_control):
     violation = check_repair(is_control)
     assert not violation, violation

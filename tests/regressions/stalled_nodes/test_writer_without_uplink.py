@@ -6,8 +6,6 @@ With --control the node also loses its links within its lab.
 
 import time
 
-import pytest
-
 from regressions.harness.network_faults import enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
 
@@ -43,7 +41,6 @@ def check_progress(is_control):
         )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_writer_without_uplink(is_control):
     violation = check_progress(is_control)
     assert not violation, violation

@@ -48,6 +48,7 @@ impl Core {
                 context.send_message(from, PeerMessage::Pong(self.balancer.get_load(context)))
             }
             PeerMessage::Pong(load) => self.balancer.handle_load(context, &mut self.shards, from, load),
+            PeerMessage::DiskStalled => context.disk_stalls.record_notice(from, context.now),
             PeerMessage::Leaving => context.liveness.record_shutdown(from, context.now),
             PeerMessage::RequestLineage(request) => {
                 for answer in request.build_answers(&context.directory) {
@@ -123,7 +124,9 @@ impl Core {
             let is_invited = match message {
                 ShardMessage::Learn => true,
                 ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
-                ShardMessage::Delegate(_) => descriptor.owner == me.lab && from.lab == me.lab,
+                ShardMessage::Delegate(_) | ShardMessage::RequestTakeover(_) => {
+                    descriptor.owner == me.lab && from.lab == me.lab
+                }
                 _ => false,
             };
             if !is_invited && !descriptor.has_replica_node(&me) {

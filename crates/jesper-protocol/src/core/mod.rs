@@ -177,6 +177,11 @@ impl Core {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
+        if let Output::Send(to, _) = self.context.outputs.front()?
+            && self.context.disk_stalls.poll_notice(*to)
+        {
+            return Some(Output::Send(*to, PeerMessage::DiskStalled));
+        }
         // A log position precedes each report, so a recovering node learns of an old disk before it counts the reply.
         if let Output::Send(to, PeerMessage::Shard(_, ShardMessage::Probe(_) | ShardMessage::Report(_))) =
             self.context.outputs.front()?
@@ -339,6 +344,13 @@ impl Core {
                 context.send_message(node, PeerMessage::Ping);
             }
         }
+        let ledger = &context.ledger;
+        context.disk_stalls.measure_sync(
+            TICK_INTERVAL,
+            ledger.durable_position(),
+            ledger.appended_position(),
+        );
+        context.disk_stalls.remove_recovered_peers(&context.liveness);
         let budget = context.membership.limits().repair_bytes_per_second / (SECOND / TICK_INTERVAL);
         context.transfer_budget.handle_tick(budget);
         context.penalized_labs = self.gossip.list_penalized_labs(context);

@@ -156,6 +156,13 @@ impl LocalShard {
         if self.awaits_index(context) {
             return;
         }
+        // A candidate with a hung disk would depose the writer and never get its own promise.
+        if signer.is_some_and(|signer| context.liveness.has_answered(&signer.node))
+            && let Some(election) = self.role.as_candidate_mut()
+            && election.awaits_sync(context.ledger.appended_position(), context.ledger.durable_position())
+        {
+            return;
+        }
         if self.start_deferral(context) {
             return self.role.end_election();
         }
@@ -185,7 +192,7 @@ impl LocalShard {
         let (last_counter, may_have_lost_values) =
             (self.get_last_counter(context), self.may_have_lost_values(context));
         self.role.as_candidate_mut().is_some_and(|election| election.lacks_index(counter, last_counter))
-            && context.liveness.has_answered(&signer.node)
+            && (context.liveness.has_answered(&signer.node) || self.lacks_index_space(context))
             && self.resume_requests.is_empty()
             && !may_have_lost_values
     }

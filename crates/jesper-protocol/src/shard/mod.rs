@@ -175,6 +175,9 @@ impl LocalShard {
                 self.handle_suspicion_report(context, from, node, reason);
             }
             ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
+            ShardMessage::RequestTakeover(request) if is_from_owner && self.is_owner(context) => {
+                self.handle_takeover_request(context, from, request)
+            }
             ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
             ShardMessage::RequestLogState(request_id) if self.is_member_node(&from) => {
@@ -208,6 +211,7 @@ impl LocalShard {
         self.tick_writer(context);
         self.tick_write_load(context);
         self.tick_delegation(context);
+        self.tick_takeover(context);
     }
 
     /// Answers every waiting request and releases the ledger's resources.

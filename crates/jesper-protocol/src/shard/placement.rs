@@ -240,7 +240,7 @@ impl LocalShard {
             let get_priority = |member: &Member| {
                 let has_own_substitute = placed.iter().any(|other| other.node.lab == member.node.lab);
                 let is_unhealthy = is_permanently_removed(context, member)
-                    || context.is_down(&member.node)
+                    || context.get_failed_since(&member.node).is_some()
                     || !context.membership.is_active(&member.node);
                 let [site, added_site] =
                     [member, addition].map(|member| context.membership.get_site(&member.node.lab));

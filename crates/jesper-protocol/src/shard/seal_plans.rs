@@ -274,13 +274,15 @@ impl LocalShard {
                 self.send_to_peers(context, &ShardMessage::SuspicionReport { node: *node, reason });
             }
         }
-        let mut excluded = state.collect_suspects(context.now, |node| context.is_down(node));
+        let mut excluded =
+            state.collect_suspects(context.now, |node| context.get_failed_since(node).is_some());
         // An earlier exclusion keeps its reason.
         excluded.extend(self.list_exclusions().iter().copied());
         excluded.retain(|node, reason| {
             context.probe_node(*node);
             let has_returned = *reason == SuspicionReason::Unreachable
                 && context.liveness.has_answered(node)
+                && context.get_failed_since(node).is_none()
                 && self.find_full_report(node).is_none();
             context.membership.is_active(node) && !has_returned
         });

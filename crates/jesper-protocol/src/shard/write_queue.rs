@@ -119,6 +119,10 @@ impl LocalShard {
         if let Some(refusal) = self.get_stop_refusal(context) {
             return Err(refusal);
         }
+        // A refusal for this node's own disk would keep the client from the node that has taken over.
+        if let Some(delegate) = self.get_takeover_delegate(context).filter(|_| !self.role.is_writer()) {
+            return Err(Refusal::NotWriter { hint: Some(delegate) });
+        }
         context.unsynced_commits.remove_durable_commits(context.ledger.durable_position());
         if self.queue.0.len() >= MAX_QUEUE_LENGTH
             || context.unsynced_commits.is_full()

@@ -1,14 +1,145 @@
 //! Scenarios in which a node answers pings, but makes no progress as a writer, a candidate or a learner.
 
-use jesper_types::status::ShardRole;
+use jesper_types::{Timestamp, status::ShardRole};
 
 use super::{Roles, campaigns::get_certified_term};
 use crate::{
     checkers::{CheckResult, ensure},
+    config::Config,
     network::Endpoint,
     scheduler::SECOND,
     simulation::Simulation,
 };
+
+pub fn add_spare_labs(config: &mut Config) {
+    config.node_counts.push(1);
+    config.limits.repair_grace_ms = 1000;
+}
+
+/// The first one or two nodes in failover order reach only their own lab. The writer gets its shard back afterwards.
+pub fn disconnect_writer_from_other_labs(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let others = list_nodes_of_other_labs(simulation);
+    partition_nodes(simulation, &writers[..1 + simulation.config.seed as usize % 2], &others);
+    require_stable_writer(simulation)?;
+    simulation.block_links(&[Endpoint::Client(0)], &[Endpoint::Node(writers[0])]);
+    simulation.require_put()?;
+    simulation.heal_network();
+    simulation.wait_until(SECOND, 150 * SECOND, |simulation| {
+        Ok((!is_writer(simulation, writers[0])).then_some("the preferred node is not the writer"))
+    })?;
+    simulation.finish_run()
+}
+
+/// Without the crashed writer, the three replicas that the second node reaches are no quorum.
+pub fn disconnect_candidate_from_two_replicas(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    partition_nodes(simulation, &writers[1..2], &replicas[..2]);
+    simulation.crash_node(writers[0], false);
+    require_stable_writer(simulation)?;
+    simulation.finish_run()
+}
+
+/// No other node is better connected, so none takes over or copies the index.
+pub fn disconnect_owner_from_other_labs(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let others = list_nodes_of_other_labs(simulation);
+    partition_nodes(simulation, &writers, &others);
+    let count = simulation
+        .count_shard_messages(|_, message| matches!(message, jesper_protocol::ShardMessage::Delegate(_)));
+    (0..10).try_for_each(|_| simulation.try_put().map(drop))?;
+    ensure!(
+        count.get() == 0 && is_writer(simulation, writers[0]),
+        Robustness,
+        "a node without a quorum took over"
+    );
+    simulation.finish_run()
+}
+
+/// The preferred node returns without space for the commits that it has missed.
+pub fn restart_preferred_node_with_full_disk(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.crash_node(writers[0], false);
+    simulation.require_put()?;
+    simulation.run_for(12 * SECOND)?;
+    simulation.start_node(writers[0])?;
+    let disk = &simulation.nodes[writers[0]].disk;
+    disk.set_capacity(disk.get_used_bytes());
+    simulation.run_for(5 * SECOND)?;
+    require_stable_writer(simulation)?;
+    simulation.restart_immediately(writers[1])?;
+    require_stable_writer(simulation)?;
+    simulation.finish_run()
+}
+
+pub fn hang_disk_of_next_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    hang_disk(simulation, writers[1]);
+    simulation.crash_node(writers[0], false);
+    require_stable_writer(simulation)?;
+    finish_after_power_loss(simulation, writers[1])
+}
+
+/// Four replicas can certify without the writer's disk, but only until its unwritten commits reach their limit.
+pub fn hang_disk_of_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    hang_disk(simulation, writers[0]);
+    simulation.require_put()?;
+    simulation.run_for(10 * SECOND)?;
+    ensure!(
+        !is_writer(simulation, writers[0]),
+        Convergence,
+        "the node with the hung disk is still the writer"
+    );
+    require_stable_writer(simulation)?;
+    finish_after_power_loss(simulation, writers[0])
+}
+
+/// The preferred node returns with a hung disk, and must not depose the working writer.
+pub fn restart_preferred_node_with_hung_disk(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.crash_node(writers[0], false);
+    require_stable_writer(simulation)?;
+    let term = get_certified_term(simulation);
+    hang_disk(simulation, writers[0]);
+    simulation.start_node(writers[0])?;
+    require_stable_writer(simulation)?;
+    ensure!(get_certified_term(simulation) == term, Robustness, "the working writer was deposed");
+    finish_after_power_loss(simulation, writers[0])
+}
+
+/// A replica fails, and the disk of the node that placement selects for it hangs.
+pub fn hang_disk_of_learner(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.clone();
+    let (descriptor, failed) = (&shard.descriptor, simulation.nodes[replicas[0]].id);
+    let placed =
+        simulation.membership.place_replicas(&descriptor.owner, descriptor.slot, &|node| *node == failed);
+    let learner = placed.iter().find(|node| !descriptor.has_replica_node(node)).expect("a lab is spare");
+    let learner = simulation.node_indexes[learner];
+    hang_disk(simulation, learner);
+    simulation.crash_node(replicas[0], false);
+    require_replacement(simulation, &[replicas[0], learner])?;
+    finish_after_power_loss(simulation, learner)
+}
+
+/// A replica with a hung disk is replaced, and gets the shard back once its disk works.
+pub fn hang_disk_of_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    simulation.nodes[replicas[0]].disk_stalled_until = simulation.scheduler.now + 90 * SECOND;
+    simulation.require_put()?;
+    require_replacement(simulation, &replicas[..1])?;
+    simulation.wait_until(SECOND, 120 * SECOND, |simulation| {
+        Ok((!has_any_replica(simulation, &replicas[..1])?).then_some("the shard has not returned"))
+    })?;
+    simulation.finish_run()
+}
 
 /// Every node of the owner is an hour ahead or behind when the shard needs witnesses.
 pub fn force_seal_with_wrong_clock(
@@ -46,6 +177,21 @@ pub fn separate_two_writers(simulation: &mut Simulation, Roles { writers, .. }: 
     simulation.finish_run()
 }
 
+/// Requires a saved put, and then for half a minute that every put is saved in that term.
+fn require_stable_writer(simulation: &mut Simulation) -> CheckResult {
+    require_put_within(simulation, 20 * SECOND)?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.require_put()?;
+    let term = get_certified_term(simulation);
+    for _ in 0..30 {
+        let error = simulation.try_put()?.get_error().map(ToString::to_string);
+        ensure!(error.is_none(), Robustness, "a put failed after the takeover: {error:?}");
+        simulation.run_for(SECOND)?;
+    }
+    ensure!(get_certified_term(simulation) == term, Robustness, "the writer changed again");
+    Ok(())
+}
+
 fn require_put_within(simulation: &mut Simulation, timeout: u64) -> CheckResult {
     let started_at = simulation.scheduler.now;
     simulation.require_put()?;
@@ -54,9 +200,44 @@ fn require_put_within(simulation: &mut Simulation, timeout: u64) -> CheckResult 
     Ok(())
 }
 
+/// Requires that the shard leaves the nodes with `indexes`, and is not being copied to any node 20 s later.
+fn require_replacement(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    simulation.wait_until(SECOND, 40 * SECOND, |simulation| {
+        Ok(has_any_replica(simulation, indexes)?.then_some("a failed node is still a replica"))
+    })?;
+    simulation.run_for(20 * SECOND)?;
+    let mut shards = simulation.list_cores().flat_map(|(_, core)| core.get_status().shards);
+    let has_learner =
+        shards.any(|shard| shard.owner == simulation.pool.labs[0].id && !shard.learners.is_empty());
+    ensure!(!has_learner, Convergence, "the shard is being copied to a failed node again");
+    Ok(())
+}
+
+fn has_any_replica(simulation: &Simulation, indexes: &[usize]) -> CheckResult<bool> {
+    let shard = simulation
+        .merge_directories()?
+        .find_shard(&simulation.pool.labs[0].id, &[])
+        .expect("lab 0 has a shard");
+    Ok(indexes.iter().any(|&index| shard.descriptor.has_replica_node(&simulation.nodes[index].id)))
+}
+
 fn is_writer(simulation: &Simulation, index: usize) -> bool {
     let mut shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
     shards.any(|shard| shard.role == ShardRole::Writer)
+}
+
+fn hang_disk(simulation: &mut Simulation, index: usize) {
+    simulation.nodes[index].disk_stalled_until = Timestamp::MAX;
+}
+
+/// Only a power loss ends the writes that the hung disk of node `index` has accepted.
+fn finish_after_power_loss(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.crash_node(index, true);
+    simulation.finish_run()
+}
+
+fn list_nodes_of_other_labs(simulation: &Simulation) -> Vec<usize> {
+    (0..simulation.nodes.len()).filter(|&index| simulation.nodes[index].lab != 0).collect()
 }
 
 fn partition_nodes(simulation: &mut Simulation, first: &[usize], second: &[usize]) {

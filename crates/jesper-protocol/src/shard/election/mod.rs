@@ -46,6 +46,8 @@ pub(super) struct Election {
     fetched_after: Option<Counter>,
     /// The highest counter that two replicas had reported as certified when the quorum check first had a quorum.
     index_target: Option<Counter>,
+    /// The candidate's log position when it first had the index.
+    sync_target: Option<u64>,
     /// The owner's nodes index commits whose values no remaining replica holds, so their heads do not count.
     pub ignores_owner_heads: bool,
 }
@@ -107,6 +109,11 @@ impl Election {
         Some(*self.index_target.get_or_insert(certified)) > last_counter
     }
 
+    /// Returns whether `durable_position` is below the first `appended_position` given.
+    pub fn awaits_sync(&mut self, appended_position: u64, durable_position: u64) -> bool {
+        *self.sync_target.get_or_insert(appended_position) > durable_position
+    }
+
     pub fn is_fetch_due(&self, now: Timestamp, last_counter: Option<Counter>) -> bool {
         last_counter > self.fetched_after || has_elapsed(now, self.fetched_at, FETCH_INTERVAL)
     }
@@ -119,7 +126,8 @@ impl Election {
     pub fn has_timed_out(&self, now: Timestamp, mut reachable_nodes: impl Iterator<Item = NodeId>) -> bool {
         let awaits_promise = self.term.is_some()
             && reachable_nodes.any(|node| self.promises.keys().all(|member| member.node != node));
-        has_elapsed(now, self.promised_at, if awaits_promise { PROMISE_TIMEOUT } else { CAMPAIGN_TIMEOUT })
+        let awaits_disk = awaits_promise || self.sync_target.is_some();
+        has_elapsed(now, self.promised_at, if awaits_disk { PROMISE_TIMEOUT } else { CAMPAIGN_TIMEOUT })
     }
 
     /// Returns whether the `promised_terms` that `replicas` report end this campaign.

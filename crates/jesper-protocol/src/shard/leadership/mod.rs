@@ -2,11 +2,12 @@
 //! Nodes probe their predecessors when a write arrives, so there are no heartbeats.
 
 mod competing_writers;
+mod takeover;
 
 use jesper_types::{wire::*, *};
 use rand::Rng;
 
-use self::competing_writers::CompetingWriters;
+use self::{competing_writers::CompetingWriters, takeover::Stall};
 use super::{LocalShard, election::Election};
 use crate::{MILLISECOND, SECOND, context::Context};
 
@@ -26,6 +27,7 @@ pub(super) struct Leadership {
     delay: (Timestamp, u64),
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
+    stall: Option<Stall>,
     pub competing_writers: CompetingWriters,
 }
 
@@ -172,7 +174,7 @@ impl LocalShard {
     }
 
     /// Returns the highest head that a member has reported. It is not verified.
-    fn find_reported_head(&self) -> Option<&Signed<Head>> {
+    pub(super) fn find_reported_head(&self) -> Option<&Signed<Head>> {
         let heads = self.anti_entropy.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
         heads.max_by_key(|head| head.counter)
     }

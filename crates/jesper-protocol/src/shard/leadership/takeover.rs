@@ -1,0 +1,132 @@
+//! A node that should write a shard, but lacks the replicas or the disk for it, asks its lab's other nodes in turn to
+//! become its delegate. It keeps its term or campaign until one accepts, because it may be part of the only quorum.
+
+use jesper_types::{NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
+
+use crate::{
+    MILLISECOND, SECOND,
+    context::Context,
+    message::{ShardMessage, TakeoverRequest},
+    shard::{LocalShard, validation::REPLICA_MAJORITY},
+};
+
+/// The first request follows once its cause has lasted this long.
+const TAKEOVER_DELAY: u64 = 2 * SECOND;
+/// A log sync that has been pending for this long is a cause.
+const SLOW_SYNC_DURATION: u64 = 3 * SECOND;
+/// A delegate's syncs must be this many times as fast, or the nodes of a lab with slow disks would take turns.
+const MIN_SYNC_SPEEDUP: u64 = 4;
+const REQUEST_INTERVAL: u64 = 700 * MILLISECOND;
+/// The first request makes a node probe the replicas, and it can accept the second.
+const REQUESTS_PER_NODE: usize = 2;
+/// A node that is asked counts the replicas that have sent it a message this recently.
+const MAX_CONTACT_AGE: u64 = 3 * SECOND;
+
+pub(super) struct Stall {
+    started_at: Timestamp,
+    requested_at: Timestamp,
+    /// The requests since this node last had a delegate.
+    request_count: usize,
+}
+
+impl LocalShard {
+    /// Sends the next request if one is due. Requests to the current delegate renew its lease.
+    pub(in crate::shard) fn tick_takeover(&mut self, context: &mut Context) {
+        let is_responsible =
+            self.role.is_writer() || self.leadership.is_preferred || self.is_selected_writer(context);
+        let Some(request) = is_responsible.then(|| self.build_takeover_request(context)).flatten() else {
+            self.leadership.stall = None;
+            return;
+        };
+        let delegate = self.get_takeover_delegate(context);
+        let stall = Stall { started_at: context.now, requested_at: 0, request_count: 0 };
+        let stall = self.leadership.stall.get_or_insert(stall);
+        if !context.has_elapsed(stall.started_at, TAKEOVER_DELAY)
+            || !context.poll_interval(&mut stall.requested_at, REQUEST_INTERVAL)
+        {
+            return;
+        }
+        let index = stall.request_count / REQUESTS_PER_NODE;
+        stall.request_count = if delegate.is_some() { 0 } else { stall.request_count + 1 };
+        if let Some(node) = delegate.or_else(|| self.select_takeover_target(context, index)) {
+            context.probe_node(node);
+            self.send_message(context, node, ShardMessage::RequestTakeover(request));
+        }
+    }
+
+    /// Returns the node that writes the shard while this one is stalled.
+    pub(in crate::shard) fn get_takeover_delegate(&self, context: &Context) -> Option<NodeId> {
+        self.get_delegate(context).filter(|node| *node != context.me.node && self.leadership.stall.is_some())
+    }
+
+    /// Becomes the delegate, or renews the lease, if this node has what `from` lacks.
+    pub fn handle_takeover_request(&mut self, context: &mut Context, from: NodeId, request: TakeoverRequest) {
+        self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
+        let contacts = self
+            .list_remaining_replicas(context)
+            .filter(|replica| !context.is_down(&replica.node))
+            .filter_map(|replica| context.liveness.get_last_contact(&replica.node));
+        let replica_count = contacts.filter(|time| !context.has_elapsed(*time, MAX_CONTACT_AGE)).count();
+        let has_replicas = replica_count >= request.min_replica_count.into()
+            || self.role.is_writer() && replica_count >= REPLICA_MAJORITY;
+        let has_disk = !context.disk_stalls.is_own_disk_stalled()
+            && context.disk_stalls.longest_sync_duration() <= request.max_sync_duration
+            && !self.lacks_index_space(context);
+        if has_replicas && has_disk && !context.is_stopping && context.membership.is_active(&context.me.node)
+        {
+            let me = context.me.node;
+            self.handle_delegation(context, me);
+            // A client that cannot reach `from` tries the next nodes, which must not redirect it there.
+            let writers = context.membership.list_writers(self.descriptor()).into_iter();
+            let predecessors =
+                writers.take_while(|node| *node != me).filter(|node| *node != from && !context.is_down(node));
+            for node in Vec::from_iter(predecessors.take(MAX_PROBED_WRITERS).chain([from])) {
+                self.send_message(context, node, ShardMessage::Delegate(me));
+            }
+        }
+    }
+
+    /// Returns what another node must have to do better than this one, if this one cannot make progress.
+    fn build_takeover_request(&self, context: &Context) -> Option<TakeoverRequest> {
+        let remaining_count = self.list_remaining_replicas(context).count();
+        let replica_count =
+            self.list_remaining_replicas(context).filter(|replica| !context.is_down(&replica.node)).count();
+        let required_count = if self.role.is_writer() { REPLICA_MAJORITY } else { QUORUM_SIZE };
+        let sync_duration = context.disk_stalls.pending_sync_duration();
+        let (min_replica_count, max_sync_duration) = if sync_duration >= SLOW_SYNC_DURATION {
+            // Three replicas suffice only with the last writer's promise, which needs its disk.
+            let min_replica_count = if self.role.is_writer() { QUORUM_SIZE } else { REPLICA_MAJORITY };
+            (min_replica_count, sync_duration / MIN_SYNC_SPEEDUP)
+        } else if self.lacks_index_space(context) {
+            (REPLICA_MAJORITY, u64::MAX)
+        } else if replica_count < required_count.min(remaining_count) {
+            (REPLICA_MAJORITY.max(replica_count + 1), u64::MAX)
+        } else {
+            return None;
+        };
+        Some(TakeoverRequest {
+            min_replica_count: min_replica_count.min(remaining_count) as u8,
+            max_sync_duration,
+        })
+    }
+
+    /// Returns whether this node's disk is full, and more than one member reports commits that it lacks.
+    pub(in crate::shard) fn lacks_index_space(&self, context: &Context) -> bool {
+        let failed_import = self.disk_space.import.failed_import.as_ref();
+        !self.role.is_writer()
+            && (self.disk_space.is_full(context)
+                || failed_import.is_some_and(|failed| !context.ledger.has_space(failed.byte_count)))
+            && self.list_nodes_ahead_of(self.get_last_counter(context)).len() > 1
+    }
+
+    /// Cycles through the last writer, which needs no handover if it still writes, and the nodes after this one.
+    fn select_takeover_target(&self, context: &Context, index: usize) -> Option<NodeId> {
+        let (mut nodes, me) = (context.membership.list_writers(self.descriptor()), context.me.node);
+        let own_index = nodes.iter().position(|node| *node == me).unwrap_or(0);
+        nodes.rotate_left(own_index);
+        nodes.retain(|node| *node != me && !context.is_down(node));
+        let signer = self.find_reported_head().map(|head| head.signer.node);
+        nodes.sort_by_key(|node| Some(*node) != signer);
+        nodes.get(index.checked_rem(nodes.len())?).copied()
+    }
+}
