@@ -1,6 +1,9 @@
 //! Scenarios in which a node is behind, and must not waste bandwidth.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
 use jesper_types::{NodeState, Operation};
@@ -9,9 +12,10 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
+    liar::carries_commits,
     network::{Endpoint, Payload},
-    scheduler::MILLISECOND,
-    simulation::Simulation,
+    scheduler::{MILLISECOND, SECOND},
+    simulation::{Event, Simulation},
     workload::create_key,
 };
 
@@ -92,4 +96,68 @@ fn require_no_fetch(
     let fetch_count = fetch_count.get();
     ensure!(fetch_count == 0, Robustness, "Node({node_index}) sent {fetch_count} fetches");
     simulation.finish_run()
+}
+
+/// The next writer needs an index of many pages, and each page arrives after the first fetch timeout.
+pub fn fail_over_with_late_index_pages(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    (0..100).try_for_each(|_| simulation.require_put().map(drop))?;
+    simulation.crash_node(writers[0], false);
+    require_put_on_slow_link(simulation, 3 * SECOND).map(drop)
+}
+
+/// Three replicas lack large commits, and each reply with those arrives after the longest fetch timeout.
+pub fn fail_over_with_late_tails(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    const VALUE_BYTES: usize = 300_000;
+    simulation.drop_messages_to(&replicas[2..], carries_commits);
+    let operation = Operation::Put { value: vec![1; VALUE_BYTES].into(), metadata: Vec::new() };
+    let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
+    simulation.run_call(0, simulation.pool.labs[0].id, action)?;
+    simulation.crash_node(writers[0], false);
+    simulation.heal_network();
+    let large_tail_count = require_put_on_slow_link(simulation, 12 * SECOND)?;
+    // Five nodes may each ask up to five sources once.
+    ensure!(
+        (1..=25).contains(&large_tail_count),
+        Robustness,
+        "the sources sent {large_tail_count} large tails"
+    );
+    Ok(())
+}
+
+/// Delays each fetch reply on the bulk lane by `delay` until a put is saved. Returns the number of tails among them.
+fn require_put_on_slow_link(simulation: &mut Simulation, delay: u64) -> CheckResult<usize> {
+    let replies = Rc::new(RefCell::new(Vec::new()));
+    let captured = replies.clone();
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let Payload::Peer(message @ PeerMessage::Shard(_, ShardMessage::Fetched { reply, .. })) =
+            &packet.payload
+        else {
+            return false;
+        };
+        let is_tail = matches!(reply, FetchReply::Tail { .. });
+        captured.borrow_mut().extend(message.is_bulk().then(|| (packet.clone(), is_tail)));
+        message.is_bulk()
+    }));
+    let (mut tail_count, mut call_index) = (0, None::<usize>);
+    simulation.wait_until(10 * MILLISECOND, 120 * SECOND, |simulation| {
+        for (packet, is_tail) in replies.take() {
+            tail_count += usize::from(is_tail);
+            simulation
+                .scheduler
+                .schedule_at(simulation.scheduler.now + delay, Event::Deliver(Box::new(packet)));
+        }
+        if call_index.is_none_or(|index| simulation.history[index].get_error().is_some()) {
+            let action = simulation.create_put_action(create_key(0));
+            call_index = Some(simulation.start_call(0, simulation.pool.labs[0].id, action)?);
+        }
+        let is_saved = call_index.is_some_and(|index| simulation.history[index].get_saved_write().is_some());
+        Ok((!is_saved).then_some("no put is saved on the slow link"))
+    })?;
+    simulation.finish_run().map(|()| tail_count)
 }
