@@ -17,6 +17,8 @@ const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
 /// A replica compares the shard's size this often. That is less than the store's `reclaim_delay`, so it applies a
 /// purge before the other replicas have space for new values.
 const SIZE_POLL_INTERVAL: u64 = SECOND;
+/// A full candidate leaves the shard to the owner's other nodes for this long, because it could only save removals.
+const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
 
 #[derive(Default)]
 pub(super) struct ImportSpace {
@@ -27,6 +29,8 @@ pub(super) struct ImportSpace {
     started_at: Timestamp,
     /// Only a smaller target has permitted that transfer.
     is_early_retry: bool,
+    /// The start of this node's uninterrupted attempts as a candidate.
+    candidate_since: Option<Timestamp>,
     pub failed_import: Option<FailedImport>,
 }
 
@@ -72,6 +76,11 @@ impl LocalShard {
         let space = &mut self.disk_space.import;
         if let Some(tree_root) = tree_root {
             let proved = verify_proof(tree_root, &Query::for_summary(), &page.summary_proof);
+            space
+                .candidate_since
+                .take_if(|_| context.has_elapsed(space.started_at, FULL_CANDIDATE_DELAY / 2));
+            space.candidate_since =
+                space.candidate_since.or(Some(context.now)).filter(|_| self.role.is_candidate());
             space.target_summary = proved.ok().map(|proved| proved.summary());
             (space.imported_bytes, space.started_at, space.is_early_retry) = (0, context.now, is_delayed);
             let target_bytes = space.get_target_bytes();
@@ -84,8 +93,13 @@ impl LocalShard {
         let byte_count = page.byte_count() as u64;
         let needed_bytes = byte_count + page.count_reserved_bytes();
         space.imported_bytes += needed_bytes;
+        // No purge applies without a writer.
+        let is_last_candidate =
+            space.candidate_since.is_some_and(|time| context.has_elapsed(time, FULL_CANDIDATE_DELAY))
+                && !self.has_reachable_writer(context);
         if self.disk_space.has_space(context, needed_bytes)
-            || self.is_shrinking_import(context) && context.ledger.has_shrinking_import_space(byte_count)
+            || (is_last_candidate || self.is_shrinking_import(context))
+                && context.ledger.has_shrinking_import_space(byte_count)
         {
             return true;
         }
@@ -117,6 +131,13 @@ impl LocalShard {
     pub(super) fn find_substitute_learner(&self, context: &Context, learners: &[Member]) -> Option<NodeId> {
         let mut full_learners = learners.iter().filter(|learner| self.has_full_disk(learner));
         full_learners.find_map(|learner| self.find_other_candidate(context, learner.node))
+    }
+
+    /// Returns whether the latest reported head is from another node that is up.
+    fn has_reachable_writer(&self, context: &Context) -> bool {
+        let heads = self.anti_entropy.reports.values().filter_map(|(report, _)| report.last_head.as_ref());
+        let writer = heads.max_by_key(|head| head.counter).map(|head| head.signer.node);
+        writer.is_some_and(|node| node != context.me.node && !context.is_down(&node))
     }
 
     fn is_import_delayed(&self, context: &Context) -> bool {
