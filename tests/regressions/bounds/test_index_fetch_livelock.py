@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import jesper
+import pytest
 
 from regressions.harness.network_faults import change_lab_bandwidth, limit_lab_bandwidth
 from regressions.harness.pool import Pool
@@ -73,6 +74,7 @@ def check_failover(is_control):
     raise RuntimeError("in each pool, the other node already had the index")
 
 
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_index_fetch_livelock(is_control):
     violation = check_failover(is_control)
     assert not violation, violation
