@@ -5,4 +5,4 @@
 - **Fix:** after two timeouts, a late first page starts the import, unless another import has started since its request. A source with replies in transit is asked only for a barrier (see `failover-floods-uplink.md`). A transfer's window starts at four pages, and each acknowledged page adds one.
 - **Cost:** a long index transfer takes up to two more round trips.
 - **Tests:** `test_index_fetch_livelock`, and the scenario `fail_over_with_late_index_pages`.
-- **Still open:** the process-level test passed 12 of 12 runs with this fix, but failed 2 of 6 on a later commit, so it stays an expected failure. In those runs the link was no longer full: the candidate received 24 and 39 MB in 81 s and imported 3 and 13 MB. The cause of that stall is unknown.
+- **Still open:** the process-level test passed 12 of 12 runs with this fix, but 6 of 20 runs on a later commit exceeded its 80 s, so it stays an expected failure. Finished failovers took 24 to 74 s and received 28 to 45 MB for 14 MB of index. Five of the six others had imported at least 11.8 MB. The slow runs use less than half of the link, and the cause of that is unknown.
