@@ -395,6 +395,9 @@ impl Auditor {
         for (header, answer) in std::mem::take(&mut challenge.headers).into_iter().zip(answers) {
             match answer {
                 AuditAnswer::NotHeld => challenge.headers.push(header),
+                // A value that this node lacks too may have no copy left.
+                AuditAnswer::Lost
+                    if matches!(read_value(context, &key.0, &get_address(&header)), Some((_, None))) => {}
                 AuditAnswer::Lost => failed = Some(header),
                 AuditAnswer::Value { value, .. } if header.matches_value(&value) => {}
                 AuditAnswer::Value { value, signature } => {

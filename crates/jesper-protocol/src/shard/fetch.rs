@@ -214,7 +214,7 @@ impl LocalShard {
                 Err("a node of the owner sent a state transfer with values".to_owned())
             }
             FetchReply::Page { index, target, page } => {
-                match self.import_page(context, gossip, index, target, *page) {
+                match self.import_page(context, gossip, from, index, target, *page) {
                     Ok(false) => {
                         self.record_request(context, id, from, index + 1);
                         return self.send_message(
@@ -309,6 +309,7 @@ impl LocalShard {
         &mut self,
         context: &mut Context,
         gossip: &mut Gossip,
+        source: NodeId,
         index: u64,
         target: TransferTarget,
         page: jesper_store::TransferPage,
@@ -351,6 +352,9 @@ impl LocalShard {
                 context.ledger.begin_replacing_import(&self.shard.id, target.certified, tree_root);
             } else {
                 context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
+            }
+            if !self.is_owner(context) {
+                context.ledger.allow_lost_values(&self.shard.id, self.find_sole_copy_end(context, source));
             }
         }
         context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());

@@ -8,12 +8,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use jesper_tree::{Hash, KeyRange, Proof, Query, Root};
 use jesper_types::wire::Record;
 use jesper_types::{Head, REQUEST_ID_RETENTION_US, RecordHeader, ShardId, Signed, Timestamp};
 
-use super::{Ledger, PrefetchStep, RecordLocation, ResumePoint};
-use crate::ReadError;
+use super::{Ledger, PrefetchStep, RecordLocation, ResumePoint, StoredRecord};
+use crate::log::EntryKind;
+use crate::{ReadError, StoreError};
 
 const MAX_ENTRIES_PER_PROOF: u32 = 1024;
 /// A page of small records then takes each side about 2 ms, during which its commits wait.
@@ -72,6 +74,8 @@ pub(super) struct TransferScope {
     /// Those of [`ResumePoint::ranges`] that the transfer has not passed.
     pub resumed_ranges: VecDeque<(Vec<u8>, u64)>,
     with_values: bool,
+    /// Zeros may stand for a lost value of a commit below this sequence.
+    pub lost_value_end: u64,
     head_timestamp: Timestamp,
     /// Where the next proof starts.
     resume_key: Option<Vec<u8>>,
@@ -83,6 +87,7 @@ impl TransferScope {
             next_sequence,
             resumed_ranges: VecDeque::new(),
             with_values,
+            lost_value_end: 0,
             head_timestamp,
             resume_key: Some(Vec::new()),
         }
@@ -109,6 +114,10 @@ impl TransferScope {
         self.with_values && link.value_size > 0 && !link.is_amendment && !latest.is_removed(link.version)
     }
 
+    pub fn may_lack_value(&self, link: &RecordHeader) -> bool {
+        link.counter.commit.sequence < self.lost_value_end
+    }
+
     /// An index needs links only to recognize retries. Its chain ends with the first link that is too
     /// old for that, which proves that no younger one was withheld.
     pub fn omits_predecessors(&self, link: &RecordHeader) -> bool {
@@ -117,6 +126,11 @@ impl TransferScope {
 }
 
 impl Export {
+    /// Sends zeros for each corrupt value of a commit below `end_sequence`, instead of failing.
+    pub fn allow_lost_values(&mut self, end_sequence: u64) {
+        self.scope.lost_value_end = end_sequence;
+    }
+
     /// Omits what the receiver has imported up to `point`, unless that is ahead. Call it before the first page.
     pub fn resume_from(&mut self, point: ResumePoint) {
         if point.is_usable(self.remaining_sequences.start, self.remaining_sequences.end) {
@@ -229,7 +243,7 @@ impl Ledger {
             },
         };
         let has_value = export.scope.includes_value(latest.unwrap_or(&link.header), &link.header);
-        let value = has_value.then(|| self.read_retained_value(shard_id, &link)).transpose()?;
+        let value = has_value.then(|| self.export_value(shard_id, &export.scope, &link)).transpose()?;
         if latest.is_none() {
             export.chain = None;
             export.proved_locations.pop_front();
@@ -243,6 +257,28 @@ impl Ledger {
             export.chain = Some((latest.unwrap_or_else(|| link.header.clone()), next));
         }
         Ok(Some(TransferItem::Link(Record { header: link.header, value })))
+    }
+
+    fn export_value(
+        &self,
+        shard_id: &ShardId,
+        scope: &TransferScope,
+        link: &StoredRecord,
+    ) -> Result<Bytes, ReadError> {
+        let value_size = link.header.value_size as usize;
+        // Any other error may be transient.
+        let is_corrupt = |location| {
+            let result = self.log.read_entry(location, EntryKind::Value, value_size);
+            matches!(result, Err(StoreError::Damaged(_) | StoreError::Undecodable(_)))
+        };
+        match self.read_retained_value(shard_id, link) {
+            Err(ReadError::ValueUnavailable)
+                if scope.may_lack_value(&link.header) && link.value_location.is_some_and(is_corrupt) =>
+            {
+                Ok(vec![0; value_size].into())
+            }
+            result => result,
+        }
     }
 
     fn export_proof(&self, export: &mut Export) -> Option<Proof> {

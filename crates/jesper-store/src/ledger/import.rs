@@ -19,6 +19,7 @@ use super::record::{append_record, append_value, create_leaf};
 use super::release::{Release, ReleaseWork, RemovedVersions};
 use super::shard::{ShardState, set_last_head};
 use super::{Ledger, RecordLocation, ResumePoint, TransferItem, TransferPage};
+use crate::log::EntryKind;
 use crate::{ImportError, ReadError};
 
 pub(super) struct Import {
@@ -142,6 +143,14 @@ impl Ledger {
             imported,
         };
         self.imports.insert(*shard_id, import);
+    }
+
+    /// Makes the shard's current transfer accept zeros for a value of a commit below `end_sequence`. That value then
+    /// counts as corrupt.
+    pub fn allow_lost_values(&mut self, shard_id: &ShardId, end_sequence: u64) {
+        if let Some(import) = self.imports.get_mut(shard_id) {
+            import.scope.lost_value_end = end_sequence;
+        }
     }
 
     /// Ends the shard's transfer, and keeps its complete keys for the next one. Without any, it aborts the import.
@@ -290,7 +299,13 @@ impl Ledger {
             return Err(ImportError::UnexpectedRecord);
         }
         let expected_match = import.scope.includes_value(&chain.latest, &header).then_some(true);
-        if value.as_ref().map(|value| header.matches_value(value)) != expected_match {
+        let actual_match = value.as_ref().map(|value| header.matches_value(value));
+        let is_lost = (expected_match, actual_match) == (Some(true), Some(false))
+            && import.scope.may_lack_value(&header)
+            && value.as_ref().is_some_and(|value| {
+                value.len() == header.value_size as usize && value.iter().all(|byte| *byte == 0)
+            });
+        if actual_match != expected_match && !is_lost {
             return Err(ImportError::ValueMismatch);
         }
         validate_link(&header, chain.latest.key.as_bytes(), import.imported.target.head.counter.sequence)?;
@@ -302,7 +317,11 @@ impl Ledger {
         let is_complete = is_connected || import.scope.omits_predecessors(&header);
         chain.next_digest = header.previous;
         chain.has_purge |= header.is_purge();
-        chain.links.push((header, value.and_then(|value| append_value(&mut self.log, &value))));
+        let value_location = value.and_then(|value| match is_lost {
+            true => Some(self.log.append_entry(EntryKind::LostValue, |buffer| buffer.extend(&value)).start),
+            false => append_value(&mut self.log, &value),
+        });
+        chain.links.push((header, value_location));
         if !is_complete {
             import.chain = Some(Chain { last_link: Some(summary), ..chain });
             return Ok(());

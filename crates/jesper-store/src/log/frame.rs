@@ -38,6 +38,8 @@ pub enum EntryKind {
     Archived = 7,
     /// The most frequent event, in a shorter encoding.
     PutCommit = 8,
+    /// Zeros in place of a value that the last copy has lost. It reads as a corrupt value, and a repair overwrites it.
+    LostValue = 9,
 }
 
 impl EntryKind {

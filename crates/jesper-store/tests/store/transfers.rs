@@ -294,3 +294,34 @@ fn an_interrupted_transfer_resumes_at_later_heads() {
         assert!(!(0..120).any(|index| learner.disk.contains_bytes(&generate_value(index, 300))));
     }
 }
+
+#[test]
+fn a_lost_value_is_transferred_only_if_both_sides_allow_it_and_stays_repairable() {
+    let (mut source, shard_id) = create_source();
+    let value = generate_value(107, 50);
+    source.flush();
+    assert!(source.disk.overwrite_bytes(&value, 2));
+    let target = source.ledger.get_shard(&shard_id).unwrap().settled().unwrap().clone();
+    let (mut learner, _) = TestNode::with_shard(true);
+    // The commit with sequence 7 holds `value`.
+    let results = [(7, 8), (8, 7), (8, 8)].map(|(export_end, import_end)| {
+        let mut export = source.ledger.begin_export(&shard_id, 0, true);
+        export.allow_lost_values(export_end);
+        learner.ledger.begin_import(&shard_id, target.clone(), target.head.tree_root);
+        learner.ledger.allow_lost_values(&shard_id, import_end);
+        let transfer_page =
+            || learner.ledger.import_page(&shard_id, source.ledger.export_page(&mut export).ok()?).ok();
+        let is_complete = std::iter::from_fn(transfer_page).any(|is_last| is_last);
+        source.ledger.end_export(export);
+        is_complete
+    });
+    assert_eq!(results, [false, false, true]);
+    learner.flush();
+    learner.restart_after_power_loss();
+    assert_eq!(learner.read_latest_value(&shard_id, "key-7"), None);
+    let (_, header) = source.ledger.take_corrupt_values().remove(0);
+    for node in [&mut source, &mut learner] {
+        assert!(node.ledger.repair_value(&shard_id, &header, &value));
+    }
+    assert_eq!(learner.verify_contents(), source.verify_contents());
+}
