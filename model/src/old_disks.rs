@@ -110,7 +110,9 @@ impl Model for Config {
             let last_writer = if self.has_failover && !own.has_write { FORMER_WRITER } else { WRITER };
             let is_covered = |peer: &usize| {
                 *peer != member
-                    && (*peer == last_writer || !matches!(*peer, WRITER | FORMER_WRITER))
+                    && (*peer == last_writer
+                        || *peer == WRITER && own.has_compared_promise
+                        || !matches!(*peer, WRITER | FORMER_WRITER))
                     && own.has_write >= state.members[*peer].has_write
             };
             if own.is_unverified {

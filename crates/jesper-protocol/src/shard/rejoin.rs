@@ -128,16 +128,33 @@ impl LocalShard {
         self.get_replica_index(context).is_some() || self.role.is_writer() || self.role.is_candidate()
     }
 
-    /// Lists the other remaining replicas and the last writer. No other node of the owner need hold a saved write.
+    /// Lists the other remaining replicas and the possible writers. No other node of the owner need hold a saved write.
     fn list_compared_members(&self, context: &Context) -> impl Iterator<Item = Member> {
         let replicas = self.descriptor().replicas.into_iter();
-        replicas.chain(self.find_last_writer(context)).filter(|member| member.node != context.me.node)
+        let last_writer = self.find_last_writer(context);
+        let mut writers = self.list_possible_writers(context);
+        // A liar can name any node, and the probe of one that does not exist would never end.
+        writers.retain(|writer| Some(*writer) == last_writer || self.is_known_writer(context, writer));
+        replicas.chain(writers).filter(|member| member.node != context.me.node)
     }
 
     /// Before a lab's first commit, that is the candidate with the highest promise.
     fn find_last_writer(&self, context: &Context) -> Option<Member> {
         let signer = self.get_quorum_head(context).map(|head| head.signer);
         signer.or_else(|| self.find_highest_promise(context).map(|(writer, _)| writer))
+    }
+
+    /// Lists the last writer, and each node with a later promise. Each knows only the writes of its own terms.
+    fn list_possible_writers(&self, context: &Context) -> BTreeSet<Member> {
+        let last_term = self.get_quorum_head(context).map(|head| head.counter.term);
+        let later_promises = self.list_known_promises().filter(|(_, term)| Some(*term) > last_term);
+        later_promises.map(|(writer, _)| writer).chain(self.find_last_writer(context)).collect()
+    }
+
+    fn is_known_writer(&self, context: &Context, writer: &Member) -> bool {
+        writer.node.lab == self.descriptor().owner
+            && context.membership.is_known_node(&writer.node)
+            && context.membership.get_member(&writer.node) == *writer
     }
 
     /// Lists the promises of this member and of all compared ones.
@@ -152,12 +169,9 @@ impl LocalShard {
             |state: &LogState| state.promised_terms.iter().map(|(_, term)| term.number).max();
         let numbers = self.rejoin.log_states.values().filter_map(get_highest_number).collect();
         let limit = select_term_number(numbers, self.promise_state.term().number, false, |number| number);
-        let nodes = context.membership.list_lab_nodes(&self.descriptor().owner);
-        let is_known = |writer: &Member| {
-            nodes.contains(&writer.node) && context.membership.get_member(&writer.node) == *writer
-        };
-        let promises =
-            self.list_known_promises().filter(|(writer, term)| term.number <= limit && is_known(writer));
+        let promises = self
+            .list_known_promises()
+            .filter(|(writer, term)| term.number <= limit && self.is_known_writer(context, writer));
         promises.max_by_key(|(_, term)| *term)
     }
 
@@ -205,17 +219,14 @@ impl LocalShard {
         {
             return true;
         }
-        let last_term = self.get_quorum_head(context).map(|head| head.counter.term);
-        let writer = self.find_last_writer(context);
-        // The last writer knows nothing of the writes in another node's later term. It may alone report that promise.
-        if self.list_known_promises().all(|(member, term)| Some(member) == writer || Some(term) <= last_term)
-        {
-            let Some(writer) = writer else {
-                // A lab's first term needs four replicas' promises, and at most one of these three has an old disk.
-                return states.len() + 1 >= QUORUM_SIZE;
-            };
-            states.extend(find_covered_state(&writer));
+        let writers = self.list_possible_writers(context);
+        if writers.is_empty() {
+            // A lab's first term needs four replicas' promises, and at most one of these three has an old disk.
+            return states.len() + 1 >= QUORUM_SIZE;
         }
+        // Together they count as one member, which is verified only if each of them is.
+        let writer_states: Option<Vec<_>> = writers.iter().map(find_covered_state).collect();
+        states.extend(writer_states.into_iter().flatten().max_by_key(|state| state.is_unverified));
         states.len() >= QUORUM_SIZE
             || states.iter().filter(|state| !state.is_unverified).count() + 1 >= QUORUM_SIZE
     }

@@ -157,6 +157,26 @@ pub fn verify_disks_with_fewest_members(
     Ok(())
 }
 
+/// Four replicas have promised a term that never started. All stores are unverified, and the fifth replica is down.
+pub fn verify_disks_after_unfinished_failover(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let members = [&replicas[..4], &writers[..2]].concat();
+    let (shard, term) = (get_first_shard(simulation), Term { number: 100, nonce: 0 });
+    simulation.connect_only(&members);
+    for &index in &members {
+        let prepare = ShardMessage::Prepare { term, incarnation: 0 };
+        simulation.send_peer_message(writers[1], index, PeerMessage::Shard(shard, prepare));
+    }
+    simulation.run_for(50 * MILLISECOND)?;
+    members.iter().for_each(|&index| simulation.crash_node(index, false));
+    members.iter().for_each(|&index| mark_unverified(simulation, index));
+    members.iter().try_for_each(|&index| simulation.start_node(index))?;
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
 /// Four replicas that were down during their retirement start again, and reach only each other.
 pub fn restart_retired_replicas(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let retired = &replicas[1..];
