@@ -16,4 +16,4 @@ A model listed these faults of release 0.2.0 from the documents and the journal.
 | K10 | Unwritten space that is not zero causes needless incarnations | **Open**, not reproduced. Stale bytes after the last marker look like a damaged synced batch. Marking the store as unverified would avoid the incarnation, but that tolerates no liar beside it |
 | K12 | Retired replicas serve their old state | [**Fixed**](retired-replicas-serve-stale-value.md) if they restart. [**Impossible**](running-retired-replicas-serve-stale-value.md) if they keep running, and likewise for the minority of K5 |
 | K16 | A lineage of release 0.1.0 hides a forced seal before a term start | **Impossible** for a client. The succession holds only the first seal and the certified term start, as after two failovers. Refusing all of those would refuse intact ranges. Later releases repeat the forced seal: `restart_while_forced_seal_certifies_split` |
-| K17 | Two certificates of one seal disagree on a possible loss | **Open**, by reading |
+| K17 | Two certificates of one seal disagree on a possible loss | **Open**, by reading; not built and without a test. The refusal is needless, and `accept-loss` with its id ends it. Preferring the quorum's certificate is not enough: route checksums and requests name only the seal, so no node or client would ask for it |

@@ -1,6 +1,6 @@
 # Two old disks forgot a promise
 
-- **Found by:** A model acting as tester, against the fix of [two rollbacks](two-rollbacks-lose-write.md).
+- **Found by:** Two models acting as testers, independently, against the fix of [two rollbacks](two-rollbacks-lose-write.md).
 - **Symptom:** Two replicas returned from backups that predate their promise. They saved a write with the former writer, and the candidate's
   unsent term start later replaced it, without any report.
 - **Cause:** An unverified replica compared only commits with its peers.

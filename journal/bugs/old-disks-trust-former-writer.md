@@ -1,6 +1,6 @@
 # Two old disks counted a former writer as verified
 
-- **Found by:** A model acting as tester, against the fix of [two rollbacks](two-rollbacks-lose-write.md).
+- **Found by:** Two models acting as testers, independently, against the fix of [two rollbacks](two-rollbacks-lose-write.md).
 - **Symptom:** Two replicas returned from backups that predate a failover, and served a replaced value as current.
 - **Cause:** The signer of their last head counted as the last writer unless a replica reported a later promise. Only that signer knew the promise.
 - **Fix:** Its own promises count too.
