@@ -33,7 +33,6 @@ class TransactionalWriter(ObjectWriter):
         self.path = path
         self.autocommit = autocommit
         self.sequence_number = next(sequence_numbers)
-        self.compressor: weakref.ref[CompressedWriter] | None = None
         self._closed_writer: Writer | None = None
 
     def commit(self) -> None:
@@ -51,6 +50,9 @@ class TransactionalWriter(ObjectWriter):
 
 def close_writers(writers: list[TransactionalWriter]) -> None:
     """Closes the writers that are still open, after the wrappers that buffer a part of their contents."""
+    for writer in writers:
+        if writer._is_aborted and not writer.closed:
+            writer._discard_unclosed_file()
     close_layers([(writer.compressor and writer.compressor()) or writer for writer in writers if not writer.closed])
 
 
@@ -70,8 +72,7 @@ class CompressedWriter(io.BufferedIOBase):
     def __init__(self, compressor: BinaryIO, writer: ObjectWriter) -> None:
         self._compressor = compressor
         self._writer = writer
-        if isinstance(writer, TransactionalWriter):
-            writer.compressor = weakref.ref(self)
+        writer.compressor = weakref.ref(self)
 
     @property
     def closed(self) -> bool:

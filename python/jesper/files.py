@@ -7,14 +7,17 @@ import gc
 import inspect
 import io
 import itertools
+import logging
 import sys
 import threading
 import warnings
+import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
 from typing import Self, TypeVar
 
 from jesper._callers import find_aborting_exception, is_releasing_exception
+from jesper._decompressors import list_decompressor_calls
 from jesper._native import CHUNK_BYTES, DeallocationHook, Reader, ReadInfo, Saved, Writer
 from jesper._types import BytesLike, Readable
 from jesper.errors import JesperError
@@ -35,6 +38,20 @@ def record_program_failure() -> None:
     _has_program_failed = getattr(sys, "last_value", None) is not None
 
 
+def release_log_streams(_: BaseException | None) -> None:
+    """Python collects `logging` too late to save a text file or to warn. Later messages go to standard error."""
+    for reference in list(getattr(logging, "_handlerList", ())):
+        handler = reference()
+        if isinstance(handler, logging.StreamHandler):
+            buffer = getattr(vars(handler).get("stream"), "buffer", None)
+            if isinstance(buffer, ObjectWriter) or isinstance(getattr(buffer, "_writer", None), ObjectWriter):
+                handler.stream = sys.stderr
+
+
+# `atexit` releases this argument after its last handler, which can still log.
+atexit.register(id, DeallocationHook.from_callback(release_log_streams))
+
+
 class ObjectReader(io.BufferedReader):
     """A seekable binary file with the bytes of the version `info`, whatever is written later.
 
@@ -42,7 +59,7 @@ class ObjectReader(io.BufferedReader):
     its own buffer then, so under one the reads fail until `seek`.
     """
 
-    __slots__ = ("_failure", "_line_end", "_lock")
+    __slots__ = ("_failed_streams", "_failure", "_line_end", "_lock")
 
     def __init__(self, reader: Reader) -> None:
         super().__init__(_RawReader(reader))
@@ -53,10 +70,16 @@ class ObjectReader(io.BufferedReader):
         self._line_end: int | None = None
         self._failure: BaseException | None = None
         self._has_decompressor = False
+        # The members of an archive share this file and seek before each read, so each has its own failure.
+        self._failed_streams: weakref.WeakSet[object] = weakref.WeakSet()
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
         with self._lock:
             self._line_end = self._failure = None
+            if self._failed_streams:
+                calls = list_decompressor_calls()
+                if not any("read" in method_name for _, method_name in calls):
+                    self._failed_streams.difference_update(stream for stream, _ in calls)
             return super().seek(offset, whence)
 
     def read(self, size: int | None = -1, /) -> bytes:
@@ -96,13 +119,16 @@ class ObjectReader(io.BufferedReader):
     def _read_atomically(self, read: Callable[[Argument], Result], argument: Argument) -> Result:
         """After an exception, `BufferedReader` drops the bytes that it has collected and stays past them."""
         with self._lock:
-            if self._failure is not None:
+            if self._failure is not None or (
+                self._failed_streams and any(stream in self._failed_streams for stream, _ in list_decompressor_calls())
+            ):
                 raise JesperError("an earlier read failed; call seek, or open the file again") from self._failure
             position, self._line_end = self.tell(), None
             try:
                 return read(argument)
             except BaseException as error:
                 self.seek(position)
+                self._failed_streams.update(stream for stream, _ in list_decompressor_calls())
                 if self._has_decompressor or list_text_wrappers(self):
                     self._failure = error
                 raise
@@ -113,7 +139,8 @@ class ObjectWriter(io.BufferedIOBase):
 
     It saves nothing if a write fails, if its own or a wrapper's `with` block raises, or if it is never closed.
     The program's own call of `close` saves it, also in an `except` or `finally` block.
-    After a failed `write` or `close`, every `close` raises that error again. Threads can share it.
+    After a failed `write` or `close`, every `close` raises that error again. The `close` of a discarded file raises
+    too. Threads can share it.
     """
 
     mode = "wb"
@@ -121,6 +148,7 @@ class ObjectWriter(io.BufferedIOBase):
     def __init__(self, writer: Writer) -> None:
         self.saved: Saved | None = None
         self._writer: Writer | None = writer
+        self.compressor: weakref.ref[io.IOBase] | None = None
         self._failure: BaseException | None = None
         self._lock = threading.RLock()
         self._buffer = bytearray()
@@ -128,6 +156,9 @@ class ObjectWriter(io.BufferedIOBase):
         self._is_in_with_block = False
         self._is_wrapper_finalizing = False
         self._is_abandoned = False
+        self._is_discarded = False
+        # An exception has ended a `with` block or dropped a wrapper, so the contents may be incomplete.
+        self._is_aborted = False
 
     def writable(self) -> bool:
         return True
@@ -159,14 +190,15 @@ class ObjectWriter(io.BufferedIOBase):
         with self._lock:
             if self._is_wrapper_finalizing:
                 self._is_wrapper_finalizing = False
-            elif self._writer is not None and (error := find_aborting_exception()) is not None:
-                self.discard()
-                report_unsaved_file(error)
+            elif self._failure is None and (error := find_aborting_exception()) is not None:
+                self._abort_upload(error)
             else:
                 self._save_contents()
+                self._require_not_discarded()
 
     def discard(self) -> None:
         """Closes the file without saving it."""
+        self._is_discarded |= self._writer is not None
         self._writer = None
         super().close()
 
@@ -179,19 +211,21 @@ class ObjectWriter(io.BufferedIOBase):
     ) -> None:
         if error_type is None:
             self._save_contents()
+            if self._is_aborted:
+                self._require_not_discarded()
         else:
-            is_unsaved = self._writer is not None
-            self.discard()
-            if is_unsaved and error is not None:
-                report_unsaved_file(error)
+            self._abort_upload(error)
 
     def __del__(self) -> None:
         # In a reference cycle, this precedes the deallocation of the wrapper.
         self._save_abandoned_file(None)
+        self._discard_unclosed_file()
+
+    def _discard_unclosed_file(self) -> None:
         is_unsaved = self._writer is not None
         self.discard()
         if is_unsaved:
-            warnings.warn("a jesper file was never closed, so it is not saved", RuntimeWarning, stacklevel=2)
+            warnings.warn("a jesper file was never closed, so it is not saved", RuntimeWarning, stacklevel=3)
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of an unclosed `io` wrapper calls this before `close`."""
@@ -206,11 +240,11 @@ class ObjectWriter(io.BufferedIOBase):
             return
         self._is_abandoned = False
         try:
-            if _has_program_failed:
-                raise RuntimeError("the program ended with an exception")
-            if not isinstance(propagating_error, StopIteration | None) or is_releasing_exception():
-                raise RuntimeError("an exception aborted the code that held the file")
-            self._save_contents()
+            if _has_program_failed or propagating_error is not None or is_releasing_exception():
+                # The program may still hold this file. As for any binary file, only its `close` saves it.
+                self._is_aborted = True
+            else:
+                self._save_contents()
         except BaseException as error:  # noqa: BLE001  # The finalizer would ignore it.
             self.discard()
             warnings.warn(f"a jesper file that was never closed is not saved: {error!r}", RuntimeWarning, stacklevel=3)
@@ -230,11 +264,25 @@ class ObjectWriter(io.BufferedIOBase):
                 self._record_failure(error)
                 raise
 
+    def _require_not_discarded(self) -> None:
+        if self._is_discarded:
+            raise JesperError("the file is not saved, because `discard` or an earlier exception has discarded it")
+
+    def _abort_upload(self, error: BaseException | None) -> None:
+        if self._writer is not None:
+            self._is_aborted = True
+            self._discard_with_wrappers()
+            if error is not None:
+                report_unsaved_file(error)
+
     def _record_failure(self, error: BaseException) -> None:
         self._failure = error
+        self._discard_with_wrappers()
+
+    def _discard_with_wrappers(self) -> None:
         self.discard()
         # A text wrapper ignores `close` once its buffer is closed.
-        for wrapper in list_text_wrappers(self):
+        for wrapper in list_text_wrappers((self.compressor and self.compressor()) or self):
             vars(wrapper)["close"] = self.close
 
     def _send_buffer(self, writer: Writer) -> None:
