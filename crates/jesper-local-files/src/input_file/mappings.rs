@@ -8,20 +8,23 @@ use super::get_file_system_type;
 /// The `libc` crate lacks these Linux constants.
 const F_SETSIG: libc::c_int = 10;
 const FS_IOC_FIEMAP: libc::Ioctl = libc::_IOWR::<[u64; 4]>(b'f' as u32, 11);
+const FIEMAP_FLAG_SYNC: u32 = 1;
 
 /// In memory file systems, a read maps a page as writable, so even a new mapping can write without a fault.
+/// On an overlay, a lease misses a mapping whose descriptor is closed, so this also write-protects the dirty pages.
 pub fn allows_untracked_writes(file: &File) -> bool {
     match get_file_system_type(file) {
         Some(libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC) => true,
-        Some(libc::OVERLAYFS_SUPER_MAGIC) => !has_extent_map(file),
+        Some(libc::OVERLAYFS_SUPER_MAGIC) => !flush_overlay_layer(file),
         _ => false,
     }
 }
 
-/// An overlay hides the type of a file's layer, but passes this request to it. No memory file system implements it.
-fn has_extent_map(file: &File) -> bool {
-    // A `struct fiemap` for the first byte, with no flags and no space for extents.
-    let mut request: [u64; 4] = [0, 1, 0, 0];
+/// Writes back the dirty pages of `file` in its layer, which `sync_file_range` does not reach. Returns false for a
+/// layer without `FIEMAP`, which no memory file system implements.
+fn flush_overlay_layer(file: &File) -> bool {
+    // A `struct fiemap` with a non-zero `fm_length` and no space for extents.
+    let mut request: [u32; 8] = [0, 0, 1, 0, FIEMAP_FLAG_SYNC, 0, 0, 0];
     // SAFETY: the descriptor is open, and the kernel writes only the structure, because `fm_extent_count` is 0.
     unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP, request.as_mut_ptr()) == 0 }
 }

@@ -37,8 +37,10 @@ impl SourceVolumes {
     pub fn find_missing_mount<'a>(&self, path: &'a Path, metadata: &Metadata) -> Option<&'a Path> {
         let (depth, id) = metadata.system.get(VOLUME_NAME)?.split_once(':')?;
         let mount_point = path.ancestors().nth(depth.parse().ok()?)?;
-        let is_missing =
-            mount_point.starts_with(&self.root) && compute_volume_id(mount_point).as_deref() != Some(id);
+        // A source directory that is no mount point can be a copy, so equal files confirm it instead.
+        let is_checked = self.ids_by_path.contains_key(mount_point)
+            || mount_point.parent().is_some_and(|parent| parent.starts_with(&self.root));
+        let is_missing = is_checked && compute_volume_id(mount_point).as_deref() != Some(id);
         is_missing.then_some(mount_point)
     }
 }
