@@ -14,7 +14,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use jesper_types::{FileFormat, FileMode, Hash, PoolId, ShardId, Succession, decode, hash_object};
+use jesper_types::{
+    ConfigError, FileFormat, FileMode, Hash, PoolId, ShardId, Succession, decode, hash_object,
+};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -107,7 +109,7 @@ impl StateDirectory {
         let task = tokio::task::spawn_blocking(move || {
             let mut durable_head = None;
             let lock_shard = |shard: &ShardId| directory.lock_shard(shard, started_at, lock_timeout);
-            let write_head = || {
+            let mut write_head = || {
                 // The user can delete the directory while this process runs.
                 if is_first_write || !directory.get_path(&lineage_ids[0], "head").exists() {
                     if !directory.path.exists() {
@@ -126,15 +128,28 @@ impl StateDirectory {
                     Comparison::Covered => stored,
                     Comparison::Newer => {
                         let highest = queue.raise_highest_head(&head);
-                        let head =
-                            if highest.head.counter.term == head.head.counter.term { highest } else { head };
+                        let head = if highest.head.counter.term == head.head.counter.term {
+                            highest
+                        } else {
+                            head.clone()
+                        };
                         write_file(&directory.get_path(&lineage_ids[0], "head"), &head)
                             .map(|()| Some(head))?
                     }
                 };
                 Ok(None)
             };
-            let result = write_head();
+            let result = loop {
+                match write_head() {
+                    // The user has deleted the directory during the write.
+                    Err(Error::State { cause, .. })
+                        if cause.kind() == io::ErrorKind::NotFound && started_at.elapsed() < lock_timeout =>
+                    {
+                        std::thread::sleep(LOCK_POLL_INTERVAL);
+                    }
+                    result => break result,
+                }
+            };
             queue.state.send_modify(|state| {
                 *state = QueueState {
                     durable_head: durable_head.or(state.durable_head.take()),
@@ -207,8 +222,10 @@ fn read_file<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<Option
 
 fn write_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {
     let contents = STATE_FORMAT.encode_file(&(hash_object(CHECKSUM_DOMAIN, value), value));
-    jesper_types::write_file(path, &contents, FileMode::Public)
-        .map_err(|error| create_error(path, io::Error::other(error)))
+    jesper_types::write_file(path, &contents, FileMode::Public).map_err(|error| match error {
+        ConfigError::Write { error, .. } => create_error(path, error),
+        error => create_error(path, io::Error::other(error)),
+    })
 }
 
 fn create_error(path: &Path, error: io::Error) -> Error {
