@@ -1,11 +1,16 @@
 //! `jesper accept-loss`: signs the lab's acceptance that key ranges may have lost saved writes.
 
 use anyhow::Result;
-use jesper_client::RecordClient;
+use futures::{StreamExt, TryStreamExt, stream};
+use jesper_client::{Error, RecordClient};
 use jesper_types::{KeyRange, PossibleLoss, Shard, ShardId};
 use serde_json::json;
 
 use crate::context::{Context, block_on};
+
+const MAX_SHARD_READS_IN_FLIGHT: usize = 32;
+const PENDING_SEAL_MESSAGE: &str =
+    "a key range has no quorum, so it may still get a possible loss; repeat the command once it is available";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,10 +21,16 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
+        let quorum_result = if arguments.id.is_none() { wait_for_quorums(&client).await } else { Ok(()) };
         let loss_ids = match arguments.id {
             Some(id) => vec![id],
             None => list_unaccepted_ids(&client, &KeyRange::full()).await?,
         };
+        match quorum_result {
+            Err(error) if loss_ids.is_empty() => return Err(error.context(PENDING_SEAL_MESSAGE)),
+            Err(_) => eprintln!("warning: {PENDING_SEAL_MESSAGE}"),
+            Ok(()) => {}
+        }
         for &id in &loss_ids {
             client.accept_loss(id).await?;
         }
@@ -46,6 +57,20 @@ pub(super) async fn resume_with_loss(
         }
     }
     Ok(())
+}
+
+/// A possible loss exists only after its forced seal, and the range has no quorum until then.
+async fn wait_for_quorums(client: &RecordClient) -> Result<()> {
+    let shards = client.list_shards(client.lab(), &KeyRange::full()).await?;
+    let reads =
+        stream::iter(&shards).map(Ok).try_for_each_concurrent(MAX_SHARD_READS_IN_FLIGHT, |shard| async {
+            client.locate(client.lab(), &shard.descriptor.range.start).await.map(drop)
+        });
+    match reads.await {
+        // An admin needs no `read` permission to accept a loss.
+        Err(Error::PermissionDenied(_)) => Ok(()),
+        result => Ok(result?),
+    }
 }
 
 async fn list_unaccepted_ids(client: &RecordClient, range: &KeyRange) -> Result<Vec<ShardId>> {
