@@ -31,7 +31,7 @@ def test_compressed_file_skips_data_after_error(is_control):
             "fsspec gzip, text": lambda: open_file("a.gz", "r", "infer"),
             "fsspec zip, text": lambda: open_file("a.zip", "r", "infer"),
             "fsspec zip, binary": lambda: open_file("a.zip", "rb", "infer"),
-            "gzip.open, binary": lambda: gzip.open(open_file("a.gz", "rb", None)),
+            "gzip.open, binary": lambda: gzip.open(open_file("a.gz", "rb", None)),  # noqa: SIM115
         }
         missing_counts = {}
         for name, opener in openers.items():
