@@ -1,9 +1,9 @@
 """One client with a fast clock must not make `restore --before --delete` delete what other clients saved before that time."""
 
 import datetime
-import subprocess
 import time
 
+from regressions.deletion.test_restore_time import run_with_clock_offset
 from regressions.harness.pool import Pool
 from regressions.harness.support import write_files
 
@@ -16,19 +16,7 @@ def check_restore(is_control):
         for namespace in ("notes", "raw"):
             pool.query_checked("namespace", "create", namespace)
         # All nodes and all other commands have the correct time.
-        offset = "+0" if is_control else "+240"
-        subprocess.run(
-            [
-                "faketime",
-                "--exclude-monotonic",
-                "-m",
-                "-f",
-                offset,
-                *pool.build_command("put", "-", "lab-00:notes/unrelated"),
-            ],
-            input=b"text",
-            capture_output=True,
-        )
+        run_with_clock_offset(pool, 0 if is_control else 240, "put", "-", "lab-00:notes/unrelated")
         write_files(pool.root / "source", {f"{index:02}": b"scan" for index in range(FILE_COUNT)})
         pool.query_checked("sync", pool.root / "source", "lab-00:raw/run")
         time.sleep(5)

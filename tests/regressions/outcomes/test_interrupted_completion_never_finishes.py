@@ -4,21 +4,17 @@ To shorten that wait, the clock of the killed gateways is 580 s behind, which wr
 `--control` repeats each completion at once.
 """
 
-import glob
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
+from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.pool import Pool
 from regressions.harness.s3 import Gateway, call_s3
 
 ROUND_COUNT = 16
-CLOCK_ENVIRONMENT = {
-    "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-    "FAKETIME": "-580",
-    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-}
+CLOCK_ENVIRONMENT = build_clock_environment(-580)
 
 
 def check_completions(pool, is_control):

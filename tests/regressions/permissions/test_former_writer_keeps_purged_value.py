@@ -3,13 +3,13 @@
 All clocks advance together by 11 minutes instead of a wait. In the control they do not advance.
 """
 
-import glob
 import os
 import signal
 import time
 
 import jesper
 
+from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
@@ -31,10 +31,7 @@ def check_scenario(is_control):
         client.put(ADDRESS, MARKER + b"-2")
         pool.run_command("rm", "--purge", ADDRESS, timeout="20s").check_returncode()
 
-        (library_path,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-        os.environ.update(
-            LD_PRELOAD=library_path, FAKETIME="+0" if is_control else "+660", FAKETIME_DONT_FAKE_MONOTONIC="1"
-        )
+        os.environ.update(build_clock_environment(0 if is_control else 660))
         for node in list(pool.processes):
             pool.stop_node(node, signal.SIGTERM)
             pool.start_node(node)

@@ -1,9 +1,9 @@
 """Retention must run while one of the owner's two nodes has a wrong wall clock."""
 
-import glob
 import os
 import signal
 
+from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -11,11 +11,7 @@ TIMEOUT_SECONDS = 60
 
 
 def check_retention(is_control):
-    clock_environment = {
-        "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-        "FAKETIME": "+60" if is_control else "+3600",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
+    clock_environment = build_clock_environment(60 if is_control else 3600)
     with Pool("--labs", "6", "--nodes-per-lab", "1", "--first-lab-nodes", "2", is_text=False) as pool:
         pool.start_all()
 
