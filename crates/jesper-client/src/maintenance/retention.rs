@@ -3,9 +3,9 @@
 //! Each batch reads its candidates first and the snapshots afterwards. A snapshot that starts later cannot
 //! list a version that was already replaced, and one that started earlier is visible as a marker or record.
 //!
-//! Chunks are removed before the expiry of their version, because no later pass visits an expired version.
+//! An expiry precedes the removal of its chunks. [`Client::finish_purges`] finds those that an interrupted pass leaves.
 
-use std::collections::{BTreeMap, HashSet, btree_map};
+use std::collections::{BTreeMap, btree_map};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -14,15 +14,14 @@ use jesper_types::wire::Condition;
 use jesper_types::{
     Key, KeyRange, MAX_REMOVED_RANGES, Operation, RecordHeader, SNAPSHOTS_NAMESPACE, VersionRange,
 };
-use tokio::sync::Semaphore;
 
 use super::RetentionReport;
-use crate::objects::Envelope;
+use crate::objects::UploadId;
 use crate::{AgeVerifier, Client, Consistency, Error, Namespace, ObjectError, ObjectResult, Snapshot};
 
 const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
-/// These two bound what a pass can still remove once its period is extended.
+/// Bounds what a pass can still remove once its period is extended.
 const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
 const MAX_UPLOADS_IN_FLIGHT: usize = 32;
 
@@ -39,7 +38,6 @@ struct Remover<'a> {
     namespace: &'a str,
     retention: Duration,
     is_extended: AtomicBool,
-    upload_permits: Semaphore,
 }
 
 impl Client {
@@ -54,7 +52,6 @@ impl Client {
             namespace: &namespace.name,
             retention,
             is_extended: AtomicBool::new(false),
-            upload_permits: Semaphore::new(MAX_UPLOADS_IN_FLIGHT),
         };
         let mut batches = self
             .list_headers(self.lab(), Key::get_namespace_range(&namespace.name), u64::MAX, true)
@@ -82,13 +79,26 @@ impl Client {
                 report.deferred_count += key.limit_range_count();
             }
             candidates.retain(|key| !key.versions.is_empty());
+            let has_failed = AtomicBool::new(false);
             let mut writes = stream::iter(candidates)
+                .take_while(|_| future::ready(!has_failed.load(Ordering::Relaxed)))
                 .map(|key| remover.expire_versions(key))
                 .buffer_unordered(MAX_EXPIRIES_IN_FLIGHT);
-            while let Some((version_count, byte_count)) = writes.try_next().await? {
-                report.version_count += version_count;
-                report.byte_count += byte_count;
+            // After a failure, the removals in flight finish, because their versions can already be expired.
+            let mut first_error = None;
+            while let Some(result) = writes.next().await {
+                match result {
+                    Ok((version_count, byte_count)) => {
+                        report.version_count += version_count;
+                        report.byte_count += byte_count;
+                    }
+                    Err(error) => {
+                        has_failed.store(true, Ordering::Relaxed);
+                        first_error.get_or_insert(error);
+                    }
+                }
             }
+            first_error.map_or(Ok(()), Err)?;
             if remover.is_extended.load(Ordering::Relaxed) {
                 break;
             }
@@ -159,43 +169,40 @@ impl Client {
 impl Remover<'_> {
     /// Returns the numbers of values and bytes removed.
     async fn expire_versions(&self, candidates: Candidates) -> ObjectResult<(u64, u64)> {
-        let (key, mut headers) = (&candidates.latest.key, candidates.versions);
-        let purge_upload = |id| async move {
-            let _permit = self.upload_permits.acquire().await.expect("the semaphore is never closed");
-            if self.is_period_extended().await? {
-                return Ok(None);
-            }
-            ObjectResult::Ok(Some((id, self.client.purge_upload(key, id).await?)))
-        };
-        let ids = self.client.list_exclusive_uploads(&headers).await?;
-        let purged: Vec<_> =
-            stream::iter(ids).map(purge_upload).buffer_unordered(MAX_UPLOADS_IN_FLIGHT).try_collect().await?;
-        let (purged_ids, byte_counts): (HashSet<_>, Vec<u64>) = purged.into_iter().flatten().unzip();
-        let chunk_bytes = byte_counts.into_iter().sum();
-        let lacks_chunks = |header: &RecordHeader| {
-            Envelope::from_header(header).upload_id.is_some_and(|id| purged_ids.contains(&id))
-        };
-        // A version whose chunks are gone must not stay listed as retained.
-        if !headers.iter().all(lacks_chunks) && self.is_period_extended().await? {
-            headers.retain(lacks_chunks);
-        }
-        if headers.is_empty() {
+        let (key, headers) = (&candidates.latest.key, candidates.versions);
+        let mut upload_ids = self.client.list_exclusive_uploads(&headers).await?;
+        if self.is_period_extended().await? {
             return Ok((0, 0));
         }
-        let versions = split_into_runs(&headers).map(get_version_range).collect();
         let byte_count = headers.iter().map(|header| u64::from(header.value_size)).sum();
-        match self
-            .client
-            .write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
-            .await
-        {
+        let write_expiry = || {
+            let versions = split_into_runs(&headers).map(get_version_range).collect();
+            self.client.write_record(key, Operation::Expire { versions, byte_count }, Condition::Always)
+        };
+        let (mut result, mut chunk_bytes) = (write_expiry().await, 0);
+        // Far above the quota, an expiry must free more than its header takes, and a manifest can be smaller.
+        if matches!(result, Err(Error::QuotaExceeded(_))) && !upload_ids.is_empty() {
+            chunk_bytes = self.purge_uploads(key, std::mem::take(&mut upload_ids)).await?;
+            result = write_expiry().await;
+        }
+        match result {
             Ok(_) => {
+                chunk_bytes += self.purge_uploads(key, upload_ids).await?;
                 Ok((headers.iter().filter(|header| header.is_live).count() as u64, byte_count + chunk_bytes))
             }
             // The writer refuses versions that a concurrent pass or purge has already removed.
             Err(Error::InvalidArgument(_)) => Ok((0, chunk_bytes)),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Returns the bytes removed.
+    async fn purge_uploads(&self, key: &Key, ids: Vec<UploadId>) -> ObjectResult<u64> {
+        stream::iter(ids)
+            .map(|id| self.client.purge_upload(key, id))
+            .buffer_unordered(MAX_UPLOADS_IN_FLIGHT)
+            .try_fold(0, |total, byte_count| future::ok(total + byte_count))
+            .await
     }
 
     async fn is_period_extended(&self) -> ObjectResult<bool> {

@@ -1,4 +1,4 @@
-//! Finds the chunks that an interrupted purge has left. They belong to a removed version, and have no marker.
+//! Finds the chunks that an interrupted purge or expiry has left. They belong to a removed version, and have no marker.
 
 use std::collections::{BTreeMap, HashSet};
 
