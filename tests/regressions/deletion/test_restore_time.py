@@ -59,4 +59,21 @@ def test_restore_after_outage_deletes_older_keys(is_control):
         pool.wait_until_healthy()
         result = pool.run_command("restore", "-r", "lab-00:raw/run", "--before", restore_time, "--delete")
         assert pool.get_value(ADDRESS, None, "60s") == (0, "old"), f"the key is lost after {describe_result(result)}"
-        assert result.returncode == 0 or "ambiguous" in result.stderr, describe_result(result)
+        assert result.returncode == 0 or "cannot determine" in result.stderr, describe_result(result)
+
+
+def test_restore_before_keeps_slow_client_write(is_control):
+    """A slow client's version inherits the date of its shard's previous write. `--control` uses a correct clock."""
+    with Pool(timeout="60s") as pool:
+        pool.start_all()
+        pool.run_checked("namespace", "create", "raw")
+        pool.save_value(ADDRESS, "good")
+        time.sleep(5)
+        restore_time = datetime.datetime.now(datetime.UTC).isoformat()
+        time.sleep(20)
+        run_with_clock_offset(pool, 0 if is_control else -240, "put", "-", ADDRESS)
+        result = pool.run_command("restore", ADDRESS, "--before", restore_time)
+        if result.returncode == 0 or is_control:
+            assert pool.get_value(ADDRESS, None, "60s") == (0, "good"), describe_result(result)
+        else:
+            assert "cannot determine" in result.stderr, describe_result(result)

@@ -50,8 +50,17 @@ impl RestoreTime {
     pub async fn is_after(&self, header: &RecordHeader) -> ObjectResult<bool> {
         let (created_at, modified_at) = (header.request_id.created_at, header.modified_at);
         let time = if self.is_local { self.get_ages(&header.key).await?.time } else { self.time };
+        let error = ObjectError::AmbiguousDate { key: header.key.clone(), version: header.version };
         if modified_at < time.min(self.time) {
-            return Ok(true);
+            // A slow author's version gets the date of the shard's previous write, which can precede the time.
+            if modified_at.saturating_sub(created_at) < CLOCK_TOLERANCE_US
+                || time.saturating_sub(created_at) > REQUEST_ID_RETENTION_US
+            {
+                return Ok(true);
+            }
+            let ages = self.get_ages(&header.key).await?;
+            let is_older = time > ages.max_correct_date || ages.lenient.has_min_age(header).await?;
+            return if is_older { Ok(true) } else { Err(error) };
         }
         let is_dated_later = if created_at >= time {
             !(CLOCK_TOLERANCE_US..=REQUEST_ID_RETENTION_US).contains(&(created_at - time))
@@ -62,7 +71,6 @@ impl RestoreTime {
             return Ok(false);
         }
         let ages = self.get_ages(&header.key).await?;
-        let error = ObjectError::AmbiguousDate { key: header.key.clone(), version: header.version };
         // Such a time comes from a fast clock, so its age is unknown.
         if time > ages.max_correct_date {
             return Err(error);
