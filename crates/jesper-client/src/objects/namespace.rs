@@ -147,18 +147,18 @@ impl Client {
     /// Returns the visibility of one of this lab's namespaces. It notices a deletion after a few seconds.
     pub async fn get_visibility(&self, name: &str) -> ObjectResult<Visibility> {
         let cached = self.visibilities.read().get(name).cloned();
-        let Some(cached) = cached else {
-            let visibility = Box::pin(self.read_visibility(self.lab(), name)).await?;
-            self.cache_visibility(name, visibility);
-            return Ok(visibility);
-        };
-        let check_deletion = || Box::pin(self.check_deletion(name, cached.visibility));
-        if self.records.environment().get_time() >= cached.expires_at
-            && *cached.is_deleted.get_or_init(check_deletion).await
-        {
-            return Err(ObjectError::NamespaceNotFound(name.into()));
+        if let Some(cached) = cached {
+            let check_deletion = || Box::pin(self.check_deletion(name, cached.visibility));
+            // A shared check can predate this call, so a deletion that it reports is read again.
+            if self.records.environment().get_time() < cached.expires_at
+                || !*cached.is_deleted.get_or_init(check_deletion).await
+            {
+                return Ok(cached.visibility);
+            }
         }
-        Ok(cached.visibility)
+        let visibility = Box::pin(self.read_visibility(self.lab(), name)).await?;
+        self.cache_visibility(name, visibility);
+        Ok(visibility)
     }
 
     /// Returns whether a known namespace is provably deleted, and updates the cache.

@@ -1,6 +1,9 @@
 //! Deletions of a namespace that overlap writes and retention.
 
-use jesper_client::{Client, ObjectError};
+use std::time::Duration;
+
+use futures::FutureExt;
+use jesper_client::{Client, ObjectError, Visibility};
 use jesper_types::Key;
 use serde_json::json;
 
@@ -46,4 +49,29 @@ fn retention_continues_after_a_user_without_purge_deletes_the_namespace() {
     wait_until("the value expires", || {
         pool.run_line(0, "history lab-00:raw/a --json").into_text().contains("purged")
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_after_a_recreation_ignores_an_earlier_existence_check() {
+    let pool = TestPool::start_with_namespaces();
+    let connect_client = || Client::connect(pool.get_client_config_path(0));
+    let (client, other_client) = (connect_client().await.unwrap(), connect_client().await.unwrap());
+    let names = Vec::from_iter((0..8).map(|index| format!("bucket-{index}")));
+    for name in &names {
+        client.create_namespace(name, Visibility::Shared).await.unwrap();
+        other_client.delete_namespace(name).await.unwrap();
+    }
+    // The cached entries expire.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    // Each iteration suspends the earlier call at another step.
+    for (poll_count, name) in (1..).zip(&names) {
+        let mut earlier_call = Box::pin(futures::future::maybe_done(client.get_visibility(name)));
+        for _ in 0..poll_count {
+            earlier_call.as_mut().now_or_never();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        other_client.create_namespace(name, Visibility::Shared).await.unwrap();
+        let (result, ()) = futures::future::join(client.get_visibility(name), earlier_call).await;
+        assert!(result.is_ok(), "{result:?} after {poll_count} polls");
+    }
 }
