@@ -108,8 +108,18 @@ impl ObjectAttributes {
     }
 
     pub fn matches_modified_time(&self, file: &FileStatus) -> bool {
+        self.find_time_resolution(file).is_some()
+    }
+
+    /// As [`Self::matches_modified_time`], unless a finer ctime shows that the file system has not truncated the time.
+    pub fn matches_source_time(&self, file: &FileStatus) -> bool {
+        self.find_time_resolution(file).is_some_and(|resolution| file.changed_ns % resolution == 0)
+    }
+
+    /// Returns the finest resolution at which this object's modification time is that of `file`.
+    fn find_time_resolution(&self, file: &FileStatus) -> Option<i128> {
         let truncate_time = |resolution| self.modified_ns - self.modified_ns.rem_euclid(resolution);
-        TIME_RESOLUTIONS_NS.into_iter().any(|resolution| truncate_time(resolution) == file.modified_ns)
+        TIME_RESOLUTIONS_NS.into_iter().find(|&resolution| truncate_time(resolution) == file.modified_ns)
     }
 
     /// Returns `mode` with this object's executable bit, which only the classes that can read the file gain.

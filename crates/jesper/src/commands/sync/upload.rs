@@ -161,7 +161,7 @@ impl Uploader {
             && let Some(status) =
                 Box::pin(self.comparator.find_equal_file(path.clone(), scanned, info)).await?
         {
-            if has_attributes(&info.into(), &status) {
+            if has_attributes(&info.into(), &FileStatus { changed_ns: scanned.changed_ns, ..status }) {
                 self.progress.dec_length(scanned.size);
                 return Ok(Outcome::Unchanged);
             }
@@ -243,5 +243,5 @@ fn open_contents(path: &Path) -> Result<(FileStatus, Contents)> {
 }
 
 fn has_attributes(object: &ObjectAttributes, file: &FileStatus) -> bool {
-    object.matches_modified_time(file) && object.is_executable.unwrap_or(false) == file.is_executable
+    object.matches_source_time(file) && object.is_executable.unwrap_or(false) == file.is_executable
 }
