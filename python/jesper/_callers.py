@@ -54,6 +54,16 @@ def has_literal_caller() -> bool:
     return False
 
 
+def has_omitting_mapper() -> bool:
+    """Returns whether an fsspec mapper makes the call, and will drop the exceptions in its result."""
+    for frame in iterate_frames():
+        if frame.f_globals.get("__name__") == "fsspec.mapping":
+            return frame.f_locals.get("on_error") == "omit"
+        if get_package(frame) not in ("fsspec", "jesper"):
+            break
+    return False
+
+
 def find_exception_argument(frame: FrameType) -> BaseException | None:
     names, variadic_name, _, values = inspect.getargvalues(frame)
     arguments = [*map(values.get, names), *values.get(variadic_name or "", ())]

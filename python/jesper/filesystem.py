@@ -6,6 +6,7 @@ A directory below a namespace exists exactly while it contains a key.
 
 import asyncio
 import contextlib
+import glob
 import os
 import warnings
 from collections import Counter
@@ -17,9 +18,10 @@ from typing import Any, NamedTuple
 
 from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, reset_lock, sync
 
-from jesper._callers import has_literal_caller
+from jesper._callers import has_literal_caller, has_omitting_mapper
 from jesper._event_loop import run_operation
 from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
+from jesper._filesystem_chaining import discard_aborted_cache_file, register_cache_predicates
 from jesper._filesystem_files import (
     TextFile,
     TransactionalWriter,
@@ -27,6 +29,7 @@ from jesper._filesystem_files import (
     create_exists_error,
     register_closing_codecs,
 )
+from jesper._filesystem_sources import escape_local_path, pair_local_source
 from jesper._filesystem_transaction import (
     DeferredChanges,
     FileTransaction,
@@ -47,6 +50,7 @@ _are_paths_literal = ContextVar("are_paths_literal", default=False)
 
 # In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
 os.register_at_fork(after_in_child=reset_lock)
+register_cache_predicates()
 
 
 class PathParts(NamedTuple):
@@ -135,7 +139,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
 
     def cat(self, path: Paths, *arguments: Any, **options: Any) -> Any:
         with select_path_syntax():
-            return sync(self.loop, self._cat, path, *arguments, **options)
+            result = sync(self.loop, self._cat, path, *arguments, **options)
+        if has_omitting_mapper():
+            raise_read_failure(result)
+        return result
+
+    def put(self, *arguments: Any, **options: Any) -> Any:
+        return None if discard_aborted_cache_file() else sync(self.loop, self._put, *arguments, **options)
 
     def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         with select_path_syntax():
@@ -221,6 +231,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
     async def _glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        path = await self._escape_literal_directory(path)
         first_segment = self._strip_protocol(path).partition("/")[0]
         if ":" not in first_segment or not has_magic(first_segment):
             return await super()._glob(path, maxdepth, **options)
@@ -252,6 +263,18 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             if not expanded or isinstance(error, JesperError):
                 raise
         return sorted(set(expanded))
+
+    async def _cat(
+        self, path: Paths, recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any
+    ) -> Any:
+        """With `on_error="omit"`, it omits only missing files."""
+        if on_error != "omit":
+            return await super()._cat(path, recursive, on_error, *arguments, **options)
+        result = await super()._cat(path, recursive, "return", *arguments, **options)
+        raise_read_failure(result)
+        if isinstance(result, dict):
+            return {name: value for name, value in result.items() if not isinstance(value, BaseException)}
+        return result
 
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
@@ -285,9 +308,16 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         with group_changes():
             return await super()._pipe(*arguments, **options)
 
-    async def _put(self, *arguments: Any, **options: Any) -> Any:
+    async def _put(self, lpath: Paths, rpath: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> Any:
+        if isinstance(lpath, os.PathLike):
+            lpath = os.fspath(lpath)
+        if isinstance(lpath, str) and isinstance(rpath, str) and escape_local_path(lpath) != lpath:
+            is_directory = rpath.endswith("/") or await self._isdir(rpath)
+            lpath, rpath = pair_local_source(lpath, rpath, is_directory, recursive, options.get("maxdepth"))
+        elif isinstance(lpath, list) and not isinstance(rpath, list):
+            lpath = [escape_local_path(os.fspath(path)) for path in lpath]
         with group_changes():
-            return await super()._put(*arguments, **options)
+            return await super()._put(lpath, rpath, recursive, *arguments, **options)
 
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
         address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
@@ -339,6 +369,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             planned_copies.add(addresses)
 
     async def _mv(self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None) -> None:
+        if isinstance(path1, list) and not recursive:
+            are_directories = await _run_coros_in_chunks(list(map(self._isdir, path1)), self.batch_size, nofiles=True)
+            if any(are_directories):
+                directory = path1[are_directories.index(True)]
+                raise InvalidArgumentError(f"{directory} is a directory; pass recursive=True to move it")
         copies: set[tuple[str, str]] = set()
         options = {"on_error": "raise", "maxdepth": maxdepth, "planned_copies": copies}
         if isinstance(path1, list) and isinstance(path2, list):
@@ -517,6 +552,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         # A tombstone stays for ever, and so must not disable a pattern such as `*`.
         return await self._exists(parts.address) or ("*" not in key and await self._is_deleted_name(parts))
 
+    async def _escape_literal_directory(self, pattern: str) -> str:
+        """Escapes the longest directory of `pattern` that has pattern characters and is a name."""
+        directory = path = self._strip_protocol(pattern)
+        while has_magic(directory := directory.rpartition("/")[0]):
+            if "*" not in directory and await self._has_literal_magic(directory):
+                return f"{glob.escape(directory)}{path[len(directory) :]}{'/' if pattern.endswith('/') else ''}"
+        return pattern
+
     async def _is_deleted_name(self, parts: PathParts) -> bool:
         """Returns whether the absent path `parts` has been a file or a directory."""
         if self._snapshot is not None:
@@ -613,6 +656,13 @@ def select_path_syntax() -> Iterator[None]:
         yield
     finally:
         _are_paths_literal.reset(token)
+
+
+def raise_read_failure(result: object) -> None:
+    """Raises the first exception in the `result` of `cat` that does not report a missing file."""
+    for value in result.values() if isinstance(result, dict) else [result]:
+        if isinstance(value, BaseException) and not isinstance(value, FileNotFoundError):
+            raise value
 
 
 def parse_write_mode(mode: str) -> bool:

@@ -1,0 +1,61 @@
+"""A call on several paths processes exactly those that it names, and skips none silently."""
+
+import fsspec
+import pytest
+
+import jesper
+
+
+@pytest.fixture
+def filesystem():
+    return fsspec.filesystem("jesper", timeout=60)
+
+
+@pytest.mark.parametrize("source", ["{}", "{}/", "{}/a", "{}/*", ["{}/a"]])
+@pytest.mark.parametrize("destination", ["copy", "copy/"])
+def test_put_takes_an_existing_local_name_literally(filesystem, root, tmp_path, source, destination):
+    for name, value in [("run[1]", "expected"), ("plain", "expected"), ("run1", "other")]:
+        (tmp_path / name / "nested").mkdir(parents=True)
+        for file_name in ["a", "nested/b"]:
+            (tmp_path / name / file_name).write_text(value)
+
+    def put_source(name, directory):
+        path = f"{tmp_path}/{''.join(source).format(name)}"
+        filesystem.put([path] if isinstance(source, list) else path, f"{directory}/{destination}", recursive=True)
+        saved = filesystem.cat(directory, recursive=True)
+        return {key.removeprefix(directory).replace(name, "NAME"): value for key, value in saved.items()}
+
+    expected = put_source("plain", f"{root}/expected")
+    assert expected and put_source("run[1]", f"{root}/actual") == expected
+
+
+def test_an_existing_directory_before_a_wildcard_is_no_pattern(filesystem, root):
+    filesystem.pipe({f"{root}/{name}": b"" for name in ["run[1]/a", "run1/a", "run2/a"]})
+    assert filesystem.glob(f"{root}/run[12]/*") == [f"{root}/run1/a", f"{root}/run2/a"]
+    assert filesystem.glob(f"{root}/run[1]/*") == [f"{root}/run[1]/a"]
+    filesystem.rm(f"{root}/run[1]/*")
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(f"{root}/run[1]/*")
+    assert filesystem.find(root) == [f"{root}/run1/a", f"{root}/run2/a"]
+
+
+@pytest.mark.parametrize("is_paired", [False, True])
+def test_a_move_skips_no_listed_directory(filesystem, root, is_paired):
+    paths = [f"{root}/directory/a", f"{root}/file"]
+    filesystem.pipe(dict.fromkeys(paths, b""))
+    with pytest.raises(jesper.InvalidArgumentError, match="recursive"):
+        filesystem.mv([f"{root}/directory", f"{root}/file"], [f"{root}/b", f"{root}/c"] if is_paired else f"{root}/b/")
+    assert filesystem.find(root) == paths
+
+
+def test_only_a_missing_file_is_omitted(filesystem, root, paused_pool):
+    filesystem.pipe(f"{root}/a", b"1")
+    assert filesystem.cat([f"{root}/a", f"{root}/b"], on_error="omit") == {f"{root}/a": b"1"}
+    assert filesystem.get_mapper(root).getitems(["a", "b"], on_error="omit") == {"a": b"1"}
+    paused = fsspec.filesystem("jesper", config=paused_pool.client_config, timeout=0.2)
+    mapper = paused.get_mapper("lab-00:raw/data")
+    with pytest.raises(jesper.UnavailableError):
+        paused.cat(["lab-00:raw/data/a"], on_error="omit")
+    with pytest.raises(jesper.UnavailableError):
+        mapper.getitems(["a"], on_error="omit")
+    assert isinstance(mapper.getitems(["a"], on_error="return")["a"], jesper.UnavailableError)
