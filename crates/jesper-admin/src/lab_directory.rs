@@ -12,9 +12,11 @@
 //! publication only `lab.toml` holds them, because clients apply `pool.updates` and nodes spread it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use jesper_types::{
     DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList, PoolConfig,
@@ -29,6 +31,10 @@ use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 /// The unrestricted user whose config is `client.toml`.
 pub const ADMIN_USER_NAME: &str = "admin";
 const LOCK_FILE_NAME: &str = "lab.lock";
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOCK_WARNING_DELAY: Duration = Duration::from_secs(2);
+/// A script can queue many commands, each of which waits for an unreachable node.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 const ROOT_FILE_NAME: &str = "root.toml";
 const LAB_FILE_NAME: &str = "lab.toml";
 
@@ -368,6 +374,21 @@ struct RootDataKeys {
 struct RootKey(#[serde(with = "jesper_types::secret_key_encoding")] SecretKey);
 
 fn lock_directory(path: &Path) -> Result<File, AdminError> {
-    let file = jesper_store::open_lock_file(&path.join(LOCK_FILE_NAME));
-    file.and_then(|file| file.lock().map(|()| file)).map_err(AdminError::wrap_io("open lab directory", path))
+    let wrap_error = || AdminError::wrap_io("open lab directory", path);
+    let file = jesper_store::open_lock_file(&path.join(LOCK_FILE_NAME)).map_err(wrap_error())?;
+    let (start, mut has_warned) = (Instant::now(), false);
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(wrap_error()(error)),
+            Err(TryLockError::WouldBlock) if start.elapsed() >= LOCK_TIMEOUT => {
+                let reason = format!("other commands have held {LOCK_FILE_NAME} for {LOCK_TIMEOUT:?}");
+                return Err(wrap_error()(io::Error::new(io::ErrorKind::TimedOut, reason)));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+        }
+        if start.elapsed() >= LOCK_WARNING_DELAY && !std::mem::replace(&mut has_warned, true) {
+            eprintln!("waiting for another command to release {}", path.join(LOCK_FILE_NAME).display());
+        }
+    }
 }
