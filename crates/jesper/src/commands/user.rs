@@ -54,7 +54,12 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             UserCommand::Rotate(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
-                let (is_recovery, scope) = (session.lab.file().is_none(), session.lab.revoke_user(&name)?);
+                let is_recovery = session.lab.file().is_none();
+                let scope = match session.lab.revoke_user(&name) {
+                    // An outdated `lab.toml` keeps only the revocation of an unpublished rotation.
+                    Err(_) if name == jesper_admin::ADMIN_USER_NAME => Scope::new_unrestricted(),
+                    result => result?,
+                };
                 issue_user(&mut session, &name, scope).await?;
                 if is_recovery { lab.recover_generations(session).await } else { Ok(()) }
             }
