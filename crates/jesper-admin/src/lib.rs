@@ -10,6 +10,7 @@ mod node_config;
 mod pool_files;
 mod public_files;
 mod root_key_file;
+mod tied_lists;
 
 pub use dev::{
     DevHosts, DevLayout, DevNode, DevPool, attach_to_parent, compute_uneven_node_counts,

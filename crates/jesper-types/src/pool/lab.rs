@@ -3,7 +3,7 @@
 //! The list with the highest precedence decides users, addresses, weights and draining. The sets of known
 //! and of retired nodes only grow: an older list is kept as long as it is the only proof of one of their
 //! elements, so a lab can neither disown a signer nor reactivate a retired node. No list reinstates a user whose
-//! key a key ring has revoked.
+//! key a key ring has revoked. A list that has lost a tie of versions is also kept, so that a command can merge it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ use crate::{Descriptor, Hash, Incarnation, LabId, NodeId, PublicKey, Signed, has
 pub const DIRECTORY_NODE_COUNT: usize = 3;
 /// An honest lab needs one list, and one more each time that it signs from an outdated backup.
 const MAX_RETAINED_LISTS: usize = 8;
+/// Of the lists with the highest precedence, this many are kept even if they prove nothing.
+const MAX_TIED_LISTS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct Lab {
@@ -58,6 +60,15 @@ impl Lab {
 
     pub fn get_current_list(&self) -> &NodeList {
         self.lists.first().map_or(&self.first_list, |list| &list.payload)
+    }
+
+    /// Returns the current list, and then the others that copies of the lab directory signed with its version.
+    pub fn list_tied_lists(&self) -> impl Iterator<Item = &NodeList> {
+        let precedence = self.get_current_list().get_precedence();
+        self.lists
+            .iter()
+            .map(|list| &list.payload)
+            .take_while(move |list| list.get_precedence() == precedence)
     }
 
     pub fn get_node(&self, key: &PublicKey) -> Option<&NodeEntry> {
@@ -131,13 +142,16 @@ impl Lab {
         merged.lists.sort_by_cached_key(|list| {
             std::cmp::Reverse((list.get_precedence(), crate::encode(&list.payload)))
         });
+        merged.lists.dedup_by(|list, other| list.payload == other.payload);
         merged.rebuild_nodes();
         let sizes = [
             ("nodes", merged.nodes.len(), MAX_NODES_PER_LAB),
             ("divergent versions", merged.lists.len(), MAX_RETAINED_LISTS),
         ];
         MembershipError::check_list_sizes(&sizes)?;
-        Ok((merged.list_hash != self.list_hash).then_some(merged))
+        let is_changed =
+            merged.list_hash != self.list_hash || merged.list_tied_lists().ne(self.list_tied_lists());
+        Ok(is_changed.then_some(merged))
     }
 
     /// Recomputes the derived fields, and drops the old lists that prove nothing.
@@ -146,7 +160,9 @@ impl Lab {
         self.node_indexes.clear();
         let mut is_current = true;
         for list in std::mem::take(&mut self.lists) {
-            if self.merge_nodes(&list.nodes, is_current) || is_current {
+            let is_tied = self.lists.len() < MAX_TIED_LISTS
+                && list.get_precedence() == self.get_current_list().get_precedence();
+            if self.merge_nodes(&list.nodes, is_current) || is_current || is_tied {
                 self.lists.push(list);
             }
             is_current = false;

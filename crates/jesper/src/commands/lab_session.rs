@@ -185,7 +185,7 @@ impl LabSession<'_> {
             .get_current_list()
             .clone();
         let signed_list = self.lab.list().clone();
-        self.publish_until_merged()
+        self.publish_until_merged(&base_list)
             .await
             .context("the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`")?;
         self.lab.distribute_pool_files()?;
@@ -197,12 +197,13 @@ impl LabSession<'_> {
     }
 
     async fn save_and_publish_list(&mut self) -> Result<()> {
+        self.lab.merge_tied_users();
         self.lab.save_list()?;
         self.warn_of_full_key_ring();
         if self.is_online { self.publish_list().await } else { Ok(()) }
     }
 
-    async fn publish_until_merged(&mut self) -> Result<()> {
+    async fn publish_until_merged(&mut self, base_list: &NodeList) -> Result<()> {
         let mut required_count =
             if self.needs_lab_quorum { compute_lab_quorum(self.lab.get_membership()?) } else { 0 };
         for _ in 0..MAX_PUBLICATION_ATTEMPTS {
@@ -219,7 +220,9 @@ impl LabSession<'_> {
                 }
             }
             self.apply_survey(publication.publish_file(required_count).await?)?;
-            if !self.lab.find_published_lab().is_some_and(Lab::needs_new_key_ring) {
+            if !self.lab.merge_tied_lists(base_list)
+                && !self.lab.find_published_lab().is_some_and(Lab::needs_new_key_ring)
+            {
                 return Ok(());
             }
             self.lab.save_list()?;

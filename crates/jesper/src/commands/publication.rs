@@ -125,7 +125,10 @@ pub async fn publish_lab_file(client: &RecordClient, file: &LabFile) -> Result<(
         publication.publish_file(required_count).await.context("the publication is incomplete; repeat it")?;
     client.refresh_membership().await?;
     ensure!(
-        !is_outdated(&survey) && !survey.get_lab().is_some_and(Lab::needs_new_key_ring),
+        !is_outdated(&survey)
+            && !survey
+                .get_lab()
+                .is_some_and(|lab| lab.needs_new_key_ring() || lab.list_tied_lists().count() > 1),
         "another change of lab {name} was published at the same time; {merge_step}"
     );
     Ok(())
