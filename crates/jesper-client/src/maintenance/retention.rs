@@ -3,7 +3,7 @@
 //! Each batch reads its candidates first and the snapshots afterwards. A snapshot that starts later cannot
 //! list a version that was already replaced, and one that started earlier is visible as a marker or record.
 //!
-//! An expiry precedes the removal of its chunks. [`Client::finish_purges`] finds those that an interrupted pass leaves.
+//! An expiry precedes the removal of its chunks. Each pass ends with those that an interrupted one has left.
 
 use std::collections::{BTreeMap, btree_map};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -53,8 +53,12 @@ impl Client {
             retention,
             is_extended: AtomicBool::new(false),
         };
+        let has_earlier_removal = AtomicBool::new(false);
         let mut batches = self
             .list_headers(self.lab(), Key::get_namespace_range(&namespace.name), u64::MAX, true)
+            .inspect_ok(|header| {
+                has_earlier_removal.fetch_or(!header.removed.is_empty(), Ordering::Relaxed);
+            })
             .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
             .try_chunks(BATCH_KEY_COUNT);
         let (mut snapshots, mut snapshot_error) = (BTreeMap::new(), None);
@@ -101,6 +105,13 @@ impl Client {
             first_error.map_or(Ok(()), Err)?;
             if remover.is_extended.load(Ordering::Relaxed) {
                 break;
+            }
+        }
+        if has_earlier_removal.load(Ordering::Relaxed) {
+            // It lists the chunks of every namespace, whose unavailability must not fail this one's retention.
+            match Box::pin(self.finish_purges_in(|name| name == namespace.name)).await {
+                Ok(byte_count) => report.byte_count += byte_count,
+                Err(error) => tracing::debug!(%error, "cannot remove the chunks of expired versions"),
             }
         }
         snapshot_error.map_or(Ok(report), Err)

@@ -14,8 +14,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const UPLOAD_PASS_INTERVAL: Duration = Duration::from_secs(60);
 const PURGE_PASS_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
-/// The previous process can have stopped between an expiry and the removal of its chunks.
-const FIRST_PURGE_PASS_DELAY: Duration = MAX_PASS_INTERVAL;
 const PURGE_TASK: &str = "interrupted purges";
 /// A pass is followed by a pause at least this many times as long.
 const PAUSE_FACTOR: u32 = 10;
@@ -29,11 +27,10 @@ const MIN_STANDBY_INTERVAL: Duration = Duration::from_secs(15);
 pub async fn run_maintenance_service(client: Client, node: NodeId) {
     // That task lists every chunk, so a start does not make it due.
     let mut schedule = Schedule([(PURGE_TASK.into(), (Instant::now(), Duration::ZERO))].into());
-    let mut purge_interval = FIRST_PURGE_PASS_DELAY;
     loop {
         tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.8..1.2))).await;
         if let Some(role) = determine_role(&client, node).await
-            && let Err(error) = run_due_passes(&client, &mut schedule, &mut purge_interval, role).await
+            && let Err(error) = run_due_passes(&client, &mut schedule, role).await
         {
             tracing::debug!(%error, "cannot read the namespace settings for maintenance");
         }
@@ -83,21 +80,12 @@ impl Schedule {
     }
 }
 
-async fn run_due_passes(
-    client: &Client,
-    schedule: &mut Schedule,
-    purge_interval: &mut Duration,
-    role: Role,
-) -> ObjectResult<()> {
+async fn run_due_passes(client: &Client, schedule: &mut Schedule, role: Role) -> ObjectResult<()> {
     for namespace in client.list_retention_namespaces().await? {
         let Some(retention) = namespace.retention else { continue };
-        let interval = MAX_PASS_INTERVAL.min(retention / 10);
         let pass = async {
-            // A failed pass can leave the chunks of expired versions.
-            let RetentionReport { byte_count, deferred_count, .. } = client
-                .apply_retention(&namespace)
-                .await
-                .inspect_err(|_| *purge_interval = interval.min(*purge_interval))?;
+            let RetentionReport { byte_count, deferred_count, .. } =
+                client.apply_retention(&namespace).await?;
             if deferred_count > 0 {
                 tracing::warn!(
                     namespace = namespace.name,
@@ -108,14 +96,17 @@ async fn run_due_passes(
             Ok(byte_count)
         };
         schedule
-            .run_if_due(format!("retention of {}", namespace.name), role.scale_interval(interval), pass)
+            .run_if_due(
+                format!("retention of {}", namespace.name),
+                role.scale_interval(MAX_PASS_INTERVAL.min(retention / 10)),
+                pass,
+            )
             .await;
     }
     let pass = client.collect_uploads(DEFAULT_UPLOAD_IDLE_TIMEOUT);
     schedule.run_if_due("upload collection".into(), role.scale_interval(UPLOAD_PASS_INTERVAL), pass).await;
-    let interval = role.scale_interval(*purge_interval);
-    let pass = async { client.finish_purges().await.inspect(|_| *purge_interval = PURGE_PASS_INTERVAL) };
-    schedule.run_if_due(PURGE_TASK.into(), interval, pass).await;
+    let pass = client.finish_purges();
+    schedule.run_if_due(PURGE_TASK.into(), role.scale_interval(PURGE_PASS_INTERVAL), pass).await;
     Ok(())
 }
 

@@ -29,8 +29,13 @@ impl Client {
 
     /// As [`Self::finish_purge`] for every key of this lab, also in deleted and reserved namespaces.
     pub async fn finish_purges(&self) -> ObjectResult<u64> {
-        let mut byte_count = 0;
-        for (namespace, upload_hashes) in self.list_stored_uploads().await? {
+        self.finish_purges_in(|_| true).await
+    }
+
+    pub(crate) async fn finish_purges_in(&self, is_selected: impl Fn(&str) -> bool) -> ObjectResult<u64> {
+        let (mut uploads, mut byte_count) = (self.list_stored_uploads().await?, 0);
+        uploads.retain(|namespace, _| is_selected(namespace));
+        for (namespace, upload_hashes) in uploads {
             byte_count += self
                 .list_headers(self.lab(), Key::get_namespace_range(&namespace), u64::MAX, true)
                 .try_filter(|header| future::ready(!header.removed.is_empty()))
