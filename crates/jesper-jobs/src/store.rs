@@ -89,6 +89,8 @@ pub(crate) enum JobRecord {
     Exclusion(JobId, LabId),
     /// The lab whose rerun confirmed the output of a task.
     Confirmation(JobId, LabId, u32),
+    /// The signed results of a task on which labs have disagreed.
+    Dispute(JobId, u32),
 }
 
 /// What the header of a job's queue record shows.
@@ -131,6 +133,7 @@ impl JobRecord {
             Self::Log(job, index) => format!("log/{job}/{index:010}"),
             Self::Failure { job, submitted_at, index } => format!("failure/{job}/{submitted_at}/{index:010}"),
             Self::Confirmation(job, lab, index) => format!("confirmation/{job}/{lab}/{index:010}"),
+            Self::Dispute(job, index) => format!("dispute/{job}/{index:010}"),
             Self::Exclusion(job, lab) => format!("exclusion/{job}/{lab}"),
         })
     }
@@ -143,8 +146,8 @@ impl JobRecord {
 }
 
 /// Returns the ranges of all records that the tasks of `job` produce.
-pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 5] {
-    ["output", "failure", "log", "exclusion", "confirmation"]
+pub(crate) fn list_result_ranges(job: JobId) -> [KeyRange; 6] {
+    ["output", "failure", "log", "exclusion", "confirmation", "dispute"]
         .map(|kind| KeyRange::prefix(build_key(format!("{kind}/{job}/")).as_bytes()))
 }
 

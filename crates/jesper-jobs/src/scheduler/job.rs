@@ -35,6 +35,8 @@ pub(super) struct JobRun {
     pub workers: WorkerPool,
     /// The outvoted result of each excluded lab that has no record yet.
     pub unsaved_exclusions: Mutex<HashMap<LabId, Signed<WorkResult>>>,
+    /// The tasks on which labs disagreed under an earlier scheduler or submission.
+    pub disputed_indexes: HashSet<u32>,
     pub progress: Arc<Mutex<JobProgress>>,
     is_runnable: AtomicBool,
 }
@@ -129,6 +131,7 @@ async fn complete_job(
         summary.options.max_parallel,
         store.list_excluded_labs(id).await?,
     );
+    let disputed_indexes = HashSet::from_iter(store.list_indexes(JobRecord::Dispute(id, 0)).await?);
     let run = Arc::new(JobRun {
         scheduler: scheduler.clone(),
         id,
@@ -136,6 +139,7 @@ async fn complete_job(
         spec,
         workers,
         unsaved_exclusions: Mutex::default(),
+        disputed_indexes,
         progress: progress.clone(),
         is_runnable: AtomicBool::new(false),
     });

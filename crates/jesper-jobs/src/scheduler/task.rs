@@ -65,7 +65,7 @@ enum Verdict {
 struct UnconfirmedResults {
     /// Those of the current attempt, from different labs.
     candidates: Vec<VerifiedResult>,
-    /// Those of the attempts in which all labs disagreed.
+    /// Those that have differed from another one. They are the value of the task's dispute record.
     disputed: Vec<Signed<WorkResult>>,
 }
 
@@ -91,6 +91,11 @@ impl JobRun {
         // An earlier scheduler or submission may have exceeded the limit.
         self.check_exclusion_limit()?;
         let (mut unconfirmed, mut failed_labs) = (UnconfirmedResults::default(), Vec::new());
+        if self.disputed_indexes.contains(&index) {
+            let read_dispute = || self.scheduler.store.read_record(JobRecord::Dispute(self.id, index));
+            (unconfirmed.disputed, _) =
+                retry_until_success(&self.progress, read_dispute).await.unwrap_or_default();
+        }
         let (mut attempt_count, mut uncounted_failure_count) = (0, 0);
         loop {
             let candidate_labs: Vec<_> =
@@ -240,12 +245,22 @@ impl JobRun {
         let Some(position) =
             candidates.iter().position(|other| other.result.output_digest == run.result.output_digest)
         else {
+            if !candidates.is_empty() {
+                candidates
+                    .iter()
+                    .chain([&*run])
+                    .for_each(|other| insert_disputed_result(disputed, &other.result));
+                retry_until_success(&self.progress, || {
+                    let record = JobRecord::Dispute(self.id, run.result.task.index);
+                    self.scheduler.store.write_record(record, &*disputed, Condition::Always)
+                })
+                .await;
+            }
             if candidates.len() + 1 < MAX_DISAGREEING_LABS {
                 candidates.push(*run);
                 return Ok(Verdict::NeedsAnotherLab);
             }
-            disputed
-                .extend(candidates.drain(..).map(|other| other.result.clone()).chain([run.result.clone()]));
+            candidates.clear();
             let cause = format!("{MAX_DISAGREEING_LABS} labs returned different outputs");
             return Ok(Verdict::Reject(FailedRun {
                 worker,
@@ -348,5 +363,14 @@ impl JobRun {
         .await;
         self.progress.lock().failed_count += 1;
         if run.is_disagreement { Err(JobAbort(NONDETERMINISM_ADVICE.into())) } else { Ok(()) }
+    }
+}
+
+/// Keeps two different outputs per lab, because one of them is wrong whichever output is accepted.
+fn insert_disputed_result(disputed: &mut Vec<Signed<WorkResult>>, result: &Signed<WorkResult>) {
+    let lab_results = disputed.iter().filter(|other| other.worker.lab == result.worker.lab);
+    let digests = Vec::from_iter(lab_results.map(|other| other.output_digest));
+    if digests.len() < 2 && !digests.contains(&result.output_digest) {
+        disputed.push(result.clone());
     }
 }
