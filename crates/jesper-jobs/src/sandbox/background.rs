@@ -1,7 +1,8 @@
 //! Decides when to stop waiting for the background processes of a native task whose program has succeeded.
 //!
 //! A filter such as `tee` or `sort` holds output that the program has written, so it must finish. A sleeping monitor
-//! or watchdog has only inherited standard output, and may never close it.
+//! or watchdog has only inherited standard output, and may never close it. It differs from a process that sleeps and
+//! then writes a result only in what follows the sleep, so the node ends the sleeps to observe that.
 
 use std::{
     fs, io,
@@ -13,11 +14,17 @@ use std::{
     time::Duration,
 };
 
-use super::process_tree::{list_children, measure_process_tree};
+use super::{
+    process_tree::{list_children, measure_process_tree},
+    tracer::SleepInterrupter,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Polls are counted instead of time, so that a paused node gives the task no less time.
 const IDLE_POLL_COUNT: u32 = 5;
+/// A process that writes no output after this many sleeps counts as a monitor.
+const MAX_SKIPPED_SLEEPS: u32 = 32;
+const SKIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The supervisor is a child of the sandbox's process 1, which is a child of bubblewrap.
 const SUPERVISOR_DEPTH: usize = 2;
 
@@ -63,6 +70,21 @@ impl BackgroundMonitor {
             idle_poll_count =
                 if is_idle && output_length == previous_length { idle_poll_count + 1 } else { 0 };
         }
+    }
+
+    /// Lets the processes of an idle task run without their next sleeps, until it is idle again.
+    pub async fn skip_sleeps(self, interrupter: &SleepInterrupter) {
+        let mut skipped_count = 0;
+        while skipped_count < MAX_SKIPPED_SLEEPS {
+            let usage =
+                crate::run_blocking(move || measure_process_tree(self.root_pid, self.max_threads)).await;
+            if !usage.has_active_thread {
+                usage.pids.into_iter().for_each(|pid| interrupter.interrupt_process(pid));
+                skipped_count += 1;
+            }
+            tokio::time::sleep(SKIP_POLL_INTERVAL).await;
+        }
+        self.wait_until_idle(|| 0).await;
     }
 
     /// The supervisor makes the exit pipe its standard input after the program has exited with 0.

@@ -81,6 +81,10 @@ pub enum TaskError {
     CompilerTimeLimit,
     #[error("compiling the module exceeded the memory limit (--mem)")]
     CompilerMemoryLimit,
+    #[error(
+        "the program exited before a background process wrote its output; `wait` for that process, or redirect its output"
+    )]
+    BackgroundOutput,
 }
 
 impl TaskLimits {

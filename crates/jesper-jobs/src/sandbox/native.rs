@@ -5,8 +5,8 @@ use std::{
     fs::File,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
-    pin::pin,
     process::Command,
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,7 +17,7 @@ use super::{
     background::BackgroundMonitor,
     process_tree::measure_process_tree,
     seccomp::{create_filter_file, create_tracing_filter_file},
-    tracer::{TracedProcess, spawn_traced},
+    tracer::{SleepInterrupter, TracedProcess, spawn_traced},
 };
 
 pub(super) const MAX_THREADS: usize = 128;
@@ -118,7 +118,10 @@ impl NativeSandbox {
     }
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
-        let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
+        let interrupter = Arc::<SleepInterrupter>::default();
+        let process =
+            spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes, interrupter.clone())
+                .await;
         let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
             process.map_err(|error| TaskError::Start(error.to_string()))?;
         let monitor = BackgroundMonitor::new(pid, MAX_SANDBOX_THREADS, &stdin, &stdout, &exit_pipe)
@@ -127,20 +130,45 @@ impl NativeSandbox {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
-        let read_stdout = async move {
-            let mut copy = pin!(copy_pipe(stdout, capture, Capture::append_output));
+        let run = async {
+            let (mut stdout, mut stderr) = (stdout, stderr);
+            let mut exit_pipe = Some(exit_pipe);
+            let read_stdout = async {
+                copy_pipe(&mut stdout, capture, Capture::append_output).await.map(|()| exit_pipe = None)
+            };
+            let copy_pipes = async {
+                tokio::try_join!(
+                    write_stdin,
+                    read_stdout,
+                    copy_pipe(&mut stderr, capture, Capture::append_log)
+                )
+            };
             tokio::select! {
-                result = &mut copy => return result.map(|()| drop(exit_pipe)),
-                () = monitor.wait_until_idle(|| capture.get_output_length()) => drop(exit_pipe),
+                result = copy_pipes => {
+                    result?;
+                    return match exit_code.await.ok() {
+                        Some(0) => Ok(()),
+                        status => Err(TaskError::Exit(status.unwrap_or(-1))),
+                    };
+                }
+                () = monitor.wait_until_idle(|| capture.get_output_length()) => {}
             }
             capture.append_log(IDLE_OUTPUT_MESSAGE.as_bytes())?;
-            copy.await
-        };
-        let run = async {
-            tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
-            match exit_code.await.ok() {
-                Some(0) => Ok(()),
-                status => Err(TaskError::Exit(status.unwrap_or(-1))),
+            // Skipped sleeps reorder the processes and trigger watchdogs, so nothing that follows is kept.
+            let detect_output = async {
+                tokio::try_join!(
+                    copy_pipe(stdout, capture, |_, _| Err(TaskError::BackgroundOutput)),
+                    copy_pipe(stderr, capture, |_, _| Ok(())),
+                )
+            };
+            let skip_sleeps = async {
+                monitor.skip_sleeps(&interrupter).await;
+                drop(exit_pipe);
+                std::future::pending().await
+            };
+            tokio::select! {
+                result = detect_output => result.map(drop),
+                result = skip_sleeps => result,
             }
         };
         // The check must precede the drop of `run`, which closes the exit pipe and so ends the supervisor.

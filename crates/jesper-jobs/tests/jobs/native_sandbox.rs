@@ -172,6 +172,32 @@ async fn sleeping_background_process_does_not_delay_the_end() {
 }
 
 #[tokio::test]
+async fn output_after_a_background_sleep_fails_the_task() {
+    for command in [
+        "sleep 900 && echo b",
+        "for index in 1 2 3 4 5; do sleep 900; done; echo b",
+        "python3 -c 'import time; time.sleep(900); print(1)'",
+    ] {
+        let execution = run_script(&format!("({command}) & echo a"), |_| {}).await;
+        assert_eq!(execution.output, Err(TaskError::BackgroundOutput), "{command}");
+    }
+}
+
+#[tokio::test]
+async fn watchdog_or_daemon_without_output_does_not_fail_the_task() {
+    for command in [
+        "sleep 900; echo expired >&2; kill $$",
+        "sleep 900; kill -9 0",
+        "python3 -c 'import time\nwhile True: time.sleep(900)'",
+        "python3 -c 'import socketserver; socketserver.UnixStreamServer(\"socket\", None).serve_forever(900)'",
+    ] {
+        let execution = run_script(&format!("({command}) & echo a"), |_| {}).await;
+        assert_eq!(execution.output, Ok("a\n".into()), "{command}");
+        assert!(!String::from_utf8_lossy(&execution.log).contains("expired"));
+    }
+}
+
+#[tokio::test]
 async fn unfinished_filter_fails_the_task_with_its_cause() {
     let script = "(echo a; sleep 600) | sort &";
     let execution = run_script(script, |run| run.limits.time_ms = 10_000).await;
