@@ -14,7 +14,7 @@ use tar::EntryType;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const TAR_BLOCK_BYTES: usize = 512;
 /// Each entry is charged one disk block, or its headers if they are larger, in addition to its size.
-const ENTRY_OVERHEAD_BYTES: u64 = 4096;
+pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 4096;
 /// Limits the headers of one entry, which the `tar` crate holds in memory, and the padding after the last entry.
 const MAX_HEADER_BYTES: u64 = 4 << 20;
 
@@ -50,13 +50,27 @@ pub(crate) fn measure_archive(path: &Path) -> io::Result<u64> {
     visit_entries(path, u64::MAX, |_, _| Ok(()))
 }
 
-/// Unpacks at most `max_bytes`. An entry that would leave `destination` is an error.
-pub(crate) fn unpack_archive(path: &Path, destination: &Path, max_bytes: u64) -> io::Result<()> {
+/// Unpacks entries of at most `max_bytes`. An entry that would leave `destination` is an error.
+/// `reserve_directory` precedes the creation of each parent directory, which `max_bytes` does not cover.
+pub(crate) fn unpack_archive(
+    path: &Path,
+    destination: &Path,
+    max_bytes: u64,
+    reserve_directory: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
     let destination = destination.canonicalize()?;
-    // Directories do not get their modes, which could prevent the later removal.
-    let unpack_entry = |path: PathBuf, entry: &mut ArchiveEntry| match is_directory(entry) {
-        true => create_directory_in(&destination, &path),
-        false => entry.unpack_in(&destination).map(drop),
+    let unpack_entry = |path: PathBuf, entry: &mut ArchiveEntry| {
+        create_directory_in(&destination, path.parent().unwrap_or(&path), &reserve_directory)?;
+        // Directories do not get their modes, which could prevent the later removal.
+        if is_directory(entry) {
+            return create_directory_in(&destination, &path, || Ok(()));
+        }
+        // The `tar` crate replaces an earlier entry of the same path only with a file or a symbolic link.
+        let path = destination.join(path);
+        if entry.header().entry_type().is_hard_link() && path.symlink_metadata().is_ok() {
+            fs::remove_file(path)?;
+        }
+        entry.unpack_in(&destination).map(drop)
     };
     visit_entries(path, max_bytes, unpack_entry).map(drop)
 }
@@ -85,7 +99,15 @@ pub(crate) fn visit_entries(
         }
         if !entry.header().entry_type().is_pax_global_extensions() {
             check_entry_type(&mut entry)?;
-            visit(get_relative_path(&entry.path()?)?, &mut entry)?;
+            let path = get_relative_path(&entry.path()?)?;
+            // GNU tar stores a repeated file as a hard link to its own path.
+            let is_repetition = entry.header().entry_type().is_hard_link()
+                && entry
+                    .link_name()?
+                    .is_some_and(|target| get_relative_path(&target).is_ok_and(|target| target == path));
+            if !is_repetition {
+                visit(path, &mut entry)?;
+            }
         }
         io::copy(&mut entry, &mut io::sink())?;
         remaining_bytes.set(MAX_HEADER_BYTES);
@@ -132,7 +154,11 @@ fn check_entry_type(entry: &mut ArchiveEntry) -> io::Result<()> {
 }
 
 /// Creates `path` and its parents in the canonical directory `root`, which no symbolic link may leave.
-fn create_directory_in(root: &Path, path: &Path) -> io::Result<()> {
+fn create_directory_in(
+    root: &Path,
+    path: &Path,
+    reserve_directory: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
     let mut directory = root.to_owned();
     for name in path {
         directory.push(name);
@@ -142,7 +168,10 @@ fn create_directory_in(root: &Path, path: &Path) -> io::Result<()> {
         if !directory.starts_with(root) {
             return Err(io::Error::other(format!("the directory {} is outside the archive", path.display())));
         }
-        fs::create_dir_all(&directory)?;
+        if !directory.is_dir() {
+            reserve_directory()?;
+            fs::create_dir(&directory)?;
+        }
     }
     Ok(())
 }
@@ -187,8 +216,8 @@ mod tests {
         fs::write(source.path().join("bin/tool"), [7; 10_000]).unwrap();
         pack_directory(source.path(), archive.as_file()).unwrap();
         let byte_count = measure_archive(archive.path()).unwrap();
-        assert!(unpack_archive(archive.path(), destination.path(), byte_count - 1).is_err());
-        unpack_archive(archive.path(), destination.path(), byte_count).unwrap();
+        assert!(unpack_archive(archive.path(), destination.path(), byte_count - 1, || Ok(())).is_err());
+        unpack_archive(archive.path(), destination.path(), byte_count, || Ok(())).unwrap();
         assert_eq!(fs::read(destination.path().join("bin/tool")).unwrap(), [7; 10_000]);
     }
 
@@ -204,7 +233,7 @@ mod tests {
         builder.append_link(&mut link_header, "link", outside.path()).unwrap();
         builder.append_data(&mut header, "link/file", io::empty()).unwrap();
         builder.finish().unwrap();
-        assert!(unpack_archive(archive.path(), destination.path(), 1 << 20).is_err());
+        assert!(unpack_archive(archive.path(), destination.path(), 1 << 20, || Ok(())).is_err());
         assert!(destination.path().join("link").is_symlink());
         assert!(!outside.path().join("file").exists());
     }
@@ -214,7 +243,7 @@ mod tests {
         let (outside, root) = (tempdir().unwrap(), tempdir().unwrap());
         let root = root.path().canonicalize().unwrap();
         std::os::unix::fs::symlink(outside.path(), root.join("link")).unwrap();
-        assert!(create_directory_in(&root, Path::new("link/directory")).is_err());
+        assert!(create_directory_in(&root, Path::new("link/directory"), || Ok(())).is_err());
         assert!(!outside.path().join("directory").exists());
     }
 
@@ -228,7 +257,7 @@ mod tests {
         header.set_size(0);
         builder.append_data(&mut header, "file", io::empty()).unwrap();
         builder.finish().unwrap();
-        let error = unpack_archive(archive.path(), destination.path(), u64::MAX).unwrap_err();
+        let error = unpack_archive(archive.path(), destination.path(), u64::MAX, || Ok(())).unwrap_err();
         assert!(error.to_string().contains("a header"), "{error}");
     }
 }

@@ -53,6 +53,10 @@ impl JobError {
     }
 }
 
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 impl From<Error> for JobError {
     fn from(error: Error) -> Self {
         Self::Pool(error.into())

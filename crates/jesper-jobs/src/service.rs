@@ -17,6 +17,7 @@ use crate::{
     JobError, Result, Tiers,
     acceptor::Acceptor,
     attempt::AttemptRunner,
+    error::is_out_of_space,
     protocol::ServiceRequest,
     scheduler::Scheduler,
     store::JobStore,
@@ -73,9 +74,7 @@ impl JobService {
         }
         match fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch_directory) {
             // A node on a full file system must still serve reads and purges.
-            Err(error)
-                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-            {
+            Err(error) if is_out_of_space(&error) => {
                 let path = scratch_directory.display();
                 tracing::warn!("cannot create {path}: {error}; jobs need free space and a restart");
             }

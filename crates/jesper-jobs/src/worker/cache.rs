@@ -2,12 +2,15 @@
 //! The cache is bounded in size and starts empty with each node process.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::Permissions,
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -21,8 +24,12 @@ use tempfile::TempDir;
 use tokio::{fs, io::AsyncWriteExt, sync::OnceCell};
 
 use crate::{
-    JobError, PinnedArchive, PinnedFile, Result, archive::unpack_archive, run_blocking,
-    sandbox::FIXED_FILE_TIME_SECONDS, spec::validate_paths,
+    JobError, PinnedArchive, PinnedFile, Result,
+    archive::{ENTRY_OVERHEAD_BYTES, unpack_archive},
+    error::is_out_of_space,
+    run_blocking,
+    sandbox::FIXED_FILE_TIME_SECONDS,
+    spec::validate_paths,
 };
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -42,27 +49,31 @@ pub(super) struct MountCache {
     client: Client,
     directory: PathBuf,
     max_bytes: u64,
-    /// Each mount with the time at which it expires.
-    entries: Mutex<HashMap<Hash, (Arc<Mount>, Instant)>>,
+    entries: Arc<Mutex<Entries>>,
 }
+
+/// Each mount with the time at which it expires.
+type Entries = HashMap<Hash, (Arc<Mount>, Instant)>;
 
 /// A cached directory. It is not removed while a task holds it.
 pub(super) struct Mount {
     directory: OnceCell<TempDir>,
     byte_count: u64,
+    /// The space of the directories that an archive does not list. It grows while the archive is unpacked.
+    implicit_bytes: AtomicU64,
 }
 
 impl MountCache {
     /// `directory` must be empty.
     pub fn new(client: Client, directory: PathBuf, max_bytes: u64) -> Self {
-        Self { client, directory, max_bytes, entries: Mutex::default() }
+        Self { client, directory, max_bytes, entries: Arc::default() }
     }
 
     /// Returns the path of a directory that holds `content`, and the handle that keeps it.
     pub async fn prepare_mount(&self, content: Content<'_>) -> Result<(PathBuf, Arc<Mount>)> {
         let mount = self.reserve_mount(content)?;
         let create_directory = || async {
-            let directory = self.download_content(content).await?;
+            let directory = self.download_content(content, mount.clone()).await?;
             let keeps_file_times = matches!(content, Content::Archive(_));
             let normalize =
                 move || normalize_metadata(directory.path(), keeps_file_times).map(|()| directory);
@@ -82,7 +93,13 @@ impl MountCache {
     fn reserve_mount(&self, content: Content) -> Result<Arc<Mount>> {
         let (byte_count, retention) = match content {
             Content::Files(files) => {
-                (files.iter().map(|file| file.size).fold(0, u64::saturating_add), FILE_RETENTION)
+                let parents: HashSet<_> =
+                    files.iter().filter_map(|file| Path::new(&file.path).parent()).collect();
+                let directory_bytes = parents.into_iter().flatten().count() as u64 * ENTRY_OVERHEAD_BYTES;
+                (
+                    files.iter().map(|file| file.size).fold(directory_bytes, u64::saturating_add),
+                    FILE_RETENTION,
+                )
             }
             Content::Archive(archive) => {
                 (archive.file.size.saturating_add(archive.unpacked_bytes), ENVIRONMENT_RETENTION)
@@ -94,35 +111,46 @@ impl MountCache {
             *expires_at = new_expiry;
             return Ok(mount.clone());
         }
-        let create_error = || {
-            JobError::Unavailable(format!(
-                "{byte_count} bytes of inputs do not fit in max_cache_bytes = {}",
-                self.max_bytes
-            ))
-        };
-        let max_other_bytes = self.max_bytes.checked_sub(byte_count).ok_or_else(create_error)?;
-        while entries.values().map(|(mount, _)| mount.byte_count).sum::<u64>() > max_other_bytes {
-            let unused = entries.iter().filter(|(_, (mount, _))| Arc::strong_count(mount) == 1);
-            let evicted_key =
-                *unused.min_by_key(|(_, (_, expires_at))| expires_at).ok_or_else(create_error)?.0;
-            entries.remove(&evicted_key);
+        if !self
+            .max_bytes
+            .checked_sub(byte_count)
+            .is_some_and(|max_other_bytes| evict_mounts(&mut entries, max_other_bytes))
+        {
+            return Err(JobError::Unavailable(describe_excess(byte_count, self.max_bytes)));
         }
-        let mount = Arc::new(Mount { directory: OnceCell::new(), byte_count });
+        let mount =
+            Arc::new(Mount { directory: OnceCell::new(), byte_count, implicit_bytes: AtomicU64::new(0) });
         entries.insert(cache_key, (mount.clone(), new_expiry));
         Ok(mount)
     }
 
-    async fn download_content(&self, content: Content<'_>) -> Result<TempDir> {
+    async fn download_content(&self, content: Content<'_>, mount: Arc<Mount>) -> Result<TempDir> {
         let archive = match content {
             Content::Files(files) => return self.download_files(files).await,
             Content::Archive(archive) => archive.clone(),
         };
         let download = self.download_files(std::slice::from_ref(&archive.file)).await?;
         let unpacked = TempDir::new_in(&self.directory)?;
+        let (entries, max_bytes) = (self.entries.clone(), self.max_bytes);
         run_blocking(move || {
-            unpack_archive(&download.path().join(archive.file.path), unpacked.path(), archive.unpacked_bytes)
-                .map_err(|error| JobError::Invalid(format!("cannot unpack the environment: {error}")))?;
-            Ok(unpacked)
+            let reserve_directory = || {
+                let implicit_bytes = mount.implicit_bytes.fetch_add(ENTRY_OVERHEAD_BYTES, Ordering::Relaxed);
+                let byte_count = mount.byte_count + implicit_bytes + ENTRY_OVERHEAD_BYTES;
+                if byte_count > max_bytes {
+                    Err(io::Error::other(describe_excess(byte_count, max_bytes)))
+                } else if evict_mounts(&mut entries.lock(), max_bytes) {
+                    Ok(())
+                } else {
+                    Err(io::Error::new(io::ErrorKind::StorageFull, describe_excess(byte_count, max_bytes)))
+                }
+            };
+            let path = download.path().join(archive.file.path);
+            mount.implicit_bytes.store(0, Ordering::Relaxed);
+            match unpack_archive(&path, unpacked.path(), archive.unpacked_bytes, reserve_directory) {
+                Ok(()) => Ok(unpacked),
+                Err(error) if is_out_of_space(&error) => Err(error.into()),
+                Err(error) => Err(JobError::Invalid(format!("cannot unpack the environment: {error}"))),
+            }
         })
         .await
     }
@@ -162,6 +190,23 @@ impl MountCache {
         }
         Ok(destination.flush().await?)
     }
+}
+
+/// Removes unused mounts until all take at most `max_bytes`. Returns false if those in use take more.
+fn evict_mounts(entries: &mut Entries, max_bytes: u64) -> bool {
+    let count_bytes = |mount: &Mount| mount.byte_count + mount.implicit_bytes.load(Ordering::Relaxed);
+    while entries.values().map(|(mount, _)| count_bytes(mount)).sum::<u64>() > max_bytes {
+        let unused = entries.iter().filter(|(_, (mount, _))| Arc::strong_count(mount) == 1);
+        let Some((&evicted_key, _)) = unused.min_by_key(|(_, (_, expires_at))| expires_at) else {
+            return false;
+        };
+        entries.remove(&evicted_key);
+    }
+    true
+}
+
+fn describe_excess(byte_count: u64, max_bytes: u64) -> String {
+    format!("{byte_count} bytes of inputs do not fit in max_cache_bytes = {max_bytes}")
 }
 
 /// Replaces the modes and times that depend on the node's umask and on the time of the download. The times of an
