@@ -26,6 +26,8 @@ const MAX_SMALL_OUTPUT_BYTES: u64 = 4 << 20;
 pub struct ResultDirectory {
     path: PathBuf,
     staging_directory: TempDir,
+    /// Shows other commands that `staging_directory` is in use.
+    _staging_lock: File,
     /// The files that an earlier command downloaded before their lab was excluded.
     suspect_indexes: BTreeSet<u32>,
     /// Held during the download of a large output, which prefetches its own chunks.
@@ -68,12 +70,16 @@ impl ResultDirectory {
                 foreign_indexes.len()
             )));
         }
-        let staging_directory = tempfile::Builder::new()
-            .prefix(PARTIAL_FILE_PREFIX)
-            .permissions(fs::Permissions::from_mode(0o700))
-            .tempdir_in(&path)
-            .with_context(|| format!("cannot write to {}", path.display()))?;
-        Ok(Self { path, staging_directory, suspect_indexes, large_download_lock: Mutex::default() })
+        let (staging_directory, _staging_lock) =
+            create_staging_directory(&path).with_context(|| format!("cannot write to {}", path.display()))?;
+        remove_abandoned_directories(&path, staging_directory.path());
+        Ok(Self {
+            path,
+            staging_directory,
+            _staging_lock,
+            suspect_indexes,
+            large_download_lock: Mutex::default(),
+        })
     }
 
     pub async fn stage_output(&self, jobs: &JobClient, receipt: &WorkReceipt) -> Result<()> {
@@ -111,6 +117,39 @@ impl ResultDirectory {
             sync_directory(&self.path)
         };
         move_files().with_context(|| format!("cannot write to {}", self.path.display()))
+    }
+}
+
+/// Returns a new directory in `parent`, and the descriptor that holds its lock.
+fn create_staging_directory(parent: &Path) -> io::Result<(TempDir, File)> {
+    loop {
+        let directory = tempfile::Builder::new()
+            .prefix(PARTIAL_FILE_PREFIX)
+            .permissions(fs::Permissions::from_mode(0o700))
+            .tempdir_in(parent)?;
+        // On a file system without locks, no command removes another one's directory.
+        let lock = File::open(directory.path()).inspect(|file| drop(file.lock()));
+        // A concurrent command can remove the directory before it is locked.
+        if directory.path().try_exists()? {
+            return Ok((directory, lock?));
+        }
+    }
+}
+
+/// Removes the staging directories that killed commands have left in `parent`, where permissions allow it.
+fn remove_abandoned_directories(parent: &Path, staging_directory: &Path) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        if name.as_encoded_bytes().starts_with(PARTIAL_FILE_PREFIX.as_bytes())
+            && staging_directory.file_name() != Some(&name)
+            && entry.file_type().is_ok_and(|file_type| file_type.is_dir())
+            && let Ok(lock) = File::open(entry.path())
+            && lock.try_lock().is_ok()
+        {
+            // A lock may not reach other hosts. After the rename, their command fails and commits no subset.
+            let destination = staging_directory.join(name);
+            let _ = fs::rename(entry.path(), &destination).and_then(|()| fs::remove_dir_all(destination));
+        }
     }
 }
 
