@@ -10,6 +10,8 @@ use crate::{
 
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 pub const MAX_METADATA_BYTES: usize = 4096;
+/// The metadata of a work receipt is a node proof, which has a key and a signature for each root rotation.
+const MAX_RECEIPT_METADATA_BYTES: usize = 2048 + crate::MAX_ROOT_ROTATIONS * (32 + 64);
 pub const MAX_REMOVED_RANGES: usize = 1024;
 /// A writer may refuse a request once its id is this old, so its index needs no older links.
 pub const REQUEST_ID_RETENTION_US: u64 = 600_000_000;
@@ -96,14 +98,23 @@ pub struct RecordHeader {
 pub enum MutationError {
     #[error("the value has {0} bytes, but the limit is {MAX_VALUE_BYTES}")]
     ValueTooLarge(usize),
-    #[error("the metadata has {0} bytes, but the limit is {MAX_METADATA_BYTES}")]
-    MetadataTooLarge(usize),
+    #[error("the metadata has {0} bytes, but the limit is {1}")]
+    MetadataTooLarge(usize, usize),
     #[error("the record is write-once")]
     WriteOnce,
     #[error(
         "expired versions must precede the current one, form at most {MAX_REMOVED_RANGES} ranges and match byte_count"
     )]
     InvalidExpiry,
+}
+
+pub fn check_metadata_size(key: &Key, metadata: &[u8]) -> Result<(), MutationError> {
+    let max_bytes =
+        if key.namespace() == RECEIPTS_NAMESPACE { MAX_RECEIPT_METADATA_BYTES } else { MAX_METADATA_BYTES };
+    match metadata.len() > max_bytes {
+        true => Err(MutationError::MetadataTooLarge(metadata.len(), max_bytes)),
+        false => Ok(()),
+    }
 }
 
 impl Mutation {
@@ -179,10 +190,10 @@ impl Mutation {
             chain_bytes: current.map_or(0, |header| header.chain_bytes),
         };
         match &self.operation {
-            Operation::Put { metadata, .. } if metadata.len() > MAX_METADATA_BYTES => {
-                return Err(MutationError::MetadataTooLarge(metadata.len()));
+            Operation::Put { metadata, .. } => {
+                check_metadata_size(&self.key, metadata)?;
+                header.metadata.clone_from(metadata);
             }
-            Operation::Put { metadata, .. } => header.metadata.clone_from(metadata),
             Operation::Delete => {}
             Operation::Purge => {
                 header.removed =

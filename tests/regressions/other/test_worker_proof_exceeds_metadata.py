@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from regressions.harness.membership import add_node
 from regressions.harness.pool import Pool
 from regressions.harness.support import require
@@ -29,7 +27,6 @@ def check_receipts(is_control):
                     return f"expected a receipt after {rotation_count} rotations, got {task['status']}: {task.get('error')}"
 
 
-@pytest.mark.xfail(reason="open bug")
 def test_worker_proof_exceeds_metadata(is_control):
     violation = check_receipts(is_control)
     assert not violation, violation

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use jesper_types::{
-    CertifiedHead, Key, MAX_METADATA_BYTES, MAX_VALUE_BYTES, Member, MutationError, Operation,
-    RECEIPTS_NAMESPACE, RecordCounter, RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard,
-    Timestamp, get_required_receipt_count,
+    CertifiedHead, Key, MAX_VALUE_BYTES, Member, MutationError, Operation, RECEIPTS_NAMESPACE, RecordCounter,
+    RecordHeader, RequestId, SNAPSHOTS_NAMESPACE, SavedRecord, Shard, Timestamp, check_metadata_size,
+    get_required_receipt_count,
     wire::{Condition, Content, Refusal, WriteRequest},
 };
 
@@ -89,7 +89,7 @@ impl<E: Environment> RecordClient<E> {
         operation: Operation,
         options: WriteOptions,
     ) -> Result<Verified<SavedWrite>> {
-        check_sizes(&operation).map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        check_sizes(&key, &operation).map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let mut deadline = self.compute_deadline();
         let request_id = options.request_id.unwrap_or_else(|| self.create_request_id());
         let mut request = WriteRequest {
@@ -214,14 +214,12 @@ pub(super) fn require_receipts(saved: SavedWrite) -> Result<SavedWrite, Answer> 
     Ok(saved)
 }
 
-fn check_sizes(operation: &Operation) -> Result<(), MutationError> {
+fn check_sizes(key: &Key, operation: &Operation) -> Result<(), MutationError> {
     match operation {
         Operation::Put { value, .. } if value.len() > MAX_VALUE_BYTES => {
             Err(MutationError::ValueTooLarge(value.len()))
         }
-        Operation::Put { metadata, .. } if metadata.len() > MAX_METADATA_BYTES => {
-            Err(MutationError::MetadataTooLarge(metadata.len()))
-        }
+        Operation::Put { metadata, .. } => check_metadata_size(key, metadata),
         _ => Ok(()),
     }
 }

@@ -2,7 +2,7 @@
 //! depend on them. An import checks them, because a tree root authenticates any header that its signer chose.
 
 use jesper_types::fault_injection::{Rule, is_enforced};
-use jesper_types::{MAX_METADATA_BYTES, MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader};
+use jesper_types::{MAX_REMOVED_RANGES, MAX_VALUE_BYTES, RecordHeader, check_metadata_size};
 
 use crate::ImportError;
 
@@ -21,7 +21,7 @@ pub(super) fn validate_link(
         ("counter", header.counter.commit.sequence <= head_sequence),
         ("version", (1..=header.chain_bytes).contains(version)),
         ("value_size", header.value_size as usize <= MAX_VALUE_BYTES),
-        ("metadata", header.metadata.len() <= MAX_METADATA_BYTES),
+        ("metadata", check_metadata_size(&header.key, &header.metadata).is_ok()),
         ("removed", has_valid_ranges),
         ("chain_bytes", header.chain_bytes >= header.count_link_bytes()),
     ])
