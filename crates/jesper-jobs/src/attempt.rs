@@ -1,6 +1,6 @@
 //! Single attempts, for programs that do their own scheduling: one small WASI task on a chosen lab.
 
-use std::{collections::HashMap, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -12,11 +12,12 @@ use tokio::time::{sleep, timeout};
 use crate::{
     JobError, Result, TaskArray, TaskDefinition,
     backoff::compute_backoff,
-    dispatch::{DeliveredResult, LeaseError, run_lease},
+    dispatch::{DeliveredResult, LeaseError, LeaseOptions, run_lease},
     failover::call_with_failover,
     protocol::{Lease, ServiceRequest, call_any_node},
     scheduler::Scheduler,
     spec::{AcceptancePolicy, JobSpec},
+    spool::OutputSpool,
 };
 
 /// An attempt tries at most this many nodes of the requester, and of the worker's lab.
@@ -124,10 +125,9 @@ impl AttemptRunner {
     }
 
     async fn lease_and_accept(&self, task: TaskId, lease: &Lease, lab: LabId) -> Result<AttemptOutcome> {
-        let Scheduler { store, acceptor, scratch_directory, .. } = &*self.scheduler;
+        let Scheduler { store, acceptor, spool, .. } = &*self.scheduler;
         let client = store.client.records();
-        let result =
-            acceptor.load_receipt_during(task, run_on_lab(client, lab, lease, scratch_directory)).await;
+        let result = acceptor.load_receipt_during(task, run_on_lab(client, lab, lease, spool)).await;
         if let Some(receipt) = limit_save_wait(acceptor.find_recent_receipt(task)).await? {
             return Ok(AttemptOutcome { receipt, is_duplicate: true });
         }
@@ -163,9 +163,10 @@ async fn run_on_lab(
     client: &RecordClient,
     lab: LabId,
     lease: &Lease,
-    scratch_directory: &Path,
+    spool: &OutputSpool,
 ) -> Result<DeliveredResult, LeaseError> {
-    let start_lease = |node| run_lease(client, node, lease, scratch_directory, false, |_| {});
+    let options = LeaseOptions { cancels_on_silence: false, lost_lease_count: 0, needs_output: &|_| true };
+    let start_lease = |node| run_lease(client, node, lease, spool, options, |_| {});
     let is_final = |error: &LeaseError| matches!(error, LeaseError::TaskFailed { .. });
     let result = call_with_failover(client, select_nodes(client, lab), start_lease, is_final).await;
     result.unwrap_or_else(|| Err(LeaseError::NotStarted("none is reachable".into())))

@@ -2,26 +2,27 @@
 
 use std::{
     io::{self, Cursor},
-    path::Path,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use jesper_client::RecordClient;
 use jesper_types::{NodeId, Signed, WorkResult};
-use tempfile::{NamedTempFile, TempPath};
-use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::{
     Runtime,
     backoff::compute_backoff,
-    protocol::{Lease, LeaseReply, LeaseState, ServiceRequest, call_node},
+    protocol::{LEASE_DURATION, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES, ServiceRequest, call_node},
     sandbox::{MAX_LOG_BYTES, TaskError},
+    spool::{OutputSpool, SpoolEntry},
 };
 
-/// A lease lasts at most this much longer than its time limits and the transfer of its data.
+/// A run lasts at most this much longer than its time limits and the transfer of its inputs.
 const LEASE_OVERHEAD: Duration = Duration::from_secs(60);
 const MAX_RENEWAL_RETRIES: u32 = 2;
+/// The rate at which a task's first lease must load its inputs. Each lost lease halves it.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// A worker's result for the leased task, with an output that matches it. The signature is unverified.
@@ -37,7 +38,20 @@ pub(crate) struct VerifiedResult(DeliveredResult);
 /// An output of more than one page waits on disk, which bounds a scheduler's memory.
 pub(crate) enum Output {
     Memory(Bytes),
-    File(TempPath),
+    File(SpoolEntry),
+    /// Only the digest is kept. The run that confirms it supplies the same bytes.
+    Discarded,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct LeaseOptions<'a> {
+    /// Whether a worker that is silent before its first reply loses the lease.
+    pub cancels_on_silence: bool,
+    /// The number of the task's lost leases since its last run.
+    pub lost_lease_count: u32,
+    /// Returns whether a result can be accepted without a further run. Others get no space in the spool, because
+    /// they could take the space that their reruns need.
+    pub needs_output: &'a (dyn Fn(&WorkResult) -> bool + Sync),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -50,39 +64,53 @@ pub(crate) enum LeaseError {
     /// The worker started the task, and then delivered no valid result.
     #[error("the lease was lost: {0}")]
     Lost(String),
+    /// Neither the worker nor the task is at fault.
+    #[error("the requester's node cannot store an output of {byte_count} bytes: {error}")]
+    Spool { byte_count: u64, error: io::Error },
     #[error("{error}")]
     TaskFailed { error: TaskError, log: Bytes },
 }
 
 /// Runs `lease` on `worker`, and shows its first reply to `on_first_reply`.
-/// Dropping the future cancels the lease. With `cancels_on_silence`, so does a silent worker before that reply.
+/// Dropping the future cancels the lease.
 pub(crate) async fn run_lease(
     client: &RecordClient,
     worker: NodeId,
     lease: &Lease,
-    scratch_directory: &Path,
-    cancels_on_silence: bool,
+    spool: &OutputSpool,
+    options: LeaseOptions<'_>,
     on_first_reply: impl FnOnce(&LeaseReply),
 ) -> Result<DeliveredResult, LeaseError> {
-    let mut session = LeaseSession { client, worker, lease, is_open: true };
+    let mut session =
+        LeaseSession { client, worker, lease, spool, options, started_at: Instant::now(), is_open: true };
     let request = ServiceRequest::StartLease(Box::new(lease.clone()));
     let reply = tokio::select! {
         reply = call_node::<LeaseReply>(client, worker, &request) => reply,
-        () = client.wait_for_service_silence(worker), if cancels_on_silence => {
+        () = client.wait_for_service_silence(worker), if options.cancels_on_silence => {
             return Err(LeaseError::NotStarted("the node does not answer probes".into()));
         }
     };
     session.is_open = reply.is_ok();
     let reply = reply.map_err(|error| LeaseError::NotStarted(error.to_string()))?;
     on_first_reply(&reply);
-    let delivery = session.wait_for_result(reply.state, scratch_directory);
-    tokio::time::timeout(compute_lease_timeout(lease), delivery).await.map_err(describe_loss)?
+    session.wait_for_result(reply.state).await
 }
 
 impl DeliveredResult {
     pub fn verify_signature(self, client: &RecordClient) -> Result<VerifiedResult, LeaseError> {
         client.verifier().verify(&self.result.worker.key, &self.result).map_err(describe_loss)?;
         Ok(VerifiedResult(self))
+    }
+}
+
+impl VerifiedResult {
+    pub fn discard_output(self) -> Self {
+        Self(DeliveredResult { output: Output::Discarded, ..self.0 })
+    }
+
+    /// Takes the output of `confirmation`, which has the same digest.
+    pub fn restore_output(self, confirmation: Self) -> Self {
+        Self(DeliveredResult { output: confirmation.0.output, ..self.0 })
     }
 }
 
@@ -98,7 +126,10 @@ impl Output {
     pub async fn open_reader(&self) -> io::Result<Box<dyn AsyncRead + Send + Unpin>> {
         Ok(match self {
             Self::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
-            Self::File(path) => Box::new(tokio::fs::File::open(path).await?),
+            Self::File(entry) => Box::new(tokio::fs::File::open(&entry.path).await?),
+            Self::Discarded => {
+                return Err(io::Error::other("the output of an unconfirmed result is not kept"));
+            }
         })
     }
 }
@@ -107,19 +138,23 @@ struct LeaseSession<'a> {
     client: &'a RecordClient,
     worker: NodeId,
     lease: &'a Lease,
+    spool: &'a OutputSpool,
+    options: LeaseOptions<'a>,
+    started_at: Instant,
     /// Whether the worker may still hold the lease.
     is_open: bool,
 }
 
 impl LeaseSession<'_> {
-    async fn wait_for_result(
-        &mut self,
-        mut state: LeaseState,
-        scratch_directory: &Path,
-    ) -> Result<DeliveredResult, LeaseError> {
+    async fn wait_for_result(&mut self, mut state: LeaseState) -> Result<DeliveredResult, LeaseError> {
         let truncate_log = |log: Bytes| log.slice(log.len().saturating_sub(MAX_LOG_BYTES)..);
+        let (replied_at, timeout) =
+            (Instant::now(), compute_lease_timeout(self.lease, self.options.lost_lease_count));
         let outcome = loop {
             match state {
+                LeaseState::Running if replied_at.elapsed() > timeout => {
+                    return Err(describe_loss(format!("the worker has no result after {timeout:?}")));
+                }
                 LeaseState::Running => state = self.renew_lease().await?.state,
                 LeaseState::Busy => break Err(LeaseError::Busy),
                 LeaseState::Declined(reason) => break Err(LeaseError::NotStarted(reason)),
@@ -127,7 +162,7 @@ impl LeaseSession<'_> {
                     break Err(LeaseError::TaskFailed { error, log: truncate_log(log) });
                 }
                 LeaseState::Succeeded { result, output, log } => {
-                    let output = self.fetch_output(&result, output, scratch_directory).await?;
+                    let output = self.fetch_output(&result, output).await?;
                     break Ok(DeliveredResult { result: *result, output, log: truncate_log(log) });
                 }
             }
@@ -136,12 +171,24 @@ impl LeaseSession<'_> {
         outcome
     }
 
-    /// One broken connection must not end a long task.
     async fn renew_lease(&self) -> Result<LeaseReply, LeaseError> {
-        let renewal = ServiceRequest::RenewLease { lease_id: self.lease.lease_id };
+        self.call_worker(ServiceRequest::RenewLease { lease_id: self.lease.lease_id }).await
+    }
+
+    async fn renew_until_lost(&self) -> LeaseError {
+        loop {
+            tokio::time::sleep(LEASE_DURATION / 3).await;
+            if let Err(error) = self.renew_lease().await {
+                return error;
+            }
+        }
+    }
+
+    /// One broken connection must not end a long task.
+    async fn call_worker<T: BorshDeserialize>(&self, request: ServiceRequest) -> Result<T, LeaseError> {
         let mut failure_count = 0;
         loop {
-            match call_node(self.client, self.worker, &renewal).await {
+            match call_node(self.client, self.worker, &request).await {
                 Err(_) if failure_count < MAX_RENEWAL_RETRIES => failure_count += 1,
                 result => return result.map_err(describe_loss),
             }
@@ -149,12 +196,7 @@ impl LeaseSession<'_> {
         }
     }
 
-    async fn fetch_output(
-        &self,
-        result: &WorkResult,
-        first_page: Bytes,
-        scratch_directory: &Path,
-    ) -> Result<Output, LeaseError> {
+    async fn fetch_output(&self, result: &WorkResult, first_page: Bytes) -> Result<Output, LeaseError> {
         if (result.task, result.worker) != (self.lease.get_task_id(self.client.lab()), self.worker)
             || result.output_size > self.lease.definition.limits.output_bytes
         {
@@ -164,22 +206,34 @@ impl LeaseSession<'_> {
         let output = if hasher.update(&first_page).count() >= result.output_size {
             Output::Memory(first_page)
         } else {
-            let (file, path) = NamedTempFile::new_in(scratch_directory).map_err(describe_loss)?.into_parts();
-            let mut file = tokio::fs::File::from_std(file);
-            file.write_all(&first_page).await.map_err(describe_loss)?;
+            let describe_error = |error| LeaseError::Spool { byte_count: result.output_size, error };
+            let (mut writer, output): (Box<dyn AsyncWrite + Send + Unpin>, _) = if (self.options.needs_output)(
+                result,
+            ) {
+                // The wait occupies the worker's slot, so it ends once a new run would have been cheaper.
+                let stall_timeout = self.started_at.elapsed().max(LEASE_DURATION);
+                let (file, entry) = tokio::select! {
+                    created = self.spool.create_file(result.output_size, stall_timeout) => created.map_err(describe_error)?,
+                    error = self.renew_until_lost() => return Err(error),
+                };
+                (Box::new(tokio::fs::File::from_std(file)), Output::File(entry))
+            } else {
+                (Box::new(tokio::io::sink()), Output::Discarded)
+            };
+            writer.write_all(&first_page).await.map_err(describe_error)?;
             while hasher.count() < result.output_size {
                 let request =
                     ServiceRequest::ReadOutput { lease_id: self.lease.lease_id, offset: hasher.count() };
-                let page: Vec<u8> =
-                    call_node(self.client, self.worker, &request).await.map_err(describe_loss)?;
-                if page.is_empty() {
+                let page: Vec<u8> = self.call_worker(request).await?;
+                hasher.update(&page);
+                writer.write_all(&page).await.map_err(describe_error)?;
+                // Each call has a timeout, so full pages bound the duration of the transfer.
+                if page.len() < OUTPUT_PAGE_BYTES {
                     break;
                 }
-                hasher.update(&page);
-                file.write_all(&page).await.map_err(describe_loss)?;
             }
-            file.flush().await.map_err(describe_loss)?;
-            Output::File(path)
+            writer.flush().await.map_err(describe_error)?;
+            output
         };
         if (hasher.count(), *hasher.finalize().as_bytes()) != (result.output_size, result.output_digest) {
             return Err(describe_loss("the output does not match the signed digest"));
@@ -206,16 +260,16 @@ fn describe_loss(cause: impl ToString) -> LeaseError {
     LeaseError::Lost(cause.to_string())
 }
 
-fn compute_lease_timeout(lease: &Lease) -> Duration {
+fn compute_lease_timeout(lease: &Lease, lost_lease_count: u32) -> Duration {
     let definition = &lease.definition;
     let files = definition.program.files.iter().chain(&definition.inputs).chain(&lease.task_input);
     let sizes = files
         .map(|file| file.size)
         .chain(definition.environment.iter().map(|archive| archive.unpacked_bytes));
-    let byte_count = sizes.fold(definition.limits.output_bytes, u64::saturating_add);
+    let byte_count = sizes.fold(0, u64::saturating_add);
     let is_compiled = definition.program.runtime != Runtime::Native;
     definition.limits.get_timeout()
         + definition.limits.get_compiler_timeout() * u32::from(is_compiled)
         + LEASE_OVERHEAD
-        + Duration::from_secs(byte_count / MIN_TRANSFER_BYTES_PER_SECOND)
+        + Duration::from_secs(byte_count / (MIN_TRANSFER_BYTES_PER_SECOND >> lost_lease_count))
 }

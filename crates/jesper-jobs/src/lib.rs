@@ -23,6 +23,7 @@ pub mod sandbox;
 mod scheduler;
 mod service;
 mod spec;
+mod spool;
 mod store;
 mod submit;
 mod tally;

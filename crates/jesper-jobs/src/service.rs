@@ -20,6 +20,7 @@ use crate::{
     error::is_out_of_space,
     protocol::ServiceRequest,
     scheduler::Scheduler,
+    spool::OutputSpool,
     store::JobStore,
     tally::TallyService,
     worker::{Executor, Worker},
@@ -35,6 +36,8 @@ pub struct ServiceContext {
     pub key: SecretKey,
     /// A directory that only this service uses. Everything in it can be recomputed.
     pub state_directory: PathBuf,
+    /// The node's setting, which also bounds the outputs that wait to be saved.
+    pub disk_limit_bytes: Option<u64>,
     pub settings: WorkerSettings,
     /// The node's key and data paths. Native tasks are refused if the sandbox would expose one.
     pub protected_paths: Vec<PathBuf>,
@@ -60,6 +63,7 @@ impl JobService {
             client,
             key,
             state_directory,
+            disk_limit_bytes,
             settings,
             protected_paths,
             on_tiers,
@@ -96,7 +100,7 @@ impl JobService {
             Acceptor::new(store, key),
             node,
             executor.clone(),
-            scratch_directory,
+            OutputSpool::new(scratch_directory, disk_limit_bytes),
         );
         let attempts = AttemptRunner::new(scheduler.clone());
         Ok(Self {

@@ -70,6 +70,7 @@ impl Services {
             client: client.clone(),
             key: config.secret_key.clone(),
             state_directory: config.data_directory.join(JOBS_DIRECTORY),
+            disk_limit_bytes: config.disk_limit_bytes,
             settings: config.jobs.clone(),
             protected_paths: vec![node_directory, config.data_directory.clone()],
             on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),

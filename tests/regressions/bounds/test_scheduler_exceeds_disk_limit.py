@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import measure_wait
 
@@ -47,7 +45,6 @@ def check_system(is_control):
             return f"expected a data directory near its limit of {DISK_LIMIT_MB} MB, got {get_size_mb()} MB"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_scheduler_exceeds_disk_limit(is_control):
     violation = check_system(is_control)
     assert not violation, violation

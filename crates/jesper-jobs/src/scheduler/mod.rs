@@ -8,7 +8,6 @@ mod workers;
 
 use std::{
     collections::{HashMap, HashSet},
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -30,6 +29,7 @@ use crate::{
     JobProgress, Result,
     acceptor::Acceptor,
     protocol::{ServiceRequest, call_node},
+    spool::OutputSpool,
     store::{JobRecord, JobStore},
     worker::Executor,
 };
@@ -48,7 +48,7 @@ const MAX_CONCURRENT_VALIDATORS: usize = 4;
 pub(crate) struct Scheduler {
     pub store: JobStore,
     pub acceptor: Acceptor,
-    pub scratch_directory: PathBuf,
+    pub spool: OutputSpool,
     node: NodeId,
     executor: Arc<Executor>,
     validator_slots: Semaphore,
@@ -84,12 +84,12 @@ impl Scheduler {
         acceptor: Acceptor,
         node: NodeId,
         executor: Arc<Executor>,
-        scratch_directory: PathBuf,
+        spool: OutputSpool,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
             acceptor,
-            scratch_directory,
+            spool,
             node,
             executor,
             validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),

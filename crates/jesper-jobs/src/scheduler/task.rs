@@ -17,7 +17,7 @@ use super::{
 use crate::{
     JobProgress, Program, TaskFailure,
     backoff::compute_backoff,
-    dispatch::{LeaseError, VerifiedResult, run_lease},
+    dispatch::{LeaseError, LeaseOptions, Output, VerifiedResult, run_lease},
     protocol::{Lease, LeaseReply, LeaseState},
     spec::AcceptancePolicy,
     store::JobRecord,
@@ -31,6 +31,7 @@ const MAX_UNCOUNTED_FAILURES: usize = 5;
 const MAX_EARLY_FAILURE_TIME: Duration = Duration::from_secs(10);
 /// An attempt fails when this many labs have all returned different outputs.
 const MAX_DISAGREEING_LABS: usize = 3;
+const RERUN_CONTEXT: &str = "--verify needs a rerun in another lab; ";
 const NONDETERMINISM_ADVICE: &str = "labs return different outputs, so the program is probably not deterministic; \
     fix its random seeds and omit timestamps from its output, or submit with --validator or --verify none";
 
@@ -67,6 +68,8 @@ struct UnconfirmedResults {
     candidates: Vec<VerifiedResult>,
     /// Those that have differed from another one. They are the value of the task's dispute record.
     disputed: Vec<Signed<WorkResult>>,
+    /// Whether the task is in the random share that runs again.
+    is_sampled: bool,
 }
 
 /// Counts one task in `running_count` while it exists.
@@ -91,6 +94,7 @@ impl JobRun {
         // An earlier scheduler or submission may have exceeded the limit.
         self.check_exclusion_limit()?;
         let (mut unconfirmed, mut failed_labs) = (UnconfirmedResults::default(), Vec::new());
+        unconfirmed.is_sampled = matches!(self.spec.policy, AcceptancePolicy::Rerun { percent } if rand::random_range(0..100) < percent);
         if self.disputed_indexes.contains(&index) {
             let read_dispute = || self.scheduler.store.read_record(JobRecord::Dispute(self.id, index));
             (unconfirmed.disputed, _) =
@@ -101,15 +105,22 @@ impl JobRun {
             let candidate_labs: Vec<_> =
                 unconfirmed.candidates.iter().map(|candidate| candidate.result.worker.lab).collect();
             let placement = Placement { forbidden_labs: &candidate_labs, avoided_labs: &failed_labs };
-            let (run, start) = self.lease_task(index, placement).await;
+            let needs_output = |result: &WorkResult| {
+                !self.needs_confirmation(result.worker, &unconfirmed)
+                    || unconfirmed
+                        .candidates
+                        .iter()
+                        .any(|other| other.result.output_digest == result.output_digest)
+            };
+            let (run, start) = self.lease_task(index, placement, &needs_output).await;
             let verdict = match (run, &self.spec.policy) {
                 (Run::AlreadyAccepted, _) => break,
                 (Run::Failed(failure), _) => {
                     self.workers.record_run(failure.worker, true);
                     Verdict::Reject(failure)
                 }
-                (Run::Succeeded(run), AcceptancePolicy::Rerun { percent }) => {
-                    self.compare_outputs(run, &mut unconfirmed, *percent).await?
+                (Run::Succeeded(run), AcceptancePolicy::Rerun { .. }) => {
+                    self.compare_outputs(run, &mut unconfirmed).await?
                 }
                 (Run::Succeeded(run), AcceptancePolicy::Validator(validator)) => {
                     self.validate_output(run, validator).await?
@@ -175,7 +186,12 @@ impl JobRun {
     }
 
     /// Runs the task once.
-    async fn lease_task(&self, index: u32, placement: Placement<'_>) -> (Run, RunStart) {
+    async fn lease_task(
+        &self,
+        index: u32,
+        placement: Placement<'_>,
+        needs_output: &(dyn Fn(&WorkResult) -> bool + Sync),
+    ) -> (Run, RunStart) {
         let client = self.scheduler.store.client.records();
         let (mut lost_lease_count, mut was_refused) = (0, false);
         loop {
@@ -196,8 +212,8 @@ impl JobRun {
                 client,
                 worker,
                 &lease,
-                &self.scheduler.scratch_directory,
-                !slot.follows_failure,
+                &self.scheduler.spool,
+                LeaseOptions { cancels_on_silence: !slot.follows_failure, lost_lease_count, needs_output },
                 on_first_reply,
             );
             let result = acceptor.load_receipt_during(task, run).await;
@@ -219,29 +235,43 @@ impl JobRun {
                 LeaseError::TaskFailed { log, .. } => {
                     return (Run::Failed(FailedRun { log, ..failure }), start);
                 }
+                LeaseError::Spool { byte_count, .. } => {
+                    self.progress.lock().waiting_reason = Some(failure.cause);
+                    // The task runs again only once there is space for its output.
+                    drop(self.scheduler.spool.create_file(byte_count, Duration::MAX).await);
+                }
                 _ if lost_lease_count >= MAX_LOST_LEASES => return (Run::Failed(failure), start),
                 _ => {
+                    let context = if placement.forbidden_labs.is_empty() { "" } else { RERUN_CONTEXT };
                     self.progress.lock().waiting_reason =
-                        Some(format!("{}: {error}", client.get_membership().get_node_name(&worker)))
+                        Some(format!("{context}{}: {error}", client.get_membership().get_node_name(&worker)))
                 }
             }
         }
+    }
+
+    fn needs_confirmation(&self, worker: NodeId, unconfirmed: &UnconfirmedResults) -> bool {
+        let UnconfirmedResults { candidates, disputed, is_sampled } = unconfirmed;
+        let is_verified = matches!(self.spec.policy, AcceptancePolicy::Rerun { percent: 1.. });
+        *is_sampled
+            || !candidates.is_empty()
+            || !disputed.is_empty()
+            || (is_verified && !self.workers.is_confirmed(worker))
     }
 
     /// Accepts the first of two equal outputs. A task that has had a candidate is never accepted from one lab.
     async fn compare_outputs(
         &self,
         run: Box<VerifiedResult>,
-        UnconfirmedResults { candidates, disputed }: &mut UnconfirmedResults,
-        percent: u8,
+        unconfirmed: &mut UnconfirmedResults,
     ) -> Result<Verdict, JobAbort> {
         let worker = run.result.worker;
         self.workers.record_run(worker, false);
-        let is_sampled =
-            percent > 0 && (!self.workers.is_confirmed(worker) || rand::random_range(0..100) < percent);
-        if candidates.is_empty() && disputed.is_empty() && !is_sampled {
+        // The worker may have been confirmed since its output was discarded.
+        if !self.needs_confirmation(worker, unconfirmed) && !matches!(run.output, Output::Discarded) {
             return Ok(Verdict::Accept { run, is_confirmed: false });
         }
+        let UnconfirmedResults { candidates, disputed, .. } = unconfirmed;
         let Some(position) =
             candidates.iter().position(|other| other.result.output_digest == run.result.output_digest)
         else {
@@ -257,7 +287,7 @@ impl JobRun {
                 .await;
             }
             if candidates.len() + 1 < MAX_DISAGREEING_LABS {
-                candidates.push(*run);
+                candidates.push(run.discard_output());
                 return Ok(Verdict::NeedsAnotherLab);
             }
             candidates.clear();
@@ -288,7 +318,7 @@ impl JobRun {
             self.check_exclusion_limit()?;
             self.save_exclusions().await;
         }
-        Ok(Verdict::Accept { run: Box::new(first), is_confirmed: true })
+        Ok(Verdict::Accept { run: Box::new(first.restore_output(*run)), is_confirmed: true })
     }
 
     fn check_exclusion_limit(&self) -> Result<(), JobAbort> {

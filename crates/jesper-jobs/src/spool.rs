@@ -1,0 +1,80 @@
+//! The bounded disk space in which a requester's node keeps large outputs until they are saved.
+
+use std::{fs::File, io, os::fd::AsRawFd, path::PathBuf, sync::Arc, time::Duration};
+
+use tempfile::{NamedTempFile, TempPath};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::{backoff::compute_backoff, error::is_out_of_space, run_blocking};
+
+const MAX_SPOOL_BYTES: u64 = u32::MAX as u64;
+/// The spool takes at most this fraction of the node's `disk_limit_bytes`.
+const DISK_LIMIT_DIVISOR: u64 = 8;
+
+pub(crate) struct OutputSpool {
+    directory: PathBuf,
+    max_bytes: u64,
+    /// One permit per byte.
+    free_bytes: Arc<Semaphore>,
+    file_created: Notify,
+}
+
+/// Dropping it removes the file and then frees its space.
+pub(crate) struct SpoolEntry {
+    pub path: TempPath,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl OutputSpool {
+    pub fn new(directory: PathBuf, disk_limit_bytes: Option<u64>) -> Self {
+        let max_bytes = (disk_limit_bytes.unwrap_or(u64::MAX) / DISK_LIMIT_DIVISOR).clamp(1, MAX_SPOOL_BYTES);
+        let free_bytes = Arc::new(Semaphore::new(max_bytes as usize));
+        Self { directory, max_bytes, free_bytes, file_created: Notify::new() }
+    }
+
+    /// Waits for `byte_count` bytes in the spool and on its file system. An output above the limit gets the whole
+    /// spool. It fails once no caller has obtained a file for `stall_timeout`.
+    pub async fn create_file(
+        &self,
+        byte_count: u64,
+        stall_timeout: Duration,
+    ) -> io::Result<(File, SpoolEntry)> {
+        let mut last_error =
+            io::Error::other(format!("unsaved outputs take up its limit of {} bytes", self.max_bytes));
+        let create = async {
+            let permit =
+                self.free_bytes.clone().acquire_many_owned(byte_count.min(self.max_bytes) as u32).await;
+            let (_permit, mut failure_count) = (permit.expect("the semaphore is never closed"), 0u32);
+            loop {
+                let directory = self.directory.clone();
+                match run_blocking(move || allocate_file(directory, byte_count)).await {
+                    Ok((file, path)) => return (file, SpoolEntry { path, _permit }),
+                    Err(error) => last_error = error,
+                }
+                tokio::time::sleep(compute_backoff(failure_count)).await;
+                failure_count = failure_count.saturating_add(1);
+            }
+        };
+        let wait_for_stall = async {
+            while tokio::time::timeout(stall_timeout, self.file_created.notified()).await.is_ok() {}
+        };
+        tokio::select! {
+            created = create => {
+                self.file_created.notify_waiters();
+                Ok(created)
+            }
+            () = wait_for_stall => Err(last_error),
+        }
+    }
+}
+
+fn allocate_file(directory: PathBuf, byte_count: u64) -> io::Result<(File, TempPath)> {
+    let file = NamedTempFile::new_in(directory)?;
+    // SAFETY: The call takes no pointer, and `file` keeps the descriptor open.
+    let code = unsafe { libc::posix_fallocate(file.as_raw_fd(), 0, byte_count as libc::off_t) };
+    // A file system without preallocation reports a lack of space at the write.
+    match io::Error::from_raw_os_error(code) {
+        error if is_out_of_space(&error) => Err(error),
+        _ => Ok(file.into_parts()),
+    }
+}
