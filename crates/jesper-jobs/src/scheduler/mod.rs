@@ -7,12 +7,12 @@ mod task;
 mod workers;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{
@@ -41,8 +41,10 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Later jobs wait in the queue. Blocked jobs do not count.
 const MAX_RUNNING_JOBS: usize = 32;
-/// Includes blocked jobs, which hold no results but keep offering their tasks.
+/// Includes blocked jobs, which hold no outputs but keep offering their tasks.
 const MAX_SCHEDULED_JOBS: usize = 256;
+/// A job is blocked this long after its last admitted lease. As long again after that, a waiting job can replace it.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_VALIDATORS: usize = 4;
 
 pub(crate) struct Scheduler {
@@ -53,8 +55,10 @@ pub(crate) struct Scheduler {
     executor: Arc<Executor>,
     validator_slots: Semaphore,
     running_jobs: Mutex<HashMap<JobId, RunningJob>>,
-    /// The running jobs whose leases have all failed to start.
-    blocked_jobs: Mutex<HashSet<JobId>>,
+    /// The running jobs whose leases all fail to start, with the time since which they do.
+    blocked_jobs: Mutex<HashMap<JobId, Instant>>,
+    /// The time at which each queued job was last replaced by another one.
+    suspension_times: Mutex<HashMap<JobId, Instant>>,
     queue_changed: Notify,
     has_queue_read_failed: AtomicBool,
 }
@@ -95,6 +99,7 @@ impl Scheduler {
             validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),
             running_jobs: Mutex::default(),
             blocked_jobs: Mutex::default(),
+            suspension_times: Mutex::default(),
             queue_changed: Notify::new(),
             has_queue_read_failed: AtomicBool::new(false),
         })
@@ -134,7 +139,7 @@ impl Scheduler {
     /// Starts and stops jobs to match the queue, which replaces `queue`.
     async fn reconcile_jobs(self: &Arc<Self>, queue: &mut Vec<(JobId, u64)>) -> Result<()> {
         let nodes = self.store.client.records().get_membership().list_directory_nodes(&self.node.lab);
-        let current = if nodes.contains(&self.node) {
+        let mut current = if nodes.contains(&self.node) {
             let result = self.store.list_job_ids(JobRecord::Queue).await;
             // After an outage of the queue, the current schedulers get one poll interval to read it too.
             if self.has_queue_read_failed.swap(result.is_err(), Ordering::Relaxed) && result.is_ok() {
@@ -148,6 +153,11 @@ impl Scheduler {
         };
         let previous = std::mem::replace(queue, current.clone());
         self.running_jobs.lock().retain(|&job, running| current.contains(&(job, running.queue_version)));
+        {
+            let mut suspension_times = self.suspension_times.lock();
+            suspension_times.retain(|job, _| current.binary_search_by_key(job, |entry| entry.0).is_ok());
+            current.sort_by_key(|(job, _)| suspension_times.get(job).copied());
+        }
         let reconcile =
             |entry| self.reconcile_job(entry, nodes.clone(), previous.binary_search(&entry).is_err());
         stream::iter(current).for_each_concurrent(MAX_RUNNING_JOBS, reconcile).await;
@@ -174,7 +184,17 @@ impl Scheduler {
         }
         let mut running_jobs = self.running_jobs.lock();
         let mut blocked_jobs = self.blocked_jobs.lock();
-        blocked_jobs.retain(|job| running_jobs.contains_key(job));
+        blocked_jobs.retain(|job, _| running_jobs.contains_key(job));
+        if (MAX_SCHEDULED_JOBS..MAX_RUNNING_JOBS + blocked_jobs.len()).contains(&running_jobs.len())
+            && !running_jobs.contains_key(&job)
+            && self.suspension_times.lock().get(&job).is_none_or(|time| time.elapsed() > ADMISSION_TIMEOUT)
+            && let Some((&oldest_job, blocked_at)) = blocked_jobs.iter().min_by_key(|(_, time)| **time)
+            && blocked_at.elapsed() > ADMISSION_TIMEOUT
+        {
+            running_jobs.remove(&oldest_job);
+            blocked_jobs.remove(&oldest_job);
+            self.suspension_times.lock().insert(oldest_job, Instant::now());
+        }
         let max_job_count = MAX_SCHEDULED_JOBS.min(MAX_RUNNING_JOBS + blocked_jobs.len());
         if running_jobs.len() < max_job_count && !running_jobs.contains_key(&job) {
             let progress = Arc::<Mutex<JobProgress>>::default();

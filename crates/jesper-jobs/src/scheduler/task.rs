@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
 use super::{
-    job::{JobAbort, JobRun, retry_until_success},
+    job::{Admission, JobAbort, JobRun, retry_until_success},
     workers::{Health, Placement},
 };
 use crate::{
@@ -46,6 +46,7 @@ enum Run {
 struct RunStart {
     time: Instant,
     worker_health: Health,
+    admission: Option<Admission>,
 }
 
 struct FailedRun {
@@ -196,14 +197,14 @@ impl JobRun {
         let (mut lost_lease_count, mut was_refused) = (0, false);
         loop {
             let slot = self.workers.acquire_slot(placement).await;
-            let start = RunStart { time: Instant::now(), worker_health: slot.health };
+            let mut start = RunStart { time: Instant::now(), worker_health: slot.health, admission: None };
             let (worker, lease) = (slot.node, self.create_lease(index));
             // After a refusal, the task counts as running only once a worker says so.
             let mut running = (!was_refused).then(|| RunningTask::register(&self.progress));
             let on_first_reply = |reply: &LeaseReply| {
                 slot.set_slot_count(reply.slot_count);
                 if matches!(reply.state, LeaseState::Running) {
-                    self.record_admission(true);
+                    start.admission = self.record_admission(true);
                     running.get_or_insert_with(|| RunningTask::register(&self.progress));
                 }
             };
@@ -218,7 +219,7 @@ impl JobRun {
             );
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
-            self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
+            start.admission = self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
             slot.release(result.as_ref().err());
             if acceptor.find_recent_receipt(task).await.is_some() {
                 return (Run::AlreadyAccepted, start);
