@@ -42,13 +42,10 @@ impl OutputSpool {
         let mut last_error =
             io::Error::other(format!("unsaved outputs take up its limit of {} bytes", self.max_bytes));
         let create = async {
-            let permit =
-                self.free_bytes.clone().acquire_many_owned(byte_count.min(self.max_bytes) as u32).await;
-            let (_permit, mut failure_count) = (permit.expect("the semaphore is never closed"), 0u32);
+            let mut failure_count = 0u32;
             loop {
-                let directory = self.directory.clone();
-                match run_blocking(move || allocate_file(directory, byte_count)).await {
-                    Ok((file, path)) => return (file, SpoolEntry { path, _permit }),
+                match self.try_create_file(byte_count).await {
+                    Ok(created) => return created,
                     Err(error) => last_error = error,
                 }
                 tokio::time::sleep(compute_backoff(failure_count)).await;
@@ -65,6 +62,14 @@ impl OutputSpool {
             }
             () = wait_for_stall => Err(last_error),
         }
+    }
+
+    /// A failure frees the reservation, so an output that the file system cannot hold delays no smaller one.
+    async fn try_create_file(&self, byte_count: u64) -> io::Result<(File, SpoolEntry)> {
+        let permit = self.free_bytes.clone().acquire_many_owned(byte_count.min(self.max_bytes) as u32).await;
+        let directory = self.directory.clone();
+        let (file, path) = run_blocking(move || allocate_file(directory, byte_count)).await?;
+        Ok((file, SpoolEntry { path, _permit: permit.expect("the semaphore is never closed") }))
     }
 }
 

@@ -3,6 +3,7 @@
 `--control` submits one such job.
 """
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from regressions.harness.jobs import set_job_setting, wait_for_job
@@ -20,6 +21,8 @@ def check_queue(job_count, capable_nodes):
             list(executor.map(submit_job, range(job_count)))
         count_started_jobs = lambda: sum(bool(status.get("scheduler")) for status in pool.query_json("job", "status"))
         require_within(lambda: count_started_jobs() == job_count, 180, "the start of all jobs", 1)
+        # Lets a capable node admit each job's first run.
+        time.sleep(10)
         pool.run_checked("job", "submit", "--name=small", "--wrap=true")
         status = wait_for_job(pool, "small", 120)
         assert status["state"] == "completed", f"expected a completed job; got {status}"

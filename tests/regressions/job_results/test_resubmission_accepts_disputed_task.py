@@ -15,7 +15,7 @@ def test_resubmission_accepts_disputed_task(is_control):
         pool.start_all()
         arguments = ["--attempts=1", "--wrap", COMMAND, *(["--verify=all"] if is_control else [])]
         for max_parallel in (1, 20):
-            pool.run_checked("job", "submit", f"--array=0-19%{max_parallel}", *arguments)
+            pool.run_checked("job", "submit", f"--array=0-199%{max_parallel}", *arguments)
             status = wait_for_job(pool, "wrap", 300)
             assert "not deterministic" in (status["error"] or ""), (
                 f"expected a failure at %{max_parallel}; got {status}"

@@ -238,7 +238,8 @@ impl JobRun {
                 }
                 LeaseError::Spool { byte_count, .. } => {
                     self.progress.lock().waiting_reason = Some(failure.cause);
-                    // The task runs again only once there is space for its output.
+                    // The task runs again only once there is space for its output. The delay covers other disk errors.
+                    tokio::time::sleep(compute_backoff(u32::MAX)).await;
                     drop(self.scheduler.spool.create_file(byte_count, Duration::MAX).await);
                 }
                 _ if lost_lease_count >= MAX_LOST_LEASES => return (Run::Failed(failure), start),
