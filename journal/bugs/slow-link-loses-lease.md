@@ -6,4 +6,4 @@
 - **Fix:** An output has only a timeout per page, and all pages but the last must be full. The scheduler cannot observe the loading of inputs, so
   each lost lease of a task doubles the time for it.
 - **Cost:** A slow worker loads its inputs several times. Inputs below 8 KiB/s still fail.
-- **Test:** `test_slow_output_loses_lease`. Slow inputs have no test.
+- **Test:** None.
