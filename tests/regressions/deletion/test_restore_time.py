@@ -37,10 +37,15 @@ def test_restore_age_uses_local_clock(is_control):
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
         pool.save_value(ADDRESS, "new")
-        run_with_clock_offset(
-            pool, 0 if is_control else 280, "restore", "-r", "lab-00:raw/run", "--before=4min", "--delete"
-        )
-        assert pool.get_value(ADDRESS, None, "60s")[0] == 3, "a key that is newer than 4min was not deleted"
+        arguments = ["restore", "-r", "lab-00:raw/run", "--delete"]
+        if not is_control:
+            # The same client can have written this date 280 s ago, before an outage.
+            command = pool.build_command(*arguments, "--before=2min")
+            result = subprocess.run(command, env=build_clock_environment(280), capture_output=True, text=True)
+            assert result.returncode == 1 and "ambiguous" in result.stderr, describe_result(result)
+            assert pool.get_value(ADDRESS, None, "60s") == (0, "new")
+        run_with_clock_offset(pool, 0 if is_control else 280, *arguments, "--before=8min")
+        assert pool.get_value(ADDRESS, None, "60s")[0] == 3, "a key that is newer than 8min was not deleted"
 
 
 def test_restore_after_outage_deletes_older_keys(is_control):

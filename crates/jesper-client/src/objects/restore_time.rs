@@ -62,6 +62,11 @@ impl RestoreTime {
             let is_older = time > ages.max_correct_date || ages.lenient.has_min_age(header).await?;
             return if is_older { Ok(true) } else { Err(error) };
         }
+        // This client's wrong clock and a correct one disagree about this date, and either can be its author's.
+        if time != self.time && created_at < time.max(self.time) {
+            let is_attested = self.get_ages(&header.key).await?.strict.has_min_age(header).await?;
+            return if is_attested { Ok(true) } else { Err(error) };
+        }
         let is_dated_later = if created_at >= time {
             !(CLOCK_TOLERANCE_US..=REQUEST_ID_RETENTION_US).contains(&(created_at - time))
         } else {
