@@ -42,7 +42,7 @@ pub async fn upload_directory(
     let comparator = Arc::new(Comparator { client: client.clone(), state, chunk_loss_ids });
     let state = &comparator.state;
     let mount_points = list_mount_points(&scan)?;
-    let volumes = SourceVolumes::new(&scan.root, &mount_points);
+    let volumes = SourceVolumes::new(&scan, &mount_points);
     let unconfirmed = find_unconfirmed_sources(&comparator, &scan, &mount_points, &volumes, &prefix).await?;
     let guard = DeletionGuard::new(&scan, state, &mount_points, unconfirmed, options.force);
     // An interrupted run must not leave keys of an unrecorded mount point.
@@ -77,8 +77,11 @@ pub async fn upload_directory(
             }
             next_object = objects.try_next().await?;
         }
-        if existing.as_ref().map(ObjectAttributes::from).is_some_and(|object| {
-            has_attributes(&object, &status) && comparator.is_known_copy(&status, &object)
+        if existing.as_ref().is_some_and(|info| {
+            let object = ObjectAttributes::from(info);
+            !uploader.volumes.needs_update(&path, &info.metadata)
+                && has_attributes(&object, &status)
+                && comparator.is_known_copy(&status, &object)
         }) {
             queue.progress.dec_length(status.size);
             queue.summary.unchanged_count += 1;
@@ -161,7 +164,9 @@ impl Uploader {
             && let Some(status) =
                 Box::pin(self.comparator.find_equal_file(path.clone(), scanned, info)).await?
         {
-            if has_attributes(&info.into(), &FileStatus { changed_ns: scanned.changed_ns, ..status }) {
+            if !self.volumes.needs_update(&path, &info.metadata)
+                && has_attributes(&info.into(), &FileStatus { changed_ns: scanned.changed_ns, ..status })
+            {
                 self.progress.dec_length(scanned.size);
                 return Ok(Outcome::Unchanged);
             }
