@@ -8,12 +8,14 @@ use std::time::Duration;
 use std::{io, thread};
 
 use jesper_admin::{NodeConfig, RootKeyFile};
-use jesper_client::{Client, NetEnvironment, RecordClient, run_maintenance_service};
+use jesper_client::{
+    Client, DATA_KEY_SERVICE_NAME, NetEnvironment, RecordClient, compare_data_key, run_maintenance_service,
+};
 use jesper_jobs::{JobService, SERVICE_NAME, ServiceContext};
 use jesper_net::Responder;
 use jesper_protocol::Core;
 use jesper_types::wire::{Refusal, Request, Response};
-use jesper_types::{LabId, Membership, Principal};
+use jesper_types::{DataKeys, LabId, Membership, Principal};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -37,6 +39,7 @@ pub struct Services {
     pub runtime: Handle,
     pub client: RecordClient,
     jobs: JobService,
+    data_keys: Arc<DataKeys>,
     root_key_file: Arc<RootKeyFile>,
     call_permits: Arc<Mutex<BTreeMap<LabId, Arc<Semaphore>>>>,
 }
@@ -82,6 +85,7 @@ impl Services {
             runtime: handle.clone(),
             client: records,
             jobs,
+            data_keys: Arc::new(config.data_keys.clone()),
             root_key_file: Arc::new(RootKeyFile::new(config)),
             call_permits: Arc::default(),
         };
@@ -94,6 +98,12 @@ impl Services {
     pub fn handle_call(&self, principal: Principal, request: Request, responder: Responder) {
         let payload = match request {
             Request::Service { name, payload } if name == SERVICE_NAME => payload,
+            Request::Service { name, payload }
+                if name == DATA_KEY_SERVICE_NAME && principal.lab() == self.client.lab() =>
+            {
+                return responder
+                    .send_response(&Response::Service(compare_data_key(&self.data_keys, &payload)));
+            }
             _ => {
                 let message = format!("the service lane accepts only calls of the service {SERVICE_NAME:?}");
                 return responder.send_response(&Response::Refused(Refusal::Invalid(message)));

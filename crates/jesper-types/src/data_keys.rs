@@ -20,9 +20,11 @@ pub struct DataKey([u8; 32]);
 pub struct DataKeys {
     lab: Option<DataKey>,
     namespaces: BTreeMap<String, DataKey>,
+    #[borsh(skip)]
+    lacks_checksum: bool,
 }
 
-/// A damaged key would encrypt values that no other config decrypts, and no node can detect that.
+/// A damaged key would encrypt values that no other config decrypts.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredDataKeys {
@@ -40,7 +42,7 @@ impl DataKeys {
     }
 
     pub fn from_lab_key(key: DataKey) -> Self {
-        Self { lab: Some(key), namespaces: BTreeMap::new() }
+        Self { lab: Some(key), ..Self::default() }
     }
 
     /// Derives the lab data key of a later generation, which a [`crate::KeyRing`] distributes.
@@ -54,7 +56,7 @@ impl DataKeys {
             .into_iter()
             .filter_map(|name| Some((name.to_owned(), self.get_namespace_key(name)?)))
             .collect();
-        Self { lab: None, namespaces }
+        Self { lab: None, namespaces, lacks_checksum: self.lacks_checksum }
     }
 
     /// Returns the key of `namespace`, or `None` if these keys do not cover it.
@@ -63,6 +65,11 @@ impl DataKeys {
             Some(lab) => Some(lab.derive_namespace_key(namespace)),
             None => self.namespaces.get(namespace).cloned(),
         }
+    }
+
+    /// Returns whether these keys are from a config in which nothing would show their damage.
+    pub fn lacks_checksum(&self) -> bool {
+        self.lacks_checksum
     }
 
     fn compute_checksum(&self) -> String {
@@ -74,7 +81,7 @@ impl TryFrom<StoredDataKeys> for DataKeys {
     type Error = &'static str;
 
     fn try_from(StoredDataKeys { lab, checksum, namespaces }: StoredDataKeys) -> Result<Self, Self::Error> {
-        let keys = Self { lab, namespaces };
+        let keys = Self { lab, namespaces, lacks_checksum: checksum.is_none() };
         if checksum.is_some_and(|checksum| checksum != keys.compute_checksum()) {
             return Err("data_keys does not match its checksum; restore this file, or have a new key issued");
         }
@@ -84,7 +91,11 @@ impl TryFrom<StoredDataKeys> for DataKeys {
 
 impl From<DataKeys> for StoredDataKeys {
     fn from(keys: DataKeys) -> Self {
-        Self { checksum: Some(keys.compute_checksum()), lab: keys.lab, namespaces: keys.namespaces }
+        Self {
+            checksum: (!keys.lacks_checksum).then(|| keys.compute_checksum()),
+            lab: keys.lab,
+            namespaces: keys.namespaces,
+        }
     }
 }
 

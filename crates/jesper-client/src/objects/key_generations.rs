@@ -32,6 +32,7 @@ impl Client {
     /// A key ring can reach this client before the writer, whose refusals are then retried until the timeout.
     pub(super) async fn write_with_salt<T, F: Future<Output = ObjectResult<T>>>(
         &self,
+        namespace: &str,
         visibility: Visibility,
         write: impl Fn(Salt, WriteOptions) -> F,
     ) -> ObjectResult<T> {
@@ -39,6 +40,16 @@ impl Client {
             WriteOptions { request_id: Some(self.records.create_request_id()), ..WriteOptions::default() };
         if self.get_current_generation(visibility).is_err() {
             Box::pin(self.records.refresh_membership()).await?;
+        }
+        if visibility == Visibility::Private
+            && self.data_keys.lacks_checksum()
+            && self.get_current_generation(visibility)?.is_none()
+        {
+            let result = Box::pin(self.check_first_data_key(namespace)).await;
+            // The check can have fetched a key ring, which ends the use of the first keys.
+            if self.get_current_generation(visibility)?.is_none() {
+                result?;
+            }
         }
         let mut generation = self.get_current_generation(visibility)?;
         let (mut open_error, mut deadline) = (None, None);

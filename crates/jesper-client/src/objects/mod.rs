@@ -7,6 +7,7 @@ mod chunk_losses;
 mod chunk_windows;
 mod cipher;
 mod comparison;
+mod data_key_check;
 mod envelope;
 mod error;
 mod interrupted_purges;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 pub use address::{Address, AddressError, format_key};
 pub(crate) use cipher::Purpose;
 pub use comparison::compare_value_offline;
+pub use data_key_check::{DATA_KEY_SERVICE_NAME, compare_data_key};
 pub(crate) use envelope::Envelope;
 pub use envelope::{MAX_OBJECT_METADATA_BYTES, Metadata, ObjectInfo};
 pub use error::{MissingState, ObjectError, ObjectResult};
@@ -64,6 +66,7 @@ pub struct Client {
     /// `records` reads and which fixes their hashes, so their watermarks stay in memory and cost no fsync.
     upload_records: RecordClient,
     data_keys: Arc<DataKeys>,
+    confirmed_namespaces: Arc<data_key_check::ConfirmedNamespaces>,
     secret_key: Option<Arc<SecretKey>>,
     namespace_keys: Arc<key_generations::NamespaceKeyCache>,
     /// The own lab's namespaces that this client has seen.
@@ -90,6 +93,7 @@ impl Client {
             upload_records: records.new_session(),
             records,
             data_keys: Arc::new(data_keys),
+            confirmed_namespaces: Arc::default(),
             secret_key: None,
             namespace_keys: Arc::default(),
             visibilities: Arc::default(),

@@ -149,7 +149,7 @@ impl Client {
             self.upload_records.write(upload.marker.build_key(), operation, options).await?;
             Ok(Upload { metadata: metadata.clone(), ..upload })
         };
-        self.write_with_salt(visibility, write_marker).await
+        self.write_with_salt(key.namespace(), visibility, write_marker).await
     }
 
     fn attach_upload(&self, marker: Marker) -> ObjectResult<Upload> {

@@ -167,7 +167,7 @@ impl Client {
             let write_options = WriteOptions { condition: *condition, ..write_options };
             Ok(self.records.write(key.clone(), operation, write_options).await?)
         };
-        self.write_with_salt(visibility, write).await
+        self.write_with_salt(key.namespace(), visibility, write).await
     }
 }
 
