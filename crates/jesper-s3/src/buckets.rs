@@ -45,8 +45,7 @@ impl Gateway {
     }
 
     pub async fn open_own_bucket(&self, name: &str) -> S3Result<Bucket> {
-        let bucket = self.open_bucket(name).await?;
-        require_ownership(name).map(|()| bucket)
+        self.require_ownership(self.open_bucket(name).await?)
     }
 
     pub async fn build_own_key(&self, bucket_name: &str, name: &str) -> S3Result<Key> {
@@ -76,8 +75,7 @@ impl Gateway {
 
     /// Creates a private namespace, unless the name exists with either visibility.
     pub async fn create_namespace(&self, name: &str, headers: &HeaderMap) -> S3Result<()> {
-        let Bucket { owner, namespace } = self.resolve_bucket(name).await?;
-        require_ownership(name)?;
+        let Bucket { owner, namespace } = self.require_ownership(self.resolve_bucket(name).await?)?;
         let result = match self.client.get_namespace(owner, &namespace).await {
             Err(ObjectError::NamespaceNotFound(_)) => {
                 self.client.create_namespace(&namespace, Visibility::Private).await
@@ -129,18 +127,25 @@ impl Gateway {
             Some(owner_name) => self.client.records().resolve_lab(owner_name).await.map_s3_error()?,
             None => self.client.lab(),
         };
+        // A client takes two names for two buckets, so a move between them would delete the objects.
+        if owner_name.is_some() && owner == self.client.lab() {
+            return Err(s3_error!(
+                AccessDenied,
+                "bucket {name} belongs to this gateway's lab, so its name is {namespace}"
+            ));
+        }
         Ok(Bucket { owner, namespace: namespace.into() })
     }
-}
 
-/// This lab's own `OWNER.NAMESPACE` is read-only too. A client takes it for another bucket than `NAMESPACE`, so a move
-/// between the two would delete the objects.
-fn require_ownership(name: &str) -> S3Result<()> {
-    match split_name(name)? {
-        (Some(_), _) => {
-            Err(s3_error!(AccessDenied, "bucket {name} is read-only, because its name includes an owner"))
+    fn require_ownership(&self, bucket: Bucket) -> S3Result<Bucket> {
+        if bucket.owner != self.client.lab() {
+            return Err(s3_error!(
+                AccessDenied,
+                "namespace {} belongs to another lab and is read-only",
+                bucket.namespace
+            ));
         }
-        (None, _) => Ok(()),
+        Ok(bucket)
     }
 }
 

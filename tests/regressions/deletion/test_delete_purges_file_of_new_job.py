@@ -23,6 +23,7 @@ def check_system(is_control):
         if not is_control:
             # The marker shows that the environment's upload is in progress.
             if measure_wait(lambda: pool.query_json("ls", "lab-00:_uploads/"), 60, 0.01) is None:
+                assert submission.poll() in (None, 0), submission.communicate()
                 raise MissedTriggerError("the upload of the environment was not observed")
             pool.run_command("job", "delete", "old")
         submission.communicate(timeout=120)

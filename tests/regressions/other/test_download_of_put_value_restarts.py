@@ -42,7 +42,7 @@ def check_resumption(is_control):
                 lambda: download.poll() is not None or get_partial_size() > VALUE_BYTES * 0.7, 60, "the download", 0.001
             )
             download.send_signal(signal.SIGKILL)
-            download.wait()
+            assert download.wait() in (0, -signal.SIGKILL), f"the download exited with {download.returncode}"
             if (partial_size := get_partial_size()) > VALUE_BYTES * 0.7:
                 break
         else:

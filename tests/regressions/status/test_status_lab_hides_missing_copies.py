@@ -33,7 +33,9 @@ def check_pool(pool, is_control):
     pool.replace_disk(node)
     time.sleep(2)
     status = pool.get_status(*arguments, lab="lab1")
-    if pool.get_status()["health"] != "degraded":
+    health = pool.get_status()["health"]
+    assert health in ("healthy", "degraded"), health
+    if health == "healthy":
         raise MissedTriggerError("the copy ended too early")
     if status["health"] == "healthy":
         failures.append(

@@ -29,8 +29,9 @@ def check_sync(is_control):
         if not is_control:
             wait_until(lambda: count_disk_keys() >= 200, 100, 0.05)
             upload.terminate()
-        if (upload.wait() == 0) != is_control:
-            raise MissedTriggerError(f"the upload exited with {upload.returncode}")
+        if upload.wait() == 0 and not is_control:
+            raise MissedTriggerError("the upload ended before the signal")
+        assert upload.returncode == 0 or not is_control, f"the upload exited with {upload.returncode}"
         subprocess.run(["umount", disk], check=True)
         disk.rmdir()
 

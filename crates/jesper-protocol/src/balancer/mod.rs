@@ -4,7 +4,7 @@
 
 mod groups;
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use jesper_types::{NodeId, ShardId, Timestamp};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -28,6 +28,8 @@ const MIN_CPU_PERCENT_DIFFERENCE: u8 = 15;
 const MIN_DELEGATING_UPDATE_RATE: u64 = 30;
 const WRITER_TARGETS_PER_PERIOD: usize = 4;
 const REPLICA_OFFERS_PER_PERIOD: usize = 8;
+/// After this many requests without a move, the other groups get their turn, because an owner can be down.
+const REQUESTS_PER_TURN: u64 = 3;
 /// A replica counts as at least `split_byte_count` divided by this, because it still costs messages and connections.
 const MIN_REPLICA_SIZE_DIVISOR: u64 = 256;
 /// A node keeps up to its lab's median bytes times this factor, plus [`SLACK_REPLICA_COUNT`] replicas of median size,
@@ -53,6 +55,8 @@ pub(crate) struct Balancer {
     reported_bytes: u64,
     /// The shards of the groups that this node would move in this period, by target node.
     offers: BTreeMap<NodeId, Vec<Vec<ShardId>>>,
+    /// How often this node has asked to move a group that it still holds, by the group's first shard.
+    request_counts: BTreeMap<ShardId, u64>,
     /// The bytes of the replicas that this node has held for two periods and has not asked to move in this one.
     kept_bytes: f64,
     max_kept_bytes: f64,
@@ -106,7 +110,11 @@ impl Balancer {
                     > self.max_kept_bytes.max((remote_bytes + bytes * scale) * REPLICA_BYTES_TOLERANCE)
             });
         // A group moves at most once a day, so the small ones stay available to even out the remainder.
-        if let Some((moved_bytes, ids)) = movable_groups.max_by(|left, right| left.0.total_cmp(&right.0)) {
+        let count_turns = |id| self.request_counts.get(&id).unwrap_or(&0) / REQUESTS_PER_TURN;
+        let selected =
+            movable_groups.min_by_key(|(bytes, ids)| (count_turns(ids[0]), Reverse(*bytes as u64)));
+        if let Some((moved_bytes, ids)) = selected {
+            *self.request_counts.entry(ids[0]).or_default() += 1;
             self.kept_bytes -= moved_bytes;
             ids.iter().filter_map(|id| shards.get(id)).for_each(|local| local.request_move(context, from));
         }
@@ -152,6 +160,7 @@ impl Balancer {
         let slack_size = if context.has_spare_cpu() { compute_median(sizes) } else { full_size };
         self.max_kept_bytes = median_bytes * REPLICA_BYTES_TOLERANCE + SLACK_REPLICA_COUNT * slack_size;
         self.offers.clear();
+        self.request_counts.retain(|id, _| self.shard_bytes.contains_key(id));
         if self.kept_bytes > self.max_kept_bytes {
             let mut groups = BTreeMap::<_, Vec<ShardId>>::new();
             for id in stable_shards {

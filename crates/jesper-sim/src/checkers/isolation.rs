@@ -63,7 +63,9 @@ impl Simulation {
         // Only a placed node's own request justifies a copy on another node of its lab.
         let sources = Vec::from_iter(placed.iter().map(|node| Endpoint::Node(self.node_indexes[node])));
         let requests = self.network.move_requests.iter().filter(|(source, _)| sources.contains(source));
-        placed.extend(requests.map(|(_, target)| target));
+        let candidates =
+            self.membership.list_replica_candidates(&descriptor.owner, descriptor.slot, &is_lying).concat();
+        placed.extend(requests.map(|(_, target)| target).filter(|target| candidates.contains(target)));
         for (index, core) in self.list_cores() {
             let node = &self.nodes[index];
             let may_hold_copy = [0, lying_lab].contains(&node.lab) || placed.contains(&node.id);

@@ -44,18 +44,18 @@ pub async fn count_shards_dependent_on_lab(client: &RecordClient, lab: LabId) ->
     let mut shards = list_other_labs_shards(client, lab).await?;
     let nodes = membership.list_lab_nodes(&lab);
     let own_copies = join_all(nodes.iter().map(|node| fetch_node_copies(&status_client, node))).await;
-    shards.retain(|shard| {
-        let copies =
-            own_copies.iter().flatten().filter_map(|copies| find_overlapping_copy(copies, &shard.descriptor));
-        copies.into_iter().any(|copy| copy.certified_counter.is_some())
-    });
+    let find_own_counter = |shard: &Shard| {
+        let copies = own_copies.iter().flatten();
+        copies.filter_map(|copies| find_overlapping_copy(copies, &shard.descriptor)?.certified_counter).max()
+    };
+    shards.retain(|shard| find_own_counter(shard).is_some());
     let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
     let holders = replicas.filter(|node| node.lab != lab && !membership.is_retired(node));
     let copies = fetch_shard_copies(&status_client, holders.collect()).await;
     let is_dependent = |shard: &&Arc<Shard>| {
-        let required_counter = Some(shard.base().map(|base| base.counter).unwrap_or_default());
+        let required_counter = find_own_counter(shard).max(shard.base().map(|base| base.counter));
         let copies = copies.get(&shard.id).into_iter().flatten().filter(|(member, copy)| {
-            shard.descriptor.replicas.contains(member) && copy.certified_counter >= required_counter
+            shard.descriptor.replicas.contains(member) && copy.last_counter >= required_counter
         });
         copies.count() + 1 < QUORUM_SIZE
     };

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use futures::future::join_all;
 use jesper_client::{Consistency, ReadOptions, RecordClient};
-use jesper_types::status::{NodeStatus, ShardRole};
+use jesper_types::status::ShardRole;
 use jesper_types::{Member, NodeId, QUORUM_SIZE, Shard, ShardId};
 
 use super::peer_reports::{list_isolated_nodes, list_unreachable_nodes};
@@ -34,7 +34,7 @@ pub async fn list_missing_writers(
     let is_up = |shard: &Shard, writer: Member| {
         let result = survey.nodes.get(&writer.node).or(statuses.get(&writer.node));
         matches!(result, Some(Ok(status)) if status.member == writer
-            && count_reachable_copies(survey, shard, status) + 1 >= QUORUM_SIZE)
+            && count_reachable_copies(survey, shard, list_unreachable_nodes(status)) + 1 >= QUORUM_SIZE)
     };
     let missing =
         writers.into_iter().filter(|(shard, writer)| !writer.is_some_and(|writer| is_up(shard, writer)));
@@ -44,22 +44,34 @@ pub async fn list_missing_writers(
 /// Returns whether nodes of the owner are up, but none reaches four copies.
 fn is_partitioned(survey: &Survey, shard: &Shard, isolated_nodes: &BTreeSet<NodeId>) -> bool {
     let owner = shard.descriptor.owner;
-    // A node probes only the replicas of its own shards, so the reports of its peers decide for any other shard.
-    let nodes = survey.membership.list_lab_nodes(&owner).into_iter().filter(|node| {
-        !isolated_nodes.contains(node)
-            || survey.list_member_reports(shard).any(|(member, _)| member.node == *node)
-    });
-    let statuses = nodes.filter_map(|node| survey.nodes.get(&node)?.as_ref().ok());
-    let mut copy_counts = statuses.map(|status| count_reachable_copies(survey, shard, status)).peekable();
+    let count_copies = |node: NodeId| {
+        let mut unreachable_nodes =
+            Vec::from_iter(list_unreachable_nodes(survey.nodes.get(&node)?.as_ref().ok()?));
+        // Only the writer probes the replicas, so other labs' reports decide for the owner's other nodes.
+        if survey
+            .list_member_reports(shard)
+            .all(|(member, report)| member.node != node || report.role != ShardRole::Writer)
+        {
+            unreachable_nodes.extend(isolated_nodes);
+        }
+        let is_isolated = unreachable_nodes.contains(&node);
+        Some(if is_isolated { 0 } else { count_reachable_copies(survey, shard, unreachable_nodes) })
+    };
+    let mut copy_counts =
+        survey.membership.list_lab_nodes(&owner).into_iter().filter_map(count_copies).peekable();
     // A survey of one lab lacks most nodes of other owners.
     survey.lab.is_none_or(|lab| lab == owner)
         && copy_counts.peek().is_some()
         && copy_counts.all(|count| count < QUORUM_SIZE)
 }
 
-fn count_reachable_copies(survey: &Survey, shard: &Shard, status: &NodeStatus) -> usize {
+fn count_reachable_copies(
+    survey: &Survey,
+    shard: &Shard,
+    unreachable_nodes: impl IntoIterator<Item = NodeId>,
+) -> usize {
     let mut excluded_nodes = survey.list_missing_replicas(shard);
-    excluded_nodes.extend(list_unreachable_nodes(status));
+    excluded_nodes.extend(unreachable_nodes);
     shard.descriptor.replicas.iter().filter(|replica| !excluded_nodes.contains(&replica.node)).count()
 }
 
