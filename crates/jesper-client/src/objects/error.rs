@@ -53,6 +53,10 @@ pub enum ObjectError {
         "snapshot {0:?} has lost data, so retention keeps every version that the lost part can list; `jesper snapshot delete` releases them"
     )]
     DamagedSnapshot(String),
+    #[error(
+        "retention of namespace {0:?} is suspended, because an accepted loss can have removed a longer period or a snapshot; `jesper namespace retention {0} PERIOD` resumes it"
+    )]
+    UnconfirmedRetention(String),
     #[error("upload {0} is not open: it is unknown, completed, aborted or expired; start a new upload")]
     UploadNotOpen(UploadId),
     #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace", format_key(.0))]
@@ -115,7 +119,7 @@ impl ObjectError {
             | Self::NoEarlierValue(_)
             | Self::NamespaceNotFound(_)
             | Self::SnapshotNotFound(_) => 3,
-            Self::UploadNotOpen(_) | Self::VersionRemoved { .. } => 4,
+            Self::UploadNotOpen(_) | Self::VersionRemoved { .. } | Self::UnconfirmedRetention(_) => 4,
             Self::VisibilityConflict { .. } | Self::RetentionConflict(_) | Self::SnapshotExists(_) => 5,
             Self::Malformed { .. } | Self::DamagedSnapshot(_) => 6,
             Self::NoDataKey(_) => 8,

@@ -2,7 +2,11 @@
 //!
 //! No write spans that record and the namespace's keys, so a put can overlap a deletion. A namespace therefore
 //! exists while it has a live key, whatever its record says.
+//!
+//! A loss can revert a retention period or remove a snapshot, both of which protect versions in other shards. The
+//! metadata of a record with a period therefore identifies the losses that were accepted when that period was set.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +15,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 pub use jesper_types::Visibility;
 use jesper_types::wire::{Condition, Record};
 use jesper_types::{
-    Key, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation, Timestamp, encode,
+    Key, KeyRange, LabId, NAMESPACES_NAMESPACE, NamespaceSettings as Settings, Operation,
+    SNAPSHOTS_NAMESPACE, Timestamp, encode, hash_object,
 };
 use tokio::sync::OnceCell;
 
@@ -90,7 +95,7 @@ impl Client {
     /// Any other `retention` requires the purge permission.
     pub async fn set_retention(&self, name: &str, retention: Option<Duration>) -> ObjectResult<Namespace> {
         let retention_seconds = retention.map(round_up_to_seconds);
-        self.update_settings(name, |current| {
+        self.write_settings(name, true, |current| {
             Ok(Settings { retention_seconds, ..require_existing(name, current)? })
         })
         .await
@@ -131,17 +136,34 @@ impl Client {
     /// Returns this lab's namespaces that have a retention period, including deleted ones.
     pub async fn list_retention_namespaces(&self) -> ObjectResult<Vec<Namespace>> {
         let reads = stream::iter(self.list_settings_records(self.lab()).await?).map(|record| async move {
-            let settings = self.read_undeleted_settings(self.lab(), &record).await?;
+            let (settings, _) = self.read_undeleted_settings(self.lab(), &record).await?;
             Ok(settings.retention_seconds.map(|_| Namespace::new(&get_name(&record), settings)))
         });
         reads.buffered(MAX_READS_IN_FLIGHT).try_filter_map(future::ok).try_collect().await
     }
 
-    /// Returns the retention period of one of this lab's namespaces, also of a deleted one.
+    /// Returns the retention period of one of this lab's namespaces, also of a deleted one. Fails if it was set before
+    /// the acceptance of a loss in its own range, or in that of the snapshots, which the caller must have listed.
     pub(crate) async fn read_retention(&self, name: &str) -> ObjectResult<Option<Duration>> {
         let page = self.read_settings_page(self.lab(), name).await?;
         let record = page.get_live().ok_or_else(|| ObjectError::NamespaceNotFound(name.into()))?;
-        Ok(self.read_undeleted_settings(self.lab(), record).await?.retention_seconds.map(Duration::from_secs))
+        let (settings, metadata) = self.read_undeleted_settings(self.lab(), record).await?;
+        if settings.retention_seconds.is_some() && metadata != self.encode_accepted_losses(&record.header.key)
+        {
+            return Err(ObjectError::UnconfirmedRetention(name.into()));
+        }
+        Ok(settings.retention_seconds.map(Duration::from_secs))
+    }
+
+    /// Returns the metadata for a period that is set now in the settings record `key`.
+    fn encode_accepted_losses(&self, key: &Key) -> Vec<u8> {
+        let ranges = [KeyRange::point(key.as_bytes()), Key::get_namespace_range(SNAPSHOTS_NAMESPACE)];
+        let ids =
+            BTreeSet::from_iter(ranges.iter().flat_map(|range| self.records.list_accepted_loss_ids(range)));
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        format!("losses:{}", hex::encode(hash_object("jesper.accepted-losses", &ids))).into_bytes()
     }
 
     /// Returns the visibility of one of this lab's namespaces. It notices a deletion after a few seconds.
@@ -228,15 +250,20 @@ impl Client {
             return Ok(settings);
         }
         match self.has_live_key(owner, &get_name(record)).await {
-            Ok(true) => self.read_undeleted_settings(owner, record).await,
+            Ok(true) => Ok(self.read_undeleted_settings(owner, record).await?.0),
             // A user without the read permission can read the settings, but list no key.
             Ok(false) | Err(ObjectError::Record(Error::PermissionDenied(_))) => Ok(settings),
             Err(error) => Err(error),
         }
     }
 
-    /// Returns the settings of `record`, with the retention period from before its deletion.
-    async fn read_undeleted_settings(&self, owner: LabId, record: &Record) -> ObjectResult<Settings> {
+    /// Returns the settings of `record`, with the retention period from before its deletion, and that period's metadata.
+    async fn read_undeleted_settings(
+        &self,
+        owner: LabId,
+        record: &Record,
+    ) -> ObjectResult<(Settings, Vec<u8>)> {
+        let mut metadata = record.header.metadata.to_vec();
         let (mut settings, mut version) = (decode_settings(record)?, record.header.version);
         while settings.is_deleted && version > 1 {
             version -= 1;
@@ -245,14 +272,24 @@ impl Client {
             let Some(previous) = page.find_version(version).filter(|previous| previous.header.is_live) else {
                 break;
             };
-            settings = decode_settings(previous)?;
+            (settings, metadata) = (decode_settings(previous)?, previous.header.metadata.to_vec());
         }
-        Ok(Settings { is_deleted: false, ..settings })
+        Ok((Settings { is_deleted: false, ..settings }, metadata))
     }
 
     async fn update_settings(
         &self,
         name: &str,
+        update: impl Fn(Option<Settings>) -> ObjectResult<Settings>,
+    ) -> ObjectResult<Namespace> {
+        self.write_settings(name, false, update).await
+    }
+
+    /// Unless `sets_period` is true, the period of an existing namespace keeps its metadata.
+    async fn write_settings(
+        &self,
+        name: &str,
+        sets_period: bool,
         update: impl Fn(Option<Settings>) -> ObjectResult<Settings>,
     ) -> ObjectResult<Namespace> {
         let key = Key::new(NAMESPACES_NAMESPACE, name)?;
@@ -261,9 +298,23 @@ impl Client {
             attempt_count += 1;
             let page = self.read_settings_page(self.lab(), name).await?;
             let version = page.get_latest().map_or(0, |record| record.header.version);
-            let settings = update(self.find_settings(&page).await?)?;
-            if page.get_live().map(decode_settings).transpose()? != Some(settings) {
-                let operation = Operation::Put { value: encode(&settings).into(), metadata: Vec::new() };
+            let current = self.find_settings(&page).await?;
+            let settings = update(current)?;
+            let keeps_period = !sets_period && current.is_some_and(|current| !current.is_deleted);
+            let metadata = match page.get_live() {
+                _ if settings.retention_seconds.is_none() => Vec::new(),
+                Some(record) if keeps_period => self.read_undeleted_settings(self.lab(), record).await?.1,
+                _ => {
+                    let range = Key::get_namespace_range(SNAPSHOTS_NAMESPACE);
+                    // A loss that a failure hides only leaves retention suspended.
+                    let _ = Box::pin(self.records.list_shards(self.lab(), &range)).await;
+                    self.encode_accepted_losses(&key)
+                }
+            };
+            if page.get_live().map(decode_settings).transpose()? != Some(settings)
+                || page.get_live().is_some_and(|record| record.header.metadata[..] != metadata[..])
+            {
+                let operation = Operation::Put { value: encode(&settings).into(), metadata };
                 match self.write_record(&key, operation, Condition::Version(version)).await {
                     Err(Error::Conflict { .. }) if attempt_count < super::write::MAX_CONFLICT_ATTEMPTS => {
                         continue;

@@ -24,6 +24,13 @@ impl<E: Environment> RecordClient<E> {
         losses.into_values().collect()
     }
 
+    /// Returns the ids of the accepted losses in `range` of this client's lab, as of the last read of that range.
+    pub(crate) fn list_accepted_loss_ids(&self, range: &KeyRange) -> Vec<ShardId> {
+        let shards = self.view().read_directory(|directory| directory.list_shards(&self.lab(), range));
+        let losses = shards.iter().flat_map(|shard| list_possible_losses(&self.get_lineage(&shard.id)));
+        losses.filter(|loss| loss.is_accepted).map(|loss| loss.get_id()).collect()
+    }
+
     /// Has this client's lab sign its acceptance of the loss `loss_id`, from [`Error::PossibleLoss`], and of all
     /// earlier losses in that range. The remaining state then counts as current for every client. A part of the
     /// range with a later loss is left unchanged. It needs the admin permission.

@@ -108,6 +108,49 @@ async fn snapshot_after_a_loss_requires_every_chunk() {
     pool.run_line(0, "snapshot export paper -o paper.snapshot").assert_success();
 }
 
+#[test]
+fn a_lost_snapshot_suspends_retention_until_the_period_is_set_again() {
+    assert_retention_is_suspended("snapshot create paper");
+}
+
+#[test]
+fn a_lost_extension_suspends_retention_until_the_period_is_set_again() {
+    assert_retention_is_suspended("namespace retention raw 10y");
+}
+
+/// `lost_command` protects the first version of a key, and its writes are then lost.
+fn assert_retention_is_suspended(lost_command: &str) {
+    let pool = TestPool::start_with(&DevLayout::new(7, 1));
+    run_line(&pool, 0, "namespace create raw --shared --retention 1s").assert_success();
+    let replicas = pool.locate_replicas("lab-00:raw/key");
+    replicas[3..].iter().for_each(|node| node.kill().unwrap());
+    pool.run_with_stdin(0, &["put", "-", "lab-00:raw/key"], b"pinned").assert_success();
+    pool.start_all().unwrap();
+    wait_for_five_copies(&pool);
+    replicas[..2].iter().for_each(|node| node.kill().unwrap());
+    run_line(&pool, 0, lost_command).assert_success();
+    replicas[2..].iter().for_each(|node| node.kill().and_then(|()| node.wipe()).unwrap());
+    pool.start_all().unwrap();
+    wait_for_five_copies(&pool);
+    delete_owner_state(&pool);
+    for command in ["accept-loss", "put - lab-00:raw/key", "namespace create raw --shared --retention 1s"] {
+        run_line(&pool, 0, command).assert_success();
+    }
+    let get_first_version = || run_line(&pool, 0, "get lab-00:raw/key --version 1");
+    wait_until("gc reports the suspension", || run_line(&pool, 0, "gc").stderr.contains("is suspended"));
+    assert_eq!(get_first_version().into_text(), "pinned");
+
+    run_line(&pool, 0, "namespace retention raw 1s").assert_success();
+    run_line(&pool, 0, "get lab-00:_namespaces/raw").assert_success();
+    // The period of a deleted namespace keeps its confirmation.
+    for command in ["rm lab-00:raw/key", "namespace delete raw"] {
+        run_line(&pool, 0, command).assert_success();
+    }
+    wait_until("retention has resumed", || {
+        run_line(&pool, 0, "gc").exit_code == Some(0) && get_first_version().exit_code == Some(3)
+    });
+}
+
 /// Two replicas miss the second version of `raw/changed` and the first of `raw/created`. The others lose their disks.
 fn start_pool_with_lost_writes() -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
