@@ -33,7 +33,11 @@ impl LabDirectory {
         let mut revoked_keys = self.issued_user_keys.clone();
         revoked_keys.retain(|key, _| list.users.iter().all(|user| user.key != *key));
         let nodes = list.nodes.iter().chain(entry.iter().flat_map(|entry| &entry.nodes));
-        revoked_keys.extend(nodes.filter(|node| node.is_retired()).map(|node| (node.key, node.name.clone())));
+        revoked_keys.extend(nodes.filter(|node| node.is_retired()).map(|node| {
+            // An unpublished entry can be discarded, after which only the name distinguishes its key from a user's.
+            let is_published = entry.is_some_and(|entry| entry.get_node(&node.key).is_some());
+            (node.key, if is_published { node.name.clone() } else { format!("{}.{}", list.name, node.name) })
+        }));
         revoked_keys.extend(previous.iter().flat_map(|ring| ring.revoked_keys.clone()));
 
         list.users.retain(|user| !revoked_keys.contains_key(&user.key));

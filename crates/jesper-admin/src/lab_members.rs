@@ -131,16 +131,20 @@ impl LabDirectory {
         }
     }
 
-    /// Returns whether `lab.toml` has revoked the user `name`, whether or not the pool has confirmed that.
-    pub fn has_revoked_user(&self, name: &str) -> bool {
+    /// Returns whether `lab.toml` has revoked the user `name`, whom the last known membership still lists.
+    pub fn has_unpublished_revocation(&self, name: &str) -> bool {
         let has_user = |list: &NodeList| list.users.iter().any(|user| user.name == name);
+        !has_user(&self.list) && self.find_published_lab().is_some_and(|lab| has_user(lab.get_current_list()))
+    }
+
+    /// Returns whether the key ring in `lab.toml` revokes a user `name`, and no present user has that name.
+    pub fn has_revoked_user(&self, name: &str) -> bool {
         let rings = self.file.iter().flat_map(|file| &file.key_ring);
         let is_in_key_ring = rings.flat_map(|ring| &ring.revoked_keys).any(|(key, revoked_name)| {
             revoked_name == name && self.list.nodes.iter().all(|node| node.key != *key)
         });
-        !has_user(&self.list)
-            && (is_in_key_ring
-                || self.find_published_lab().is_some_and(|lab| has_user(lab.get_current_list())))
+        // `LAB.NODE` is the name of a node that was retired before its publication.
+        is_in_key_ring && !name.contains('.') && self.list.users.iter().all(|user| user.name != name)
     }
 
     /// Adds the node `name` if only an earlier published list has it. The pool trusts it until a list retires it.

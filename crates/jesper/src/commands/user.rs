@@ -67,7 +67,9 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let mut session = lab.open_session(context).await?;
                 // An earlier attempt can have reached too few labs.
                 session.needs_lab_quorum = true;
-                if !session.lab.has_revoked_user(&name) {
+                // Only the pool can show that no later user has the name of a revoked one.
+                let is_repeated = session.is_online && session.lab.has_revoked_user(&name);
+                if !is_repeated && !session.lab.has_unpublished_revocation(&name) {
                     session.lab.revoke_user(&name)?;
                 }
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await

@@ -319,3 +319,31 @@ fn a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not() {
     pool.run_line(0, "node retire n00 --force --lab-dir pool/lab-05").assert_success();
     pool.run_line(0, "node add n01 --address 127.0.0.1:1 --lab-dir pool/lab-00").assert_success();
 }
+
+#[test]
+fn a_revocation_fails_for_the_name_of_a_discarded_node() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    copy_lab_directory(&pool, "backup");
+    for command in ["node add spare --address 127.0.0.1:1", "node retire spare --force"] {
+        pool.run_line(0, &format!("{command} --offline --lab-dir backup")).assert_success();
+    }
+    for name in ["alice", "bob", "carol"] {
+        pool.add_user(name, "");
+    }
+    for name in ["spare", "lab-00.spare"] {
+        pool.run_line(0, &format!("user revoke {name} --lab-dir backup")).assert_failure(1, "no user");
+    }
+}
+
+#[test]
+fn an_offline_revocation_fails_for_a_user_who_can_have_been_added_again() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    copy_lab_directory(&pool, "backup");
+    pool.add_user("eve", "");
+    pool.run_line(0, "user revoke eve --offline --lab-dir backup").assert_failure(1, "no user");
+    pool.run_line(0, "user revoke eve --lab-dir backup").assert_success();
+    assert!(!pool.run_line(0, "user list --lab-dir pool/lab-00").into_text().contains("eve"));
+}
