@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join_all, select, select_ok};
 use futures::{StreamExt, stream::FuturesUnordered};
 use jesper_types::wire::{Refusal, Request, Response};
 use jesper_types::{Generation, KeyRing, Lab, LabId, Membership, MembershipUpdate, NodeId, NodeList, Signed};
@@ -22,6 +22,7 @@ const DENIAL_RETRY_INTERVAL_US: u64 = 50_000;
 /// Reaches the directory nodes of all labs, and all nodes of one lab, which enforce its revocations.
 pub struct Publisher {
     clients: Vec<RecordClient>,
+    unpublished_address_client: Option<RecordClient>,
     lab: LabId,
 }
 
@@ -42,7 +43,12 @@ impl Publisher {
     /// A node gets the request from the first of `clients` that it accepts, because a root key rotation reaches the
     /// nodes at different times. `clients` must not be empty, and their membership selects the nodes.
     pub fn new(clients: Vec<RecordClient>, lab: LabId) -> Self {
-        Self { clients, lab }
+        Self { clients, unpublished_address_client: None, lab }
+    }
+
+    /// Also calls each node at its address in the membership of `client`. A node can move before or after a publication.
+    pub fn with_unpublished_addresses(self, client: RecordClient) -> Self {
+        Self { unpublished_address_client: Some(client), ..self }
     }
 
     /// Returns the number of labs that accept `updates`, or fails if it is below two. A node also accepts an update that
@@ -120,17 +126,33 @@ impl Publisher {
     }
 
     async fn call_node(&self, node: NodeId, request: &Request) -> (NodeId, Result<Response, Answer>) {
-        let (first_client, older_clients) = self.clients.split_first().expect("a publisher has a client");
+        let get_address = |client: &RecordClient| {
+            client.get_membership().get_node(&node).map(|entry| entry.address.clone())
+        };
+        let other_client = self.unpublished_address_client.as_ref();
+        let other_client = other_client.filter(|client| get_address(client) != get_address(&self.clients[0]));
+        let client_lists = [&self.clients[..]].into_iter().chain(other_client.map(std::slice::from_ref));
+        let calls =
+            Vec::from_iter(client_lists.map(|clients| Box::pin(Self::call_address(clients, node, request))));
+        (node, select_ok(calls).await.map(|(response, _)| response))
+    }
+
+    async fn call_address(
+        clients: &[RecordClient],
+        node: NodeId,
+        request: &Request,
+    ) -> Result<Response, Answer> {
+        let (first_client, older_clients) = clients.split_first().expect("a publisher has a client");
         let (deadline, mut retry_count) = (first_client.compute_deadline(), 0);
         loop {
             let result = first_client.call_until_admitted(node, request, deadline).await;
             if older_clients.is_empty() || !is_denied(&result) || retry_count == MAX_DENIAL_RETRIES {
-                return (node, result);
+                return result;
             }
             for client in older_clients {
                 let result = client.call_until_admitted(node, request, deadline).await;
                 if !is_denied(&result) && !matches!(result, Err(Answer::Unreachable(_))) {
-                    return (node, result);
+                    return result;
                 }
             }
             // The rotation can arrive between the attempts, and a client repeats a rejection until it dials again.

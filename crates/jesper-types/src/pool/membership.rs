@@ -128,13 +128,18 @@ impl Membership {
         self.site_caps.get_or_init(|| SiteCaps::from_labs(self.list_labs().map(create_candidate)))
     }
 
-    /// Finds a lab by its hexadecimal id or its name. A name that two labs have matches only a founder.
+    /// Finds a lab by its hexadecimal id or its name. A name that several labs have matches only a founder, or else the
+    /// only one of them that is not removed.
     pub fn find_lab(&self, name: &str) -> Option<&Lab> {
         if let Some(lab) = name.parse().ok().and_then(|id| self.get_lab(&id)) {
             return Some(lab);
         }
-        let mut matches = self.list_all_labs().filter(|lab| lab.name == name);
-        matches.next().filter(|lab| lab.is_founder() || matches.next().is_none())
+        [true, false].into_iter().find_map(|includes_removed| {
+            let mut matches = self
+                .list_all_labs()
+                .filter(|lab| lab.name == name && (includes_removed || !lab.is_removed()));
+            matches.next().filter(|lab| lab.is_founder() || matches.next().is_none())
+        })
     }
 
     /// Returns the lab's name, or its id if it is unknown.

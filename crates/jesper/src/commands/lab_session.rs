@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail, ensure};
 use jesper_admin::LabDirectory;
 use jesper_client::{Client, LabSurvey, Publisher, RecordClient, compute_lab_quorum};
-use jesper_types::{DataKeys, Lab, Membership, MembershipUpdate, NodeList};
+use jesper_types::{DataKeys, Lab, Membership, NodeList};
 use serde_json::Value;
 
 use super::publication::{Publication, require_lab_count, require_own_nodes};
@@ -166,16 +166,6 @@ impl LabSession<'_> {
         self.context.print_result(&fields, text)
     }
 
-    /// Publishes a complete sponsor certificate, and stores the membership that it results in.
-    pub async fn publish_certificate(
-        &mut self,
-        membership: Membership,
-        certificate: MembershipUpdate,
-    ) -> Result<()> {
-        self.create_publisher(self.lab.get_membership()?).publish_updates(vec![certificate]).await?;
-        Ok(self.lab.set_membership(membership)?)
-    }
-
     /// Publishes `lab.toml`. What another copy of the lab directory publishes meanwhile is merged into a next version.
     pub async fn publish_list(&mut self) -> Result<()> {
         let base_list = self
@@ -235,7 +225,7 @@ impl LabSession<'_> {
         Ok(self.lab.set_membership(survey.membership)?)
     }
 
-    fn create_publisher(&self, membership: &Membership) -> Publisher {
+    pub fn create_publisher(&self, membership: &Membership) -> Publisher {
         Publisher::new(self.create_clients(membership).collect(), self.lab.id())
     }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use jesper_admin::{AdminError, CertificateFile, LabFile, PublicFile, found_pool};
-use jesper_client::{Publisher, RecordClient};
+use jesper_client::{Publisher, RecordClient, compute_lab_quorum};
 use jesper_types::{
-    Decision, LabId, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate,
+    Admission, Decision, LabId, LabSites, MIN_LAB_COUNT, Membership, MembershipError, MembershipUpdate,
     SponsorCertificate, Verifier,
 };
 use serde::Serialize;
@@ -16,9 +16,12 @@ use serde_json::json;
 use super::lab_session::{LabArguments, LabSession};
 use super::node_drain::count_shards_dependent_on_lab;
 use super::pool_settings::SettingsArguments;
-use super::publication::publish_lab_file;
+use super::publication::{publish_lab_file, require_lab_count};
 use crate::context::{Context, block_on};
 use crate::exit::ExitCode;
+
+/// With more, a new lab's first shard continues only after a possible loss.
+const MAX_LOST_FIRST_REPLICAS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -74,7 +77,7 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
-        /// Remove a lab even if that can lose other labs' saved writes
+        /// Remove a lab even if that can lose other labs' saved writes, or admit one without a quorum of labs
         #[arg(long)]
         force: bool,
     },
@@ -177,9 +180,9 @@ async fn sign_certificate(
         if let Decision::Remove(id) = certificate.decision {
             check_remaining_copies(&session.connect(&membership).await?, id).await.context(failure)?;
         }
-        let update = MembershipUpdate::Certificate(Arc::new(certificate));
-        membership.apply_update(&update, &Verifier::new(membership.pool_id()))?;
-        session.publish_certificate(membership, update).await.context(failure)?;
+        let publisher = session.create_publisher(&membership);
+        publish_decision(&publisher, &mut membership, certificate, false).await.context(failure)?;
+        session.lab.set_membership(membership)?;
         "It is published and in effect.".into()
     } else if signature_count >= required_count {
         format!("It takes effect after `jesper pool publish {}`.", path.display())
@@ -241,7 +244,10 @@ async fn check_remaining_copies(client: &RecordClient, lab: LabId) -> Result<()>
 async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result<()> {
     let client = context.connect()?.records().clone();
     match PublicFile::load(path, client.get_membership().pool_id())? {
-        PublicFile::Lab(file) => publish_lab_file(&client, &file).await?,
+        PublicFile::Lab(file) => {
+            let secret_key = jesper_types::ClientConfig::load(context.get_config_path()?)?.secret_key;
+            publish_lab_file(&client, &secret_key, &file).await?
+        }
         PublicFile::Certificate(file) => publish_certificate(client, file.certificate, is_forced).await?,
     }
     context.print_result(&json!({ "published": true }), format!("Published {}.", path.display()))
@@ -262,9 +268,59 @@ async fn publish_certificate(
             check_remaining_copies(&client, *id).await?;
         }
     }
-    let (update, lab) = (MembershipUpdate::Certificate(certificate.into()), client.lab());
-    membership.apply_update(&update, client.verifier())?;
-    Publisher::new(vec![client], lab).publish_updates(vec![update]).await?;
+    let publisher = Publisher::new(vec![client.clone()], client.lab());
+    publish_decision(&publisher, &mut membership, certificate, is_forced).await
+}
+
+/// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, so an admission
+/// needs a quorum of labs, which includes holders of every earlier one.
+async fn publish_decision(
+    publisher: &Publisher,
+    membership: &mut Membership,
+    certificate: SponsorCertificate,
+    is_forced: bool,
+) -> Result<()> {
+    let (known, verifier) = (membership.clone(), Verifier::new(membership.pool_id()));
+    let update = MembershipUpdate::Certificate(Arc::new(certificate.clone()));
+    membership.apply_update(&update, &verifier)?;
+    let mut required_count = 0;
+    if let Decision::Admit(admission)
+    | Decision::AdmitInSite { admission, .. }
+    | Decision::AdmitWithIncarnations { admission, .. } = &certificate.decision
+    {
+        let mut survey = publisher.survey_lab(&known, false).await?;
+        required_count = if is_forced { 0 } else { compute_lab_quorum(&survey.membership) };
+        require_lab_count(survey.count_responding_labs(), required_count, "respond").context(
+            "cannot exclude an earlier admission of this lab or name; if there is none, `jesper pool publish --force` skips the quorum",
+        )?;
+        if survey.membership.get_lab(&admission.lab.compute_lab_id()).is_none() {
+            check_signed_admission(admission, &certificate.decision, &survey.membership)?;
+        }
+        survey.membership.apply_update(&update, &verifier)?;
+    }
+    require_lab_count(
+        publisher.publish_updates(vec![update]).await?,
+        required_count,
+        "accepted the certificate",
+    )
+}
+
+/// Checks what can have changed since the sponsors signed `admission`. Another placement alone is harmless.
+fn check_signed_admission(admission: &Admission, decision: &Decision, membership: &Membership) -> Result<()> {
+    let name = admission.lab.name.clone();
+    if membership.list_all_labs().any(|lab| lab.name == name) {
+        return Err(MembershipError::Duplicate { kind: "lab", name }.into());
+    }
+    let replicas = admission.build_first_descriptor(decision.get_incarnations()).replicas;
+    let lost_replicas = replicas.iter().filter(|replica| {
+        membership.is_retired(&replica.node)
+            || membership.get_member(&replica.node).incarnation > replica.incarnation
+    });
+    let lost_count = lost_replicas.count();
+    ensure!(
+        lost_count <= MAX_LOST_FIRST_REPLICAS,
+        "{lost_count} of the first replicas of lab {name} are retired or have a new disk; start again with `jesper pool admit`"
+    );
     Ok(())
 }
 
