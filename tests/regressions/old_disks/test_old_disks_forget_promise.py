@@ -45,8 +45,10 @@ def test_old_disks_forget_promise(is_control):
         run_nft("flush chain inet faults data")
         pool.start_node(candidate)
         pool.put_value(ADDRESS + "-2", "value", config=pool.create_client("lab-00"), timeout="20s")
-        # If a delayed message has exposed the rollbacks, only three replicas remain, and they need their last writer.
-        pool.start_node(former_writer)
-        answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "60s")
+        answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "20s")
+        if answer[0] == 4:
+            # If a delayed message has exposed the rollbacks, three replicas remain, and they need their last writer.
+            pool.start_node(former_writer)
+            answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "60s")
         expected = [(0, "new")] if is_saved else [(0, "new"), (0, "old")]
         assert answer in expected, f"expected one of {expected}, got {answer}"
