@@ -3,9 +3,10 @@
 //! The parent and its successors run together: each node learns of the seal at its own time, and failovers,
 //! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas,
 //! and [`possible_loss`] a third, of what clients refuse afterwards. [`old_disks`] and [`two_liars`] each follow one write
-//! through two faults.
+//! through two faults, and [`full_replicas`] checks the read votes of replicas that cannot catch up.
 
 pub mod forced_seals;
+pub mod full_replicas;
 pub mod old_disks;
 pub mod possible_loss;
 pub mod two_liars;

@@ -2,7 +2,8 @@
 
 use clap::ValueEnum;
 use jesper_model::{
-    Config, Mutation, Reconfiguration, check_model, forced_seals, old_disks, possible_loss, two_liars,
+    Config, Mutation, Reconfiguration, check_model, forced_seals, full_replicas, old_disks, possible_loss,
+    two_liars,
 };
 
 #[test]
@@ -79,6 +80,22 @@ fn possible_loss_mutations_cause_violations() {
         let liar = possible_loss::Liar::Replica;
         let config = possible_loss::Config { liar, seal_count: 2, mutation: Some(mutation) };
         assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+    }
+}
+
+#[test]
+fn votes_of_restarted_full_replicas_keep_reads_fresh() {
+    use full_replicas::{Config, Faults, Mutation};
+    for (faults, mutation) in [
+        (Faults::Liar, Mutation::VoteOnlyTarget),
+        (Faults::UnmarkedOldDisk, Mutation::VoteOnlyTarget),
+        (Faults::TwoMarkedOldDisks, Mutation::VoteWhileUnverified),
+        (Faults::LiarAndReportedOldDisk, Mutation::VoteOwnCounter),
+    ] {
+        let outcome = check_model(Config { faults, mutation: None }, false);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{faults:?}");
+        let config = Config { faults, mutation: Some(mutation) };
+        assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Mutation {
     IgnoreLiar,
     /// A permanently removed replica counts as a holder of nothing.
     IgnoreRemovedHolders,
+    /// The writer counts as a holder of nothing in a repair by three replicas, which needs no promise of it.
+    IgnoreOverdueWriter,
     /// One replica's report of a fork shows that the writer is the liar.
     TrustOneForkReport,
     /// A first shard counts as unused if no report has a head, whatever terms were promised.

@@ -15,10 +15,13 @@ impl Config {
             usize::from(!is_forked && !is_unused && !self.has_mutation(Mutation::IgnoreLiar));
         let removed_count =
             if self.has_mutation(Mutation::IgnoreRemovedHolders) { 0 } else { REPLICA_COUNT - reports.len() };
+        // A seal cites no report of the writer, so it is always a possible holder.
+        let writer_count = usize::from(
+            reports.len() != QUORUM_SIZE - 1 || !self.has_mutation(Mutation::IgnoreOverdueWriter),
+        );
         [Head::Write, Head::ForkedWrite].into_iter().filter(|&head| head != adopted).all(|head| {
             let reported_count = reports.iter().filter(|report| report.last_head == head).count();
-            // A seal cites no report of the writer, so it is always a possible holder.
-            1 + reported_count + removed_count + lying_replica_count < QUORUM_SIZE
+            writer_count + reported_count + removed_count + lying_replica_count < QUORUM_SIZE
         })
     }
 
