@@ -30,7 +30,7 @@ use crate::{checkers::CheckResult, config::Config, simulation::Simulation};
 pub use crate::{
     checkers::{Property, Violation},
     scale::run_large_pool,
-    scenarios::{SCENARIOS, Scenario},
+    scenarios::{OPEN_BUG_SCENARIOS, SCENARIOS, Scenario},
     statistics::Statistics,
 };
 

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, builder::PossibleValuesParser};
-use jesper_sim::{Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
+use jesper_sim::{OPEN_BUG_SCENARIOS, Options, SCENARIOS, Statistics, Violation, run_large_pool, run_seed};
 use jesper_types::fault_injection::{HAS_SWITCHES, Rule};
 use rayon::prelude::*;
 
@@ -26,7 +26,7 @@ struct Arguments {
     #[arg(long, value_name = "RULE")]
     disable: Option<Rule>,
     /// Runs a scripted scenario instead of random faults.
-    #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| scenario.name).chain(["all"])))]
+    #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().chain(OPEN_BUG_SCENARIOS).map(|scenario| scenario.name).chain(["all"])))]
     scenario: Option<String>,
     /// Destroys any number of disks, and checks that each loss is unavoidable and reported.
     #[arg(long, conflicts_with_all = ["scenario", "nodes_per_lab"])]
@@ -68,7 +68,9 @@ fn run_selection(arguments: &Arguments, seed: u64) -> Vec<Option<Statistics>> {
     };
     match (&arguments.scenario, arguments.nodes_per_lab) {
         (Some(name), _) => {
-            let scenarios = SCENARIOS.iter().filter(|scenario| name == "all" || name == scenario.name);
+            let open_bugs = OPEN_BUG_SCENARIOS.iter().filter(|scenario| name == scenario.name);
+            let scenarios =
+                SCENARIOS.iter().filter(|scenario| name == "all" || name == scenario.name).chain(open_bugs);
             scenarios.map(|scenario| report_result(scenario.name, scenario.run(seed, options))).collect()
         }
         (None, Some(node_count)) => {

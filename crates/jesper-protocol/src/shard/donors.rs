@@ -110,10 +110,16 @@ impl LocalShard {
 
     /// Requests the reports that show which donors hold a later state.
     pub(super) fn probe_donors(&mut self, context: &mut Context) {
+        let mut nodes = self.list_donors(context);
         if self.may_have_lost_values(context) {
             self.anti_entropy.donor_search_started_at.get_or_insert(context.now);
+            // A node that has lost its copy sends no further offer, so only a probe replaces its last one.
+            if self.is_owner(context) {
+                let others = self.anti_entropy.reports.keys().filter(|node| node.lab != context.me.node.lab);
+                nodes.extend(others.filter(|node| self.can_be_donor(context, node)));
+            }
         }
-        for node in self.list_donors(context) {
+        for node in nodes {
             context.probe_node(node);
             self.send_probe(context, node);
         }

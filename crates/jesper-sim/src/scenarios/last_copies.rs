@@ -9,6 +9,7 @@ use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Read},
     faults::Fault,
+    liar::is_fetch_reply,
     scheduler::SECOND,
     simulation::Simulation,
     workload::create_key,
@@ -72,7 +73,23 @@ pub fn drain_all_holders_of_forked_shard(simulation: &mut Simulation, roles: Rol
 }
 
 /// One replica holds a saved write but no certificate, and misses a failover and a split. The others lose their disks.
-pub fn keep_uncertified_tail_through_split(
+pub fn keep_uncertified_tail_through_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    split_without_holder_of_tail(simulation, roles)?;
+    repair_from_first_replica(simulation, roles)
+}
+
+/// The same, but the owner also forks the term of that write after the split.
+pub fn fork_term_of_last_copy(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let old_commits = simulation.statements.commits.clone();
+    split_without_holder_of_tail(simulation, roles)?;
+    let all_commits = std::mem::replace(&mut simulation.statements.commits, old_commits);
+    let target = select_target(simulation, roles.replicas[1]);
+    simulation.fork_old_commit(&target)?;
+    simulation.statements.commits.extend(all_commits);
+    repair_from_first_replica(simulation, roles)
+}
+
+fn split_without_holder_of_tail(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
 ) -> CheckResult {
@@ -82,7 +99,10 @@ pub fn keep_uncertified_tail_through_split(
     simulation.heal_network();
     simulation.restart_immediately(writers[0])?;
     simulation.run_for(10 * SECOND)?;
-    writers.into_iter().try_for_each(|index| split_first_shard(simulation, index))?;
+    writers.into_iter().try_for_each(|index| split_first_shard(simulation, index))
+}
+
+fn repair_from_first_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     replicas[1..].iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
     simulation.start_node(replicas[0])?;
     publish_and_wait(simulation)?;
@@ -105,7 +125,40 @@ pub fn replace_abandoned_tail_after_split(
 }
 
 /// New nodes displace the only learner from the placement. The remaining replicas then lose their disks.
-pub fn displace_last_learner(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
+pub fn displace_last_learner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let learners = create_displaced_learners(simulation, roles)?;
+    roles.replicas[1..]
+        .iter()
+        .try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    learners.into_iter().chain(roles.writers).try_for_each(|index| simulation.start_node(index))?;
+    publish_and_wait(simulation)?;
+    simulation.require_forced_seal()
+}
+
+/// A displaced learner offers a later state than the last replica has, and loses its disk before anyone has copied that.
+pub fn erase_donor_after_offer(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let stale_replica = roles.replicas[1];
+    save_write_without_replica(simulation, stale_replica)?;
+    let learners = create_displaced_learners(simulation, roles)?;
+    roles.replicas[2..]
+        .iter()
+        .try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.drop_messages_to(&Vec::from_iter(0..simulation.nodes.len()), is_fetch_reply);
+    let mut stopped = learners.iter().chain(&roles.writers).chain([&stale_replica]);
+    stopped.try_for_each(|&index| simulation.start_node(index))?;
+    publish_and_wait(simulation)?;
+    learners.iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.heal_network();
+    simulation.allow_lost_writes();
+    publish_and_wait(simulation)?;
+    simulation.require_put().map(drop)
+}
+
+/// Retires the first replica, and returns the learners that have copied the shard. They and all members are then stopped.
+fn create_displaced_learners(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult<Vec<usize>> {
     simulation.run_for(3 * SECOND)?;
     writers.into_iter().for_each(|index| simulation.crash_node(index, false));
     replace_and_wait(simulation, replicas[0], NodeState::Retired)?;
@@ -117,10 +170,7 @@ pub fn displace_last_learner(simulation: &mut Simulation, Roles { writers, repli
     for _ in 0..4 {
         learners.iter().try_for_each(|&index| simulation.grow_lab(simulation.nodes[index].lab))?;
     }
-    replicas[1..].iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
-    learners.into_iter().chain(writers).try_for_each(|index| simulation.start_node(index))?;
-    publish_and_wait(simulation)?;
-    simulation.require_forced_seal()
+    Ok(learners)
 }
 
 /// No later step overwrites the key, so the checkers notice its loss.

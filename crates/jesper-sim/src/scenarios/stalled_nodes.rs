@@ -118,16 +118,21 @@ pub fn restart_preferred_node_with_hung_disk(
 
 /// A replica fails, and the disk of the node that placement selects for it hangs.
 pub fn hang_disk_of_learner(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
-    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.clone();
-    let (descriptor, failed) = (&shard.descriptor, simulation.nodes[replicas[0]].id);
-    let placed =
-        simulation.membership.place_replicas(&descriptor.owner, descriptor.slot, &|node| *node == failed);
-    let learner = placed.iter().find(|node| !descriptor.has_replica_node(node)).expect("a lab is spare");
-    let learner = simulation.node_indexes[learner];
+    let learner = find_replacement(simulation, replicas[0])?;
     hang_disk(simulation, learner);
     simulation.crash_node(replicas[0], false);
     require_replacement(simulation, &[replicas[0], learner])?;
     finish_after_power_loss(simulation, learner)
+}
+
+/// A replica fails, and the node that placement selects for it answers everything but discards each transfer.
+pub fn replace_lying_learner(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    let learner = find_replacement(simulation, replicas[0])?;
+    simulation.start_lying(learner);
+    simulation.crash_node(replicas[0], false);
+    simulation.run_for(120 * SECOND)?;
+    require_replacement(simulation, &[replicas[0], learner])?;
+    simulation.finish_run()
 }
 
 /// A replica with a hung disk is replaced, and gets the shard back once its disk works.
@@ -211,6 +216,16 @@ fn require_replacement(simulation: &mut Simulation, indexes: &[usize]) -> CheckR
         shards.any(|shard| shard.owner == simulation.pool.labs[0].id && !shard.learners.is_empty());
     ensure!(!has_learner, Convergence, "the shard is being copied to a failed node again");
     Ok(())
+}
+
+/// Returns the node that placement selects in place of the replica on node `index`.
+fn find_replacement(simulation: &mut Simulation, index: usize) -> CheckResult<usize> {
+    let shard = simulation.require_put()?.get_saved_write().expect("the put succeeded").shard.clone();
+    let (descriptor, failed) = (&shard.descriptor, simulation.nodes[index].id);
+    let placed =
+        simulation.membership.place_replicas(&descriptor.owner, descriptor.slot, &|node| *node == failed);
+    let learner = placed.iter().find(|node| !descriptor.has_replica_node(node)).expect("a lab is spare");
+    Ok(simulation.node_indexes[learner])
 }
 
 fn has_any_replica(simulation: &Simulation, indexes: &[usize]) -> CheckResult<bool> {

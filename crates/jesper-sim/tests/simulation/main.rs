@@ -1,6 +1,6 @@
 //! Quick seeded runs. `docs/testing.md` describes the long ones.
 
-use jesper_sim::{Options, Property, SCENARIOS, Statistics, Violation, run_seed};
+use jesper_sim::{OPEN_BUG_SCENARIOS, Options, Property, SCENARIOS, Statistics, Violation, run_seed};
 use jesper_types::fault_injection::Rule;
 use rayon::prelude::*;
 use strum::VariantArray;
@@ -45,6 +45,23 @@ fn scenarios_violate_no_property() {
     SCENARIOS.par_iter().for_each(|scenario| {
         assert_eq!(scenario.run(0, Options::default()).err(), None, "{}", scenario.name);
     });
+}
+
+#[test]
+fn scenarios_of_open_bugs_fail() {
+    for scenario in OPEN_BUG_SCENARIOS {
+        let expected = match scenario.name {
+            "fork_term_of_last_copy" => Property::Durability,
+            "replace_lying_learner" => Property::Convergence,
+            name => panic!("{name} has no expected violation"),
+        };
+        let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
+        assert!(
+            violations.any(|violation| violation.property == expected),
+            "{} caused no {expected:?} violation",
+            scenario.name
+        );
+    }
 }
 
 #[test]
