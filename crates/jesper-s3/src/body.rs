@@ -17,7 +17,7 @@ use crate::attributes::{Attributes, get_header};
 use crate::checksums::{Algorithm, Hasher, verify_checksums, verify_content_md5};
 
 /// A request fails if its body delivers no byte for this long.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// MD5 is the slowest step of a put, so batches of this size are hashed on another thread.
 const HASH_BATCH_BYTES: usize = 1 << 20;
 

@@ -1,5 +1,6 @@
 //! Checks XML request bodies. s3s verifies none of their digests, and skips the elements that it does not know.
 
+use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
@@ -9,8 +10,10 @@ use hyper::Method;
 use hyper::body::{Frame, Incoming, SizeHint};
 use quick_xml::events::Event;
 use s3s::{Body, HttpRequest, S3Request, S3Result, s3_error};
+use tokio::time::{Sleep, sleep};
 
 use crate::attributes::Attributes;
+use crate::body::READ_TIMEOUT;
 use crate::checksums::{Algorithm, Hasher, verify_content_md5};
 
 /// A request extension. It shares its memory with the buffer of s3s, which limits the size.
@@ -20,6 +23,8 @@ struct RecordedPieces(Arc<Mutex<Vec<Bytes>>>);
 struct RecordingBody {
     body: Incoming,
     pieces: RecordedPieces,
+    /// Runs only while `body` has no frame ready.
+    read_timer: Option<Pin<Box<Sleep>>>,
 }
 
 /// Records the body of every request but a PUT of an object or part, whose body is streamed.
@@ -32,7 +37,7 @@ pub(crate) fn record_xml_body(mut request: HttpRequest<Incoming>) -> HttpRequest
     }
     let pieces = RecordedPieces::default();
     request.extensions_mut().insert(pieces.clone());
-    request.map(|body| Body::http_body(RecordingBody { body, pieces }))
+    request.map(|body| Body::http_body(RecordingBody { body, pieces, read_timer: None }))
 }
 
 /// Fails if the body of `request` differs from its `Content-MD5`, or has a CDATA section or an element outside `element_names`.
@@ -82,17 +87,23 @@ fn check_element_names(body: &[u8], element_names: &[&str]) -> S3Result<()> {
 
 impl hyper::body::Body for RecordingBody {
     type Data = Bytes;
-    type Error = hyper::Error;
+    type Error = io::Error;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            ready!(
+                self.read_timer.get_or_insert_with(|| Box::pin(sleep(READ_TIMEOUT))).as_mut().poll(context)
+            );
+            return Poll::Ready(Some(Err(io::ErrorKind::TimedOut.into())));
+        };
+        self.read_timer = None;
         if let Some(Ok(frame)) = &frame {
             self.pieces.0.lock().expect("no holder panics").extend(frame.data_ref().cloned());
         }
-        Poll::Ready(frame)
+        Poll::Ready(frame).map_err(io::Error::other)
     }
 
     fn size_hint(&self) -> SizeHint {
