@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
+use super::last_segment::record_last_segment;
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
@@ -172,6 +173,10 @@ impl SegmentAppend {
         }
         active.zeros_end = active.zeros_end.max(self.zeros.end);
         file.sync().map_err(make_fatal)?;
+        if self.offset == 0 && !self.bytes.is_empty() {
+            // An outdated marker only detects less, so a full directory must not fail the append.
+            let _ = record_last_segment(disk, self.segment_start);
+        }
         if is_new_segment {
             disk.sync_directory().map_err(make_fatal)?;
         }

@@ -13,6 +13,7 @@ pub(crate) mod frame;
 mod garbage;
 mod holes;
 pub(crate) mod identity;
+mod last_segment;
 mod operation;
 pub(crate) mod quarantine;
 mod read;

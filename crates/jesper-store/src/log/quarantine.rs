@@ -6,6 +6,7 @@ use jesper_types::status::QuarantinedData;
 
 use super::SegmentLog;
 use super::identity::{CHECKPOINT_FILE, DAMAGE_FILE, IDENTITY_FILE, ROLLBACK_FILE};
+use super::last_segment::MARKER_PREFIX;
 use super::segment::SegmentName;
 use super::space::RESERVE_FILE;
 use crate::{Disk, DiskFile, FileInfo, StoreError};
@@ -76,7 +77,9 @@ pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
     let files = disk.list_files()?;
     let find_file = |name| files.iter().find(|file| file.name == name);
     let names = Vec::from_iter(files.iter().map(|file| file.name.as_str()).filter(|name| {
-        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(name) || SegmentName::parse(name).is_some()
+        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(name)
+            || SegmentName::parse(name).is_some()
+            || name.starts_with(MARKER_PREFIX)
     }));
     if names.is_empty() {
         return Ok(());

@@ -10,6 +10,7 @@ use super::frame::has_unknown_kind;
 use super::identity::{
     DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, UNVERIFIED_FILE, read_identity, write_identity,
 };
+use super::last_segment::lacks_last_segment;
 use super::operation::TEMPORARY_FILE;
 use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
@@ -102,13 +103,15 @@ impl SegmentLog {
         if std::mem::replace(&mut self.identity.version, FORMAT_VERSION) < FORMAT_VERSION {
             write_with_reserve(disk, || write_identity(disk, &self.identity))?;
         }
-        if matches!(recovery.invalid_tail, Some(InvalidTail::Torn)) {
+        let end = self.durable_position + self.writing.len() as u64;
+        if matches!(recovery.invalid_tail, Some(InvalidTail::Torn))
+            || recovery.invalid_tail.is_none() && lacks_last_segment(disk, end)?
+        {
             write_with_reserve(disk, || Ok(create_unverified_file(disk)?))?;
             self.is_unverified = true;
         }
         if let Some(InvalidTail::Damaged(bytes)) = recovery.invalid_tail {
             disk.create_file(ROLLBACK_FILE)?;
-            let end = self.durable_position + self.writing.len() as u64;
             write_with_reserve(disk, || quarantine_tail(self, end, &bytes))?;
         }
         self.rewrite_tail()?;

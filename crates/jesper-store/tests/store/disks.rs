@@ -102,6 +102,8 @@ fn the_stored_bytes_match_format_1_and_opening_them_raises_only_the_version() {
 
     let (expected, files) = (node.verify_contents(), read_files(&node.disk, ""));
     assert_eq!(hex::encode(&files["identity"][..21]), VERSION_FRAMES[1]);
+    // Version 3 adds this empty file.
+    node.disk.remove_file(files.keys().find(|name| name.starts_with("last-segment-")).unwrap()).unwrap();
     node.disk.open_file("identity").unwrap().write_at(&hex::decode(VERSION_FRAMES[0]).unwrap(), 0).unwrap();
     assert!(dump_files(&node.disk) == FORMAT_1_FILES, "the bytes differ from format-1.hex");
 

@@ -147,6 +147,26 @@ fn a_missing_checkpoint_or_old_segment_is_damage() {
 }
 
 #[test]
+fn a_missing_last_segment_makes_the_store_unverified() {
+    let mut node = create_populated_node();
+    let segment_bytes = StoreConfig::for_simulation().segment_bytes as usize;
+    for byte_count in [segment_bytes, 1] {
+        node.ledger.put_metadata(b"padding", vec![1; byte_count]);
+        node.flush();
+        node.restart_after_power_loss();
+        assert!(!node.ledger.is_unverified());
+    }
+    node.ledger.put_metadata(b"last", vec![1]);
+    node.flush();
+    let disk = node.disk.copy_disk();
+    let segment = disk.list_files().unwrap().into_iter().rfind(|file| file.name.ends_with(".segment"));
+    disk.remove_file(&segment.unwrap().name).unwrap();
+    let recovered = TestNode::open(disk.copy_disk()).unwrap();
+    assert_eq!((recovered.ledger.get_metadata(b"last"), recovered.ledger.is_unverified()), (None, true));
+    assert!(!Ledger::format(Arc::new(disk), StoreConfig::for_simulation(), 9).unwrap().is_unverified());
+}
+
+#[test]
 fn metadata_the_archive_and_the_incarnation_survive_replay_and_checkpoints() {
     for run_seconds in [0, 2] {
         let mut node = create_populated_node();
