@@ -9,4 +9,4 @@
   Until then, `status` reports `no_quorum` and names the writer.
 - **Cost:** The range then needs `accept-loss`, even if the writer returns later and nothing was lost.
 - **Tests:** `test_repair_waits_for_last_writer`, and the scenarios `repair_without_last_writer` and `hide_write_of_stopped_writer`.
-  The model `possible_loss` uses no promise of the writer.
+  The model `possible_loss` uses no promise of the writer, and rejects the mutation `ignore-overdue-writer`.

@@ -1,0 +1,83 @@
+"""States in which a full replica needs an operator to add space."""
+
+import os
+import signal
+
+import jesper
+import pytest
+
+from regressions.harness.disk_faults import count_occurrences, fill_file_system, mount_tmpfs, set_disk_limit
+from regressions.harness.pool import Pool
+from regressions.harness.support import MIB, require_within, wait_until
+
+MARKER = b"PURGED-VALUE-MARKER"
+DISK_LIMIT_BYTES = 40_000_000
+VALUE_BYTES = 500_000
+
+pytestmark = pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+
+
+def start_pool(pool):
+    pool.start_all()
+    client = jesper.Client(str(pool.get_config()), timeout=60)
+    client.create_namespace("raw", shared=True)
+    return client
+
+
+def fill_replicas(pool, nodes):
+    """Starts the pool, and saves more values than `nodes` can hold. Returns the client."""
+    for node in nodes:
+        set_disk_limit(pool, node, DISK_LIMIT_BYTES)
+    client = start_pool(pool)
+    for index in range(110):
+        client.put(f"lab-00:raw/old/{index}", MARKER + os.urandom(VALUE_BYTES))
+    require_within(lambda: len(pool.list_problems("disk_full")) == len(nodes), 60, f"full disks on {nodes}", 1)
+    return client
+
+
+def check_purge(pool, node):
+    assert wait_until(lambda: count_occurrences(pool, node, MARKER) == 0, 45, 3), (
+        f"expected no purged value on {node}, got {count_occurrences(pool, node, MARKER)}"
+    )
+
+
+def test_full_replica_misses_purge(is_control):
+    """A full replica is down during a purge, and during new writes of half its limit. `--control` writes nothing new."""
+    with Pool() as pool:
+        node = pool.nodes[-1]
+        client = fill_replicas(pool, [node])
+        pool.stop_node(node, signal.SIGTERM)
+        pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
+        for index in range(0 if is_control else DISK_LIMIT_BYTES // 2 // VALUE_BYTES):
+            client.put(f"lab-00:raw/new/{index}", os.urandom(VALUE_BYTES))
+        pool.start_node(node)
+        check_purge(pool, node)
+
+
+def test_purge_frees_nothing_on_filled_file_system(is_control):
+    """Another program takes the space for tombstones, which exceed the reserve. `--control` leaves that space free."""
+    with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_updates_per_second=1000000") as pool:
+        node = pool.nodes[-1]
+        mount_tmpfs(pool, node, 300 * MIB)
+        client = start_pool(pool)
+        for batch_index in range(12):
+            client.put_many([(f"lab-00:raw/old/{batch_index}/{index:0900}", MARKER) for index in range(1000)])
+        require_within(lambda: count_occurrences(pool, node, MARKER) >= 12_000, 60, f"the copy on {node}", 1)
+        if not is_control:
+            fill_file_system(pool, node, is_root=True)
+        pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
+        check_purge(pool, node)
+
+
+def test_unverified_full_replica_never_votes(is_control):
+    """Two full replicas restart with unverified stores, and the owner stops. `--control` does not mark the stores."""
+    with Pool() as pool:
+        owner, full_nodes = pool.nodes[0], pool.nodes[-2:]
+        fill_replicas(pool, full_nodes).put("lab-00:raw/key", b"value")
+        pool.stop_nodes(full_nodes, signal.SIGTERM)
+        for node in [] if is_control else full_nodes:
+            (pool.get_data_directory(node) / "unverified").touch()
+        pool.start_nodes(full_nodes)
+        pool.stop_node(owner, signal.SIGTERM)
+        answer = pool.get_value("lab-00:raw/key", pool.create_client("lab-01"), "45s")
+        assert answer == (0, "value"), f"expected the value from five running replicas, got {answer}"
