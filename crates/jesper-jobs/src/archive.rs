@@ -4,6 +4,7 @@ use std::{
     cell::Cell,
     fs::{self, File},
     io::{self, BufRead, BufReader, BufWriter, Read, Write},
+    os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
     rc::Rc,
 };
@@ -67,12 +68,23 @@ pub(crate) fn unpack_archive(
         }
         // The `tar` crate replaces an earlier entry of the same path only with a file or a symbolic link.
         let path = destination.join(path);
-        if entry.header().entry_type().is_hard_link() && path.symlink_metadata().is_ok() {
+        if entry.header().entry_type().is_hard_link()
+            && let Some(file_id) = get_file_id(&path)
+        {
+            // Through a symbolic link, `path` can be the link's own target.
+            let target = entry.link_name()?.and_then(|target| get_relative_path(&target).ok());
+            if target.and_then(|target| get_file_id(&destination.join(target))) == Some(file_id) {
+                return Ok(());
+            }
             fs::remove_file(path)?;
         }
         entry.unpack_in(&destination).map(drop)
     };
     visit_entries(path, max_bytes, unpack_entry).map(drop)
+}
+
+fn get_file_id(path: &Path) -> Option<(u64, u64)> {
+    path.symlink_metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
 /// Calls `visit` with each file, link and directory and its relative path, and returns their unpacked size.
