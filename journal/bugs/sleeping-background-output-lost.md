@@ -11,6 +11,7 @@ Part of this bug is open.
 - **Cost:** About one more second, and 32 iterations of its monitor, for such a task. A monitor or watchdog that prints to standard
   output now fails its task; it succeeded with 0.2.0.
 - **Open:** Output is still lost after more than 32 sleeps, after a timeout of `select` or `epoll`, or if the process compares the clock
-  with a deadline. No finite observation tells such a process from a monitor. The log notes the kill.
+  with a deadline. No finite observation tells such a process from a monitor. The log notes the kill. See also
+  `skipped-sleeps-fail-finished-task.md` and `skipped-watchdog-hides-lost-output.md`.
 - **Tests:** `test_sleeping_background_output_lost`, `output_after_a_background_sleep_fails_the_task`,
   `watchdog_or_daemon_without_output_does_not_fail_the_task`, and `test_background_timer_output_lost`, which is expected to fail.

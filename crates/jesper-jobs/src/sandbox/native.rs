@@ -6,7 +6,10 @@ use std::{
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Command,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -25,6 +28,8 @@ pub(super) const MAX_THREADS: usize = 128;
 const MAX_SANDBOX_THREADS: usize = MAX_THREADS + 1;
 const MAX_OPEN_FILES: usize = 256;
 const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the time for which a busy monitor delays the result of a program that has succeeded.
+const SKIP_SLEEPS_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT_MS: u64 = 30_000;
 
 /// `/usr/local` and most of `/etc` are omitted, because operators keep configuration there.
@@ -130,6 +135,7 @@ impl NativeSandbox {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
+        let is_skipping_sleeps = AtomicBool::new(false);
         let run = async {
             let (mut stdout, mut stderr) = (stdout, stderr);
             let mut exit_pipe = Some(exit_pipe);
@@ -154,6 +160,7 @@ impl NativeSandbox {
                 () = monitor.wait_until_idle(|| capture.get_output_length()) => {}
             }
             capture.append_log(IDLE_OUTPUT_MESSAGE.as_bytes())?;
+            is_skipping_sleeps.store(true, Ordering::Relaxed);
             // Skipped sleeps reorder the processes and trigger watchdogs, so nothing that follows is kept.
             let detect_output = async {
                 tokio::try_join!(
@@ -162,7 +169,7 @@ impl NativeSandbox {
                 )
             };
             let skip_sleeps = async {
-                monitor.skip_sleeps(&interrupter).await;
+                let _ = tokio::time::timeout(SKIP_SLEEPS_TIMEOUT, monitor.skip_sleeps(&interrupter)).await;
                 drop(exit_pipe);
                 std::future::pending().await
             };
@@ -174,16 +181,18 @@ impl NativeSandbox {
         // The check must precede the drop of `run`, which closes the exit pipe and so ends the supervisor.
         let time_out = async {
             tokio::time::sleep(invocation.limits.get_timeout()).await;
-            if monitor.has_program_succeeded() {
+            if !is_skipping_sleeps.load(Ordering::Relaxed) && monitor.has_program_succeeded() {
                 capture.append_log(OPEN_OUTPUT_MESSAGE.as_bytes())?;
             }
             Err(TaskError::TimeLimit)
         };
-        tokio::select! {
-            status = run => status,
+        let limit_status = tokio::select! {
+            status = run => return status,
             error = wait_for_excess_usage(pid, invocation.limits.memory_bytes) => Err(error),
             status = time_out => status,
-        }
+        };
+        // A limit still kills the processes whose sleeps the node has skipped, but their usage is not the task's.
+        if is_skipping_sleeps.load(Ordering::Relaxed) { Ok(()) } else { limit_status }
     }
 
     fn build_command(&self, invocation: &Invocation) -> Command {

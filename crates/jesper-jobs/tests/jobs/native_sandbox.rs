@@ -198,6 +198,18 @@ async fn watchdog_or_daemon_without_output_does_not_fail_the_task() {
 }
 
 #[tokio::test]
+async fn usage_after_a_skipped_sleep_does_not_fail_the_task() {
+    for command in [
+        "tail -f /dev/null | grep ERROR",
+        "for index in 1 2 3; do python3 -c 'import signal; data = b\"x\" * (40 << 20); signal.pause()' & done; wait",
+    ] {
+        let script = format!("(sleep 900; {command}) & echo a");
+        let execution = run_script(&script, |_| {}).await;
+        assert_eq!(execution.output, Ok("a\n".into()), "{command}");
+    }
+}
+
+#[tokio::test]
 async fn unfinished_filter_fails_the_task_with_its_cause() {
     let script = "(echo a; sleep 600) | sort &";
     let execution = run_script(script, |run| run.limits.time_ms = 10_000).await;
