@@ -10,6 +10,8 @@ use crate::{backoff::compute_backoff, error::is_out_of_space, run_blocking};
 const MAX_SPOOL_BYTES: u64 = u32::MAX as u64;
 /// The spool takes at most this fraction of the node's `disk_limit_bytes`.
 const DISK_LIMIT_DIVISOR: u64 = 8;
+/// The semaphore is FIFO, so a task without an output delays smaller outputs for this long in each poll.
+const POLL_RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct OutputSpool {
     directory: PathBuf,
@@ -61,6 +63,20 @@ impl OutputSpool {
                 Ok(created)
             }
             () = wait_for_stall => Err(last_error),
+        }
+    }
+
+    /// Polls until `byte_count` bytes are free. The delay before the first poll covers other disk errors.
+    pub async fn wait_for_space(&self, byte_count: u64) {
+        loop {
+            tokio::time::sleep(compute_backoff(u32::MAX)).await;
+            let reserve = self.free_bytes.acquire_many(byte_count.min(self.max_bytes) as u32);
+            let directory = self.directory.clone();
+            if let Ok(_permit) = tokio::time::timeout(POLL_RESERVATION_TIMEOUT, reserve).await
+                && run_blocking(move || allocate_file(directory, byte_count)).await.is_ok()
+            {
+                return;
+            }
         }
     }
 

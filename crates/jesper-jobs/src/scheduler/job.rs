@@ -3,7 +3,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -12,7 +15,7 @@ use jesper_types::{JobId, LabId, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use super::{ADMISSION_TIMEOUT, Scheduler, workers::WorkerPool};
+use super::{Scheduler, workers::WorkerPool};
 use crate::{
     JobError, JobProgress, Result,
     backoff::compute_backoff,
@@ -35,26 +38,19 @@ pub(super) struct JobRun {
     /// The tasks on which labs disagreed under an earlier scheduler or submission.
     pub disputed_indexes: HashSet<u32>,
     pub progress: Arc<Mutex<JobProgress>>,
-    /// The time of the last admitted lease. Each task that runs or handles a result holds a reference.
-    admission: Admission,
+    is_runnable: AtomicBool,
 }
 
-pub(super) type Admission = Arc<Mutex<Option<Instant>>>;
-
 impl JobRun {
-    /// Records whether a worker admitted a lease. A job whose leases are only declined is blocked, and lets other jobs
-    /// start. It is not blocked while a returned value exists.
-    pub fn record_admission(&self, is_admitted: bool) -> Option<Admission> {
-        let (mut blocked_jobs, mut admitted_at) = (self.scheduler.blocked_jobs.lock(), self.admission.lock());
-        if is_admitted {
-            *admitted_at = Some(Instant::now());
+    /// Records whether a worker admitted a lease. Until one does, the job is blocked and lets other jobs start.
+    /// It is never blocked again, because its unconfirmed results use credit that later jobs would exhaust.
+    pub fn record_admission(&self, is_admitted: bool) {
+        let mut blocked_jobs = self.scheduler.blocked_jobs.lock();
+        if self.is_runnable.fetch_or(is_admitted, Ordering::Relaxed) || is_admitted {
             blocked_jobs.remove(&self.id);
-        } else if Arc::strong_count(&self.admission) == 1
-            && admitted_at.is_none_or(|time| time.elapsed() > ADMISSION_TIMEOUT)
-        {
+        } else {
             blocked_jobs.entry(self.id).or_insert_with(Instant::now);
         }
-        is_admitted.then(|| self.admission.clone())
     }
 }
 
@@ -146,7 +142,7 @@ async fn complete_job(
         unsaved_exclusions: Mutex::default(),
         disputed_indexes,
         progress: progress.clone(),
-        admission: Admission::default(),
+        is_runnable: AtomicBool::new(false),
     });
     let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
     // An abort stops the tasks that were saving them.

@@ -41,9 +41,9 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Later jobs wait in the queue. Blocked jobs do not count.
 const MAX_RUNNING_JOBS: usize = 32;
-/// Includes blocked jobs, which hold no outputs but keep offering their tasks.
+/// Includes blocked jobs, which hold no results but keep offering their tasks.
 const MAX_SCHEDULED_JOBS: usize = 256;
-/// A job is blocked this long after its last admitted lease. As long again after that, a waiting job can replace it.
+/// A waiting job can replace one that has been blocked for this long.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_VALIDATORS: usize = 4;
 
@@ -55,7 +55,7 @@ pub(crate) struct Scheduler {
     executor: Arc<Executor>,
     validator_slots: Semaphore,
     running_jobs: Mutex<HashMap<JobId, RunningJob>>,
-    /// The running jobs whose leases all fail to start, with the time since which they do.
+    /// The running jobs whose leases have all failed to start, with the time of the first failure.
     blocked_jobs: Mutex<HashMap<JobId, Instant>>,
     /// The time at which each queued job was last replaced by another one.
     suspension_times: Mutex<HashMap<JobId, Instant>>,

@@ -6,12 +6,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use jesper_types::{NodeId, Signed, WorkResult, wire::Condition};
+use jesper_types::{NodeId, Signed, Timestamp, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
 use super::{
-    job::{Admission, JobAbort, JobRun, retry_until_success},
+    job::{JobAbort, JobRun, retry_until_success},
     workers::{Health, Placement},
 };
 use crate::{
@@ -46,7 +46,6 @@ enum Run {
 struct RunStart {
     time: Instant,
     worker_health: Health,
-    admission: Option<Admission>,
 }
 
 struct FailedRun {
@@ -67,9 +66,9 @@ enum Verdict {
 struct UnconfirmedResults {
     /// Those of the current attempt, from different labs.
     candidates: Vec<VerifiedResult>,
-    /// Those that have differed from another one. They are the value of the task's dispute record.
+    /// Those that have differed from another one. The task's dispute record is `(submitted_at, disputed)`.
     disputed: Vec<Signed<WorkResult>>,
-    /// Whether the task is in the random share that runs again.
+    /// Whether the task is in the random share that runs again, or has a dispute record.
     is_sampled: bool,
 }
 
@@ -98,8 +97,14 @@ impl JobRun {
         unconfirmed.is_sampled = matches!(self.spec.policy, AcceptancePolicy::Rerun { percent } if rand::random_range(0..100) < percent);
         if self.disputed_indexes.contains(&index) {
             let read_dispute = || self.scheduler.store.read_record(JobRecord::Dispute(self.id, index));
-            (unconfirmed.disputed, _) =
-                retry_until_success(&self.progress, read_dispute).await.unwrap_or_default();
+            let record: Option<((Timestamp, _), _)> = retry_until_success(&self.progress, read_dispute).await;
+            unconfirmed.is_sampled = true;
+            // The cause of an earlier submission's mismatch may have been repaired, so its results exclude no lab.
+            if let Some(((submitted_at, results), _)) = record
+                && submitted_at == self.summary.submitted_at
+            {
+                unconfirmed.disputed = results;
+            }
         }
         let (mut attempt_count, mut uncounted_failure_count) = (0, 0);
         loop {
@@ -197,14 +202,14 @@ impl JobRun {
         let (mut lost_lease_count, mut was_refused) = (0, false);
         loop {
             let slot = self.workers.acquire_slot(placement).await;
-            let mut start = RunStart { time: Instant::now(), worker_health: slot.health, admission: None };
+            let start = RunStart { time: Instant::now(), worker_health: slot.health };
             let (worker, lease) = (slot.node, self.create_lease(index));
             // After a refusal, the task counts as running only once a worker says so.
             let mut running = (!was_refused).then(|| RunningTask::register(&self.progress));
             let on_first_reply = |reply: &LeaseReply| {
                 slot.set_slot_count(reply.slot_count);
                 if matches!(reply.state, LeaseState::Running) {
-                    start.admission = self.record_admission(true);
+                    self.record_admission(true);
                     running.get_or_insert_with(|| RunningTask::register(&self.progress));
                 }
             };
@@ -219,7 +224,7 @@ impl JobRun {
             );
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
-            start.admission = self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
+            self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
             slot.release(result.as_ref().err());
             if acceptor.find_recent_receipt(task).await.is_some() {
                 return (Run::AlreadyAccepted, start);
@@ -238,9 +243,7 @@ impl JobRun {
                 }
                 LeaseError::Spool { byte_count, .. } => {
                     self.progress.lock().waiting_reason = Some(failure.cause);
-                    // The task runs again only once there is space for its output. The delay covers other disk errors.
-                    tokio::time::sleep(compute_backoff(u32::MAX)).await;
-                    drop(self.scheduler.spool.create_file(byte_count, Duration::MAX).await);
+                    self.scheduler.spool.wait_for_space(byte_count).await;
                 }
                 _ if lost_lease_count >= MAX_LOST_LEASES => return (Run::Failed(failure), start),
                 _ => {
@@ -282,9 +285,10 @@ impl JobRun {
                     .iter()
                     .chain([&*run])
                     .for_each(|other| insert_disputed_result(disputed, &other.result));
+                let value = (self.summary.submitted_at, &*disputed);
                 retry_until_success(&self.progress, || {
                     let record = JobRecord::Dispute(self.id, run.result.task.index);
-                    self.scheduler.store.write_record(record, &*disputed, Condition::Always)
+                    self.scheduler.store.write_record(record, &value, Condition::Always)
                 })
                 .await;
             }
