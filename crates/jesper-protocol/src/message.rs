@@ -87,7 +87,7 @@ pub enum ShardMessage {
     /// A candidate asks a directory node for the shard's seal, or else for a witness.
     RequestWitness,
     Witness(Box<Signed<Witness>>),
-    /// From a member whose disk may be old, with an id that the answer repeats.
+    /// From a candidate or a member whose disk may be old, with an id that the answer repeats.
     RequestLogState(u64),
     LogState(Box<LogState>),
     /// A node of the owner that makes no progress asks another one to become the delegate.

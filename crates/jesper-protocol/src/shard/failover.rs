@@ -45,6 +45,18 @@ impl LocalShard {
         if let Some(election) = self.role.as_candidate_mut() {
             election.add_promise(context.now, promise);
         }
+        self.request_confirmations(context);
+    }
+
+    fn request_confirmations(&self, context: &mut Context) {
+        let Some(election) = self.role.as_candidate() else { return };
+        let Some(request_id) = election.get_confirmation_id() else { return };
+        let adopted = self.get_last_counter(context);
+        for promise in
+            election.promises().values().filter(|promise| election.lacks_confirmation(promise, adopted))
+        {
+            self.send_message(context, promise.member.node, ShardMessage::RequestLogState(request_id));
+        }
     }
 
     /// Returns the commit that opens this node's term once it has won, and makes it the writer.
@@ -130,6 +142,7 @@ impl LocalShard {
             return self.abandon_campaign(context);
         }
         self.send_prepares(context, silent);
+        self.request_confirmations(context);
         if term.is_none() {
             self.probe_members(context);
         }
@@ -208,7 +221,7 @@ impl LocalShard {
         }
     }
 
-    /// Returns the promises whose heads are not above this node's last head.
+    /// Returns the promises whose heads are not above this node's last head, and that lack no confirmation.
     pub(super) fn list_covered_promises<'a>(
         &self,
         context: &Context,
@@ -229,7 +242,8 @@ impl LocalShard {
                 election.ignores_owner_heads && promise.member.node.lab == self.descriptor().owner;
             counter <= adopted || is_forked || is_ignored || !is_enforced(Rule::AdoptHighestHead)
         };
-        election.promises().values().filter(is_covered).collect()
+        let promises = election.promises().values().filter(is_covered);
+        promises.filter(|promise| !election.lacks_confirmation(promise, adopted)).collect()
     }
 
     pub(super) fn get_last_term(&self, context: &Context) -> Option<Term> {

@@ -112,6 +112,9 @@ impl LocalShard {
     }
 
     pub(super) fn handle_log_state(&mut self, context: &Context, from: NodeId, state: LogState) {
+        if let Some(election) = self.role.as_candidate_mut() {
+            election.add_confirmation(from, &state);
+        }
         // A target that moves with every write might never be reached.
         let is_awaited =
             |known: &LogState| !self.covers_log(context, known) && known.last_counter < state.last_counter;

@@ -11,6 +11,7 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     liar::is_fetch_reply,
+    network::Endpoint,
     node::open_ledger,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -104,6 +105,45 @@ pub fn restore_two_replicas_without_promise(
         Durability,
         "a write was saved at {counter:?}, below the promised {term:?}"
     );
+    simulation.finish_run()
+}
+
+/// Three replicas promise a term. Two of them return from backups and save an earlier term's write before a fourth promises.
+pub fn restore_two_replicas_during_campaign(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.run_for(12 * SECOND)?;
+    let campaign_nodes = [&replicas[..4], &writers[1..2]].concat();
+    simulation.connect_only(&campaign_nodes);
+    simulation.block_links(&replicas.map(Endpoint::Node), &replicas.map(Endpoint::Node));
+    replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    simulation.drop_messages_to(&replicas[3..4], |message| {
+        matches!(message, PeerMessage::Shard(_, ShardMessage::Prepare { .. }))
+    });
+    simulation.network.blocked_links.remove(&(Endpoint::Node(writers[0]), Endpoint::Node(writers[1])));
+    let delegation = ShardMessage::Delegate(simulation.nodes[writers[1]].id);
+    simulation.send_peer_message(
+        writers[0],
+        writers[1],
+        PeerMessage::Shard(get_first_shard(simulation), delegation),
+    );
+    simulation.run_for(SECOND)?;
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[3], replicas[4]]);
+    for &index in &replicas[..2] {
+        simulation.crash_node(index, true);
+        simulation.restore_or_create_backup(index);
+        mark_unverified(simulation, index);
+        simulation.start_node(index)?;
+    }
+    simulation.run_for(1500 * MILLISECOND)?;
+    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
+    simulation.try_put()?;
+    for nodes in [&campaign_nodes[2..], &campaign_nodes] {
+        simulation.connect_only(nodes);
+        simulation.run_for(2 * SECOND)?;
+    }
+    simulation.try_get()?;
     simulation.finish_run()
 }
 

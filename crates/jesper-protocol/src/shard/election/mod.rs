@@ -13,6 +13,7 @@ use jesper_types::{
 
 use crate::{
     MILLISECOND, SECOND,
+    message::LogState,
     timer::{has_elapsed, poll_interval},
 };
 
@@ -33,6 +34,8 @@ pub(super) struct Election {
     /// `None` during the quorum check.
     term: Option<Term>,
     promises: BTreeMap<Member, Signed<Promise>>,
+    /// The last counter of each replica that has confirmed its promise since `promised_at`.
+    confirmations: BTreeMap<Member, Option<Counter>>,
     /// The nodes that have been sent a `Prepare`.
     prepared_nodes: BTreeSet<NodeId>,
     /// The latest answer of each directory node that knows no seal of the shard.
@@ -86,6 +89,31 @@ impl Election {
     pub fn add_promise(&mut self, now: Timestamp, promise: Signed<Promise>) {
         self.promises.insert(promise.member, promise);
         self.promised_at = now;
+        self.confirmations.clear();
+    }
+
+    /// Returns the request id of the confirmations, which changes with each promise. Until the last one, two replicas may
+    /// have returned from backups, and have compared their logs only with members that had not promised yet.
+    pub fn get_confirmation_id(&self) -> Option<u64> {
+        self.term.map(|term| term.nonce.wrapping_add(self.promises.len() as u64))
+    }
+
+    pub fn add_confirmation(&mut self, node: NodeId, state: &LogState) {
+        let member = Member { node, incarnation: state.incarnation };
+        let is_kept =
+            |promise: &Signed<Promise>| state.promised_terms.contains(&(promise.candidate, promise.term));
+        if self.get_confirmation_id() == Some(state.request_id)
+            && self.promises.get(&member).is_some_and(is_kept)
+        {
+            self.confirmations.insert(member, state.last_counter);
+        }
+    }
+
+    /// Returns whether the member may have forgotten `promise`, and then have receipted a commit above `adopted`.
+    pub fn lacks_confirmation(&self, promise: &Promise, adopted: Option<Counter>) -> bool {
+        let covered = adopted.max(promise.get_last_counter());
+        promise.member.node.lab != promise.candidate.node.lab
+            && self.confirmations.get(&promise.member).is_none_or(|counter| *counter > covered)
     }
 
     pub fn add_witness(&mut self, witness: Signed<Witness>) {
