@@ -113,7 +113,11 @@ pub fn inherit_permissions(
     let _ = fchown(file, Some(replaced.uid()), Some(replaced.gid()))
         .or_else(|_| fchown(file, None, Some(replaced.gid())));
     if file.metadata()?.gid() == replaced.gid() {
-        copy_acl(replaced_path, file)?;
+        match copy_acl(replaced_path, file) {
+            // `replaced_path` has been removed since its metadata was read, so `file` replaces nothing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        }
     } else {
         // Another group gets only the permissions that every user had.
         mode &= 0o700 | ((mode & (mode >> 3) & 0o7) * 0o11);

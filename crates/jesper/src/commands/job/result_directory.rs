@@ -105,7 +105,11 @@ impl ResultDirectory {
         let move_files = || {
             let staged_indexes = list_indexes(self.staging_directory.path())?;
             for &index in list_indexes(&self.path)?.intersection(&(&staged_indexes | &self.suspect_indexes)) {
-                fs::remove_file(get_output_path(&self.path, index))?;
+                match fs::remove_file(get_output_path(&self.path, index)) {
+                    // A concurrent command has removed the file.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
             }
             sync_directory(&self.path)?;
             for index in staged_indexes {
