@@ -15,3 +15,5 @@ period removed versions in shards without any loss. A lost snapshot released its
 - **Tests:** `a_lost_extension_suspends_retention_until_the_period_is_set_again`,
   `a_lost_snapshot_suspends_retention_until_the_period_is_set_again`. Both use one shard, because the tester's scenario
   depends on a random placement.
+
+A model acting as tester then found that the error named a command which fails for a deleted namespace. It now also names `namespace create --retention`, which that tester showed to work.

@@ -15,13 +15,19 @@ use serde::{Deserialize, Serialize};
 pub struct DataKey([u8; 32]);
 
 /// The first data keys, as one config file holds them: the lab data key, or the keys of single namespaces.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize, BorshSerialize)]
 #[serde(try_from = "StoredDataKeys", into = "StoredDataKeys")]
 pub struct DataKeys {
     lab: Option<DataKey>,
     namespaces: BTreeMap<String, DataKey>,
     #[borsh(skip)]
     lacks_checksum: bool,
+}
+
+impl PartialEq for DataKeys {
+    fn eq(&self, other: &Self) -> bool {
+        self.lab == other.lab && self.namespaces == other.namespaces
+    }
 }
 
 /// A damaged key would encrypt values that no other config decrypts.

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use jesper_client::{Address, Client, ObjectError};
-use jesper_types::{ClientConfig, Key, KeyRange, LabId};
+use jesper_types::{Key, KeyRange, LabId};
 
 use crate::context::Context;
 use crate::exit::ExitCode;
@@ -10,7 +10,7 @@ use crate::exit::ExitCode;
 impl Context {
     /// Creates a client from `--config`, with `--timeout` applied.
     pub fn connect(&self) -> Result<Client> {
-        let mut config = ClientConfig::load(self.get_config_path()?)?;
+        let mut config = self.load_config()?;
         config.timeout = self.timeout.or(config.timeout);
         Ok(Client::from_config(&config)?)
     }

@@ -1,9 +1,11 @@
 //! The global options, which every command receives.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use jesper_types::ClientConfig;
 use tokio::runtime::Builder;
 
 use crate::exit::ExitCode;
@@ -21,9 +23,20 @@ pub struct Context {
     /// Timeout of each request to the pool, such as 5s
     #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub timeout: Option<Duration>,
+    #[arg(skip)]
+    loaded_config: OnceLock<ClientConfig>,
 }
 
 impl Context {
+    /// Reads the client config only once, because it can be a pipe.
+    pub fn load_config(&self) -> Result<ClientConfig> {
+        if let Some(config) = self.loaded_config.get() {
+            return Ok(config.clone());
+        }
+        let config = ClientConfig::load(self.get_config_path()?)?;
+        Ok(self.loaded_config.get_or_init(|| config).clone())
+    }
+
     /// Returns the path from `--config` or `JESPER_CONFIG`, or a usage error.
     pub fn get_config_path(&self) -> Result<&Path> {
         self.config.as_deref().ok_or_else(|| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use jesper_client::{DEFAULT_UPLOAD_IDLE_TIMEOUT, Error, ObjectError, RecordClient};
-use jesper_types::{ClientConfig, MAX_REMOVED_RANGES, Permission};
+use jesper_types::{MAX_REMOVED_RANGES, Permission};
 use serde_json::json;
 
 use crate::context::{Context, block_on_io};
@@ -66,7 +66,7 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
 
 /// The first writes of a pass need fewer permissions than its last ones, so the nodes would refuse it only halfway.
 async fn require_permissions(context: &Context, client: &RecordClient) -> Result<()> {
-    let key = ClientConfig::load(context.get_config_path()?)?.secret_key.public_key();
+    let key = context.load_config()?.secret_key.public_key();
     client.refresh_membership().await?;
     let membership = client.get_membership();
     let result = membership.authenticate(client.lab(), key).and_then(|principal| {

@@ -245,7 +245,7 @@ async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result
     let client = context.connect()?.records().clone();
     match PublicFile::load(path, client.get_membership().pool_id())? {
         PublicFile::Lab(file) => {
-            let secret_key = jesper_types::ClientConfig::load(context.get_config_path()?)?.secret_key;
+            let secret_key = context.load_config()?.secret_key;
             publish_lab_file(&client, &secret_key, &file).await?
         }
         PublicFile::Certificate(file) => publish_certificate(client, file.certificate, is_forced).await?,

@@ -13,7 +13,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use jesper_client::Address;
-use jesper_types::{ClientConfig, FileMode, decode, encode, hash_object, write_file};
+use jesper_types::{FileMode, decode, encode, hash_object, write_file};
 use parking_lot::Mutex;
 
 use super::Options;
@@ -66,8 +66,7 @@ impl SyncState {
         let endpoints = (directory.as_os_str().as_bytes(), &prefix.owner, prefix.key.as_bytes());
         let name =
             format!("sync/{}.{direction}", hex::encode(&hash_object("jesper.sync-state", &endpoints)[..16]));
-        let path =
-            ClientConfig::load(context.get_config_path()?)?.state_directory.map(|path| path.join(name));
+        let path = context.load_config()?.state_directory.map(|path| path.join(name));
         let stored = path.as_ref().and_then(|path| decode_state(&fs::read(path).ok()?));
         let has_previous_run = stored.is_some();
         let ((version, fingerprints, mount_points), directories) = stored.unwrap_or_default();
