@@ -31,6 +31,7 @@ const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
 
 impl LocalShard {
     pub(super) fn note_gap(&mut self, context: &Context, counter: Counter) {
+        self.disk_space.import.note_counter(counter);
         if Some(counter) > self.get_last_counter(context) {
             self.catch_up.open_gap(context.now, counter);
         }
@@ -38,6 +39,7 @@ impl LocalShard {
 
     /// Postpones a fetch while large commits arrive. A gap's delay restarts if `commit` is the next one.
     pub(super) fn note_commit_arrival(&mut self, context: &mut Context, commit: &Commit) {
+        self.disk_space.import.note_counter(commit.head.counter);
         if commit.count_bytes() <= LARGE_COMMIT_BYTES {
             return;
         }
@@ -316,7 +318,11 @@ impl LocalShard {
     ) -> Result<bool, String> {
         let tree_root = (index == 0).then(|| self.verify_transfer_target(context, &target));
         let tree_root = tree_root.transpose().map_err(|error| error.to_string())?;
-        if !self.admit_page(context, &page, tree_root.as_ref()) {
+        if !self.admit_page(
+            context,
+            &page,
+            tree_root.as_ref().map(|root| (root, target.certified.head.counter)),
+        ) {
             self.cancel_fetch(context);
             return Err(Rejection::DiskFull.to_string());
         }

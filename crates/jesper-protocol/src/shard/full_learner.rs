@@ -5,7 +5,7 @@
 
 use jesper_store::TransferPage;
 use jesper_tree::{Summary, verify_proof};
-use jesper_types::{Hash, Member, NodeId, Query, Timestamp};
+use jesper_types::{Counter, Hash, Member, NodeId, Query, Timestamp};
 
 use super::{LocalShard, quota::measure_tree_load};
 use crate::{SECOND, context::Context};
@@ -17,6 +17,8 @@ const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
 /// A replica compares the shard's size this often. That is less than the store's `reclaim_delay`, so it applies a
 /// purge before the other replicas have space for new values.
 const SIZE_POLL_INTERVAL: u64 = SECOND;
+/// Replaces [`SIZE_POLL_INTERVAL`] while no head after the last target is known.
+const IDLE_SIZE_POLL_INTERVAL: u64 = 300 * SECOND;
 /// A full candidate leaves the shard to the owner's other nodes for this long, because it could only save removals.
 const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
 
@@ -26,6 +28,9 @@ pub(super) struct ImportSpace {
     imported_bytes: u64,
     /// The proved summary of that transfer's target.
     target_summary: Option<Summary>,
+    target_counter: Option<Counter>,
+    /// The highest counter of any commit or report that has arrived.
+    latest_counter: Option<Counter>,
     started_at: Timestamp,
     /// Only a smaller target has permitted that transfer.
     is_early_retry: bool,
@@ -40,16 +45,22 @@ pub(super) struct FailedImport {
     pub byte_count: u64,
     /// The size of its target. A smaller one justifies a retry at once.
     target_bytes: u64,
+    /// It would have shrunk the shard, so it may fit once other transfers' garbage is freed.
+    is_shrinking: bool,
     failed_at: Timestamp,
     retry_delay: u64,
 }
 
 impl ImportSpace {
+    pub fn note_counter(&mut self, counter: Counter) {
+        self.latest_counter = self.latest_counter.max(Some(counter));
+    }
+
     fn get_target_bytes(&self) -> u64 {
         self.target_summary.map_or(u64::MAX, |summary| summary.byte_count)
     }
 
-    fn record_failure(&mut self, now: Timestamp) {
+    fn record_failure(&mut self, now: Timestamp, is_shrinking: bool) {
         let (retry_delay, min_byte_count) = match &self.failed_import {
             None => (MIN_RETRY_DELAY, 0),
             Some(failed) if self.is_early_retry => (failed.retry_delay, 0),
@@ -60,21 +71,22 @@ impl ImportSpace {
         };
         let byte_count = min_byte_count.clamp(self.imported_bytes, 2 * self.imported_bytes);
         let target_bytes = self.get_target_bytes();
-        self.failed_import = Some(FailedImport { byte_count, target_bytes, failed_at: now, retry_delay });
+        self.failed_import =
+            Some(FailedImport { byte_count, target_bytes, is_shrinking, failed_at: now, retry_delay });
     }
 }
 
 impl LocalShard {
-    /// Returns whether `page` may be imported. `tree_root` is that of the target, for a transfer's first page.
+    /// Returns whether `page` may be imported. `target` is the target's tree root and counter, for a transfer's first page.
     pub(super) fn admit_page(
         &mut self,
         context: &Context,
         page: &TransferPage,
-        tree_root: Option<&Hash>,
+        target: Option<(&Hash, Counter)>,
     ) -> bool {
         let is_delayed = !self.role.is_candidate() && self.is_import_delayed(context);
         let space = &mut self.disk_space.import;
-        if let Some(tree_root) = tree_root {
+        if let Some((tree_root, counter)) = target {
             let proved = verify_proof(tree_root, &Query::for_summary(), &page.summary_proof);
             space
                 .candidate_since
@@ -82,6 +94,7 @@ impl LocalShard {
             space.candidate_since =
                 space.candidate_since.or(Some(context.now)).filter(|_| self.role.is_candidate());
             space.target_summary = proved.ok().map(|proved| proved.summary());
+            space.target_counter = space.target_summary.map(|_| counter);
             (space.imported_bytes, space.started_at, space.is_early_retry) = (0, context.now, is_delayed);
             let target_bytes = space.get_target_bytes();
             if is_delayed
@@ -97,14 +110,14 @@ impl LocalShard {
         let is_last_candidate =
             space.candidate_since.is_some_and(|time| context.has_elapsed(time, FULL_CANDIDATE_DELAY))
                 && !self.has_reachable_writer(context);
+        let is_shrinking = self.is_shrinking_import(context);
         if self.disk_space.has_space(context, needed_bytes)
-            || (is_last_candidate || self.is_shrinking_import(context))
-                && context.ledger.has_shrinking_import_space(byte_count)
+            || (is_last_candidate || is_shrinking) && context.ledger.has_shrinking_import_space(byte_count)
         {
             return true;
         }
         if !context.ledger.has_space(needed_bytes) {
-            self.disk_space.import.record_failure(context.now);
+            self.disk_space.import.record_failure(context.now, is_shrinking);
         }
         false
     }
@@ -122,9 +135,12 @@ impl LocalShard {
     }
 
     pub(super) fn awaits_size_poll(&self, context: &Context) -> bool {
+        let space = &self.disk_space.import;
+        let is_idle = space.latest_counter <= space.target_counter;
+        let interval = if is_idle { IDLE_SIZE_POLL_INTERVAL } else { SIZE_POLL_INTERVAL };
         self.lacks_import_space(context)
             && !self.role.is_candidate()
-            && !context.has_elapsed(self.disk_space.import.started_at, SIZE_POLL_INTERVAL)
+            && !context.has_elapsed(space.started_at, interval)
     }
 
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.
@@ -142,7 +158,8 @@ impl LocalShard {
 
     fn is_import_delayed(&self, context: &Context) -> bool {
         self.disk_space.import.failed_import.as_ref().is_some_and(|failed| {
-            let has_space = context.ledger.has_space(failed.byte_count);
+            let has_space = context.ledger.has_space(failed.byte_count)
+                || failed.is_shrinking && context.ledger.has_shrinking_import_space(failed.byte_count);
             !context
                 .has_elapsed(failed.failed_at, if has_space { failed.retry_delay } else { MAX_RETRY_DELAY })
         })

@@ -68,6 +68,8 @@ pub(super) struct Background {
     pub needs_checkpoint: bool,
     /// A copy to the quarantine does not fit, so nothing can be freed.
     pub is_copy_blocked: bool,
+    /// The log's end when no import ran and no garbage waited to be freed.
+    pub reclaimed_position: u64,
     pub statistics: StoreStatistics,
     task: Option<Task>,
     scrub_ticket: Option<ReadTicket>,
@@ -82,6 +84,7 @@ pub(super) struct Background {
     next_task_at: Duration,
     reclaimable_since: Option<Duration>,
     is_reporting_damage: bool,
+    has_compaction_failed: bool,
 }
 
 enum Task {
@@ -163,6 +166,11 @@ impl Ledger {
         }
         if self.has_reclaimable_garbage() {
             self.background.reclaimable_since.get_or_insert(self.background.uptime);
+        } else if self.background.task.is_none()
+            && self.state.releases.is_empty()
+            && self.state.import_extents.is_empty()
+        {
+            self.background.reclaimed_position = self.appended_position();
         }
         has_more_work
     }
@@ -234,7 +242,10 @@ impl Ledger {
         if let Some(punch) = self.log.start_hole_punch() {
             return Some(Task::HolePunch(punch));
         }
-        if let Some(compaction) = self.log.start_compaction(self.has_ample_space()) {
+        // A compaction that did not fit may fit once a checkpoint has released later garbage.
+        let prefers_checkpoint =
+            std::mem::take(&mut self.background.has_compaction_failed) && self.is_checkpoint_due();
+        if !prefers_checkpoint && let Some(compaction) = self.log.start_compaction(self.has_ample_space()) {
             return Some(Task::Compaction(compaction));
         }
         self.is_checkpoint_due().then(|| {
@@ -269,7 +280,7 @@ impl Ledger {
                 self.abort_checkpoint(writer);
             }
             (Task::Quarantine(_), _) => self.background.is_copy_blocked = true,
-            (Task::Compaction(_), _) => {}
+            (Task::Compaction(_), _) => self.background.has_compaction_failed = true,
         }
         self.background.next_task_at = self.background.uptime + RETRY_DELAY;
         None

@@ -70,6 +70,8 @@ pub struct Ledger {
     /// The shard and the settled sequence that each export pins, by export id.
     exports: BTreeMap<u64, (ShardId, u64)>,
     next_export_id: u64,
+    /// The part of the space for removals that an upgraded store does not set aside.
+    unreserved_bytes: u64,
     background: background::Background,
     scrubber: scrub::Scrubber,
     deferred_reads: deferral::DeferredReads,

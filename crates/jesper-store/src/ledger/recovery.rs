@@ -17,7 +17,7 @@ use super::checkpoint::load_checkpoint;
 use super::event::Event;
 use super::record::{RECORD_FRAME_HINT, create_leaf};
 use super::{DurableState, Ledger, StoredRecord};
-use crate::log::identity::{ROLLBACK_FILE, read_identity};
+use crate::log::identity::{FORMAT_VERSION, ROLLBACK_FILE, read_identity};
 use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_undecodable_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
@@ -72,6 +72,7 @@ impl Ledger {
             imports: Default::default(),
             exports: Default::default(),
             next_export_id: 0,
+            unreserved_bytes: 0,
             background: Background::new(checkpoint, identity.salt),
             scrubber: Default::default(),
             deferred_reads: Default::default(),
@@ -96,6 +97,11 @@ impl Ledger {
         }
         if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
             ledger.replace_incarnation(&*disk)?;
+        }
+        if ledger.update_unreserved_bytes(identity.version < FORMAT_VERSION)
+            && let Some(batch) = ledger.take_write_batch()
+        {
+            ledger.finish_write_batch(batch.execute())?;
         }
         Ok(ledger)
     }

@@ -12,19 +12,42 @@ const TOMBSTONE_BYTES: u64 = 256;
 const KEYS_PER_TOMBSTONE: u64 = 2;
 /// A leaf in a checkpoint, without its key.
 const CHECKPOINT_LEAF_BYTES: u64 = 61;
+const UNRESERVED_BYTES_KEY: &[u8] = b"unreserved-bytes";
 
 impl Ledger {
     /// Returns whether `byte_count` more bytes fit within both the disk limit and the file system, besides the
     /// space that the removal of all stored keys needs.
     pub fn has_space(&self, byte_count: u64) -> bool {
-        let tombstone_bytes =
-            [false, true].map(|is_live| count_tombstone_bytes(self.forest.get_leaf_totals(is_live), is_live));
-        let checkpoint_bytes = self.estimate_checkpoint_bytes();
-        let needed_bytes = byte_count.saturating_add(tombstone_bytes.iter().sum::<u64>() + checkpoint_bytes);
-        self.log.get_used_bytes().saturating_add(needed_bytes) <= self.log.config().disk_limit_bytes
+        let (limit_bytes, file_system_bytes) = self.count_removal_bytes();
+        let add_removal_bytes = |removal_bytes: u64| {
+            byte_count.saturating_add(removal_bytes.saturating_sub(self.unreserved_bytes))
+        };
+        self.disk_bytes().saturating_add(add_removal_bytes(limit_bytes)) <= self.log.config().disk_limit_bytes
             && !self.background.is_copy_blocked
-            // A checkpoint is written beside the previous one.
-            && self.log.has_space(needed_bytes.saturating_add(checkpoint_bytes))
+            && self.log.has_space(
+                add_removal_bytes(file_system_bytes).saturating_add(self.get_min_checkpoint_space()),
+            )
+    }
+
+    /// An earlier format set no space aside for removals, so its keys may take only half of the free space at the
+    /// upgrade. The rest stays unreserved until a later start finds more free space. Returns whether that amount changed.
+    pub(super) fn update_unreserved_bytes(&mut self, is_upgrade: bool) -> bool {
+        let stored_bytes = self
+            .get_metadata(UNRESERVED_BYTES_KEY)
+            .and_then(|value| borsh::from_slice(value).ok())
+            .unwrap_or(0);
+        let free_bytes = u64::min(
+            self.log.config().disk_limit_bytes.saturating_sub(self.disk_bytes()),
+            self.log.get_spare_bytes().saturating_sub(self.get_min_checkpoint_space()),
+        );
+        let (_, removal_bytes) = self.count_removal_bytes();
+        let missing_bytes = removal_bytes.saturating_sub(free_bytes / 2);
+        self.unreserved_bytes = if is_upgrade { missing_bytes } else { missing_bytes.min(stored_bytes) };
+        let is_changed = self.unreserved_bytes != stored_bytes;
+        if is_changed {
+            self.put_metadata(UNRESERVED_BYTES_KEY, self.unreserved_bytes.to_le_bytes().to_vec());
+        }
+        is_changed
     }
 
     /// Returns whether `byte_count` more bytes can become durable, if necessary from the reserve and by
@@ -36,15 +59,17 @@ impl Ledger {
     /// Returns whether an import that frees at least as much as it adds may store `byte_count` more bytes. It may use
     /// the space of the tombstones and of the reserve, but not that of the checkpoint which then frees its garbage.
     pub fn has_shrinking_import_space(&self, byte_count: u64) -> bool {
-        let (config, extents) = (self.log.config(), self.state.import_extents.values().flatten());
-        let imported_bytes = extents.map(|extent| extent.end - extent.start).sum::<u64>() + byte_count;
+        let config = self.log.config();
+        // A finished or aborted import counts until its garbage is freed.
+        let imported_bytes = self.appended_position() - self.background.reclaimed_position + byte_count;
         let needed_bytes = byte_count + self.estimate_checkpoint_bytes();
         // A node whose disk limit was lowered is already past it.
         if imported_bytes <= config.reserve_bytes {
             return self.can_become_durable(needed_bytes);
         }
-        self.is_within_reserve_limit(byte_count)
-            && self.can_become_durable(needed_bytes + config.segment_bytes)
+        // A compaction cannot use the reserve. The margin is for a segment's last batch and the space allocated ahead.
+        let compaction_bytes = config.segment_bytes * 3 / 2;
+        self.is_within_reserve_limit(byte_count) && self.log.has_free_bytes(needed_bytes + compaction_bytes)
     }
 
     /// Returns whether the file system and the reserve can take `byte_count` more bytes, whatever the disk limit.
@@ -61,6 +86,20 @@ impl Ledger {
         let config = self.log.config();
         self.disk_bytes().saturating_add(byte_count)
             <= config.disk_limit_bytes.saturating_add(config.reserve_bytes)
+    }
+
+    /// Returns what tombstones and the checkpoint's growth need within the disk limit, and in the file system.
+    fn count_removal_bytes(&self) -> (u64, u64) {
+        let tombstone_bytes =
+            [false, true].map(|is_live| count_tombstone_bytes(self.forest.get_leaf_totals(is_live), is_live));
+        let growth_bytes = self.estimate_checkpoint_bytes() - self.background.last_checkpoint.byte_count;
+        let limit_bytes = tombstone_bytes.iter().sum::<u64>() + growth_bytes;
+        (limit_bytes, limit_bytes + growth_bytes)
+    }
+
+    /// A checkpoint is written beside the previous one.
+    fn get_min_checkpoint_space(&self) -> u64 {
+        2 * self.background.last_checkpoint.byte_count
     }
 
     fn estimate_checkpoint_bytes(&self) -> u64 {

@@ -37,6 +37,11 @@ impl SegmentLog {
         self.has_free_bytes(byte_count.saturating_add(self.config.min_free_bytes))
     }
 
+    /// Returns the file system's free space above `min_free_bytes`.
+    pub(crate) fn get_spare_bytes(&self) -> u64 {
+        self.get_usable_bytes().saturating_sub(self.config.min_free_bytes)
+    }
+
     pub(crate) fn has_free_bytes(&self, byte_count: u64) -> bool {
         self.can_write(byte_count, self.get_usable_bytes())
     }

@@ -11,7 +11,7 @@ use crate::quarantine::read_files;
 
 const FORMAT_1_FILES: &str = include_str!("format-1.hex");
 /// The first frame of the identity file, in versions 1 and 3.
-const VERSION_FRAMES: [&str; 2] =
+pub const VERSION_FRAMES: [&str; 2] =
     ["04000000052233231b9905a9ef7668ac3b01000000", "040000000545664636330b52dfedd7cd9803000000"];
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use jesper_store::{Disk, Ledger, StoreConfig};
 use jesper_types::{Operation, ShardId};
 
+use crate::disks::VERSION_FRAMES;
 use crate::harness::*;
 
 const CAPACITY: u64 = 2_000_000;
@@ -116,4 +117,36 @@ fn an_exceeded_user_quota_counts_as_a_full_disk_until_it_is_raised() {
     node.disk.set_capacity(u64::MAX);
     node.run_for_seconds(2);
     assert!(node.ledger.has_space(1 << 20) && node.disk.open_file("reserve").is_ok());
+}
+
+#[test]
+fn an_upgraded_store_keeps_half_of_its_free_space_for_values() {
+    for is_disk_limit in [false, true] {
+        let (mut node, shard_id) = TestNode::with_shard(true);
+        for index in 0..500 {
+            node.commit(&shard_id, vec![create_put(&format_long_name(index), "1")]);
+        }
+        node.run_for_seconds(5);
+        let (disk_bytes, file_bytes) = (node.ledger.disk_bytes(), node.disk.get_used_bytes());
+        let open_with_free_bytes = |free_bytes: u64| {
+            let mut config = StoreConfig::for_simulation();
+            if is_disk_limit {
+                config.disk_limit_bytes = disk_bytes + free_bytes;
+            } else {
+                node.disk.set_capacity(file_bytes + free_bytes);
+            }
+            Ledger::open(Arc::new(node.disk.clone()), config).unwrap()
+        };
+        assert!(!open_with_free_bytes(CAPACITY).has_space(1));
+
+        let version_frame = hex::decode(VERSION_FRAMES[0]).unwrap();
+        node.disk.open_file("identity").unwrap().write_at(&version_frame, 0).unwrap();
+        for _ in 0..2 {
+            let ledger = open_with_free_bytes(CAPACITY);
+            assert!(ledger.has_space(CAPACITY / 8) && !ledger.has_space(CAPACITY * 3 / 4));
+        }
+        // A start with enough space sets all of it aside.
+        assert!(open_with_free_bytes(10 * CAPACITY).has_space(CAPACITY));
+        assert!(!open_with_free_bytes(CAPACITY).has_space(1));
+    }
 }
