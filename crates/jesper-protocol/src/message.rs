@@ -109,6 +109,8 @@ pub struct TakeoverRequest {
     pub min_replica_count: u8,
     /// The limit for its recent log syncs, in microseconds.
     pub max_sync_duration: u64,
+    /// Whether it must have space for values.
+    pub needs_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -3,8 +3,6 @@
 `--control` stops the full writer.
 """
 
-import pytest
-
 from regressions.harness.disk_faults import fill_file_system, mount_tmpfs
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, describe_result, require_within, wait_until
@@ -12,7 +10,6 @@ from regressions.harness.support import MIB, describe_result, require_within, wa
 ADDRESS = "lab-00:data/key"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_writer_refuses_values(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=2") as pool:
         for node in pool.list_lab_nodes("lab-00"):
@@ -25,6 +22,6 @@ def test_full_writer_refuses_values(is_control):
         require_within(lambda: pool.list_problems("disk_full"), 60, "the report of the full disk", 1)
         if is_control:
             pool.stop_node(writer)
-        assert wait_until(lambda: pool.put_value(ADDRESS, "new").returncode == 0, 30, 1), describe_result(
+        assert wait_until(lambda: pool.put_value(ADDRESS, "new").returncode == 0, 90, 1), describe_result(
             pool.put_value(ADDRESS, "new")
         )

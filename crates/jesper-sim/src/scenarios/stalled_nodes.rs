@@ -80,6 +80,29 @@ pub fn restart_preferred_node_with_full_disk(
     simulation.finish_run()
 }
 
+/// The first one or two nodes in failover order fill while the writer holds the whole index.
+pub fn fill_disk_of_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    for &index in &writers[..1 + simulation.config.seed as usize % 2] {
+        let disk = &simulation.nodes[index].disk;
+        disk.set_capacity(disk.get_used_bytes());
+    }
+    simulation.run_for(5 * SECOND)?;
+    require_stable_writer(simulation)?;
+    simulation.finish_run()
+}
+
+/// No node of the owner has more space than the writer, so that keeps its term.
+pub fn fill_all_disks_of_owner(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    for index in writers {
+        let disk = &simulation.nodes[index].disk;
+        disk.set_capacity(disk.get_used_bytes() + (1 << 20));
+    }
+    let term = get_certified_term(simulation);
+    require_stable_writer(simulation)?;
+    ensure!(get_certified_term(simulation) == term, Robustness, "a nearly full node deposed the writer");
+    simulation.finish_run()
+}
+
 pub fn hang_disk_of_next_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
     hang_disk(simulation, writers[1]);
     simulation.crash_node(writers[0], false);

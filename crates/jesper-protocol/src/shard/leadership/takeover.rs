@@ -1,7 +1,7 @@
 //! A node that should write a shard, but lacks the replicas or the disk for it, asks its lab's other nodes in turn to
 //! become its delegate. It keeps its term or campaign until one accepts, because it may be part of the only quorum.
 
-use jesper_types::{NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
+use jesper_types::{MAX_VALUE_BYTES, NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
 
 use crate::{
     MILLISECOND, SECOND,
@@ -21,6 +21,10 @@ const REQUEST_INTERVAL: u64 = 700 * MILLISECOND;
 const REQUESTS_PER_NODE: usize = 2;
 /// A node that is asked counts the replicas that have sent it a message this recently.
 const MAX_CONTACT_AGE: u64 = 3 * SECOND;
+/// Less free space than this is a cause.
+const MIN_WRITER_SPACE_BYTES: u64 = MAX_VALUE_BYTES as u64;
+/// A delegate needs more, or two nearly full nodes would take turns.
+const MIN_DELEGATE_SPACE_BYTES: u64 = 2 * MIN_WRITER_SPACE_BYTES;
 
 pub(super) struct Stall {
     started_at: Timestamp,
@@ -71,6 +75,7 @@ impl LocalShard {
             || self.role.is_writer() && replica_count >= REPLICA_MAJORITY;
         let has_disk = !context.disk_stalls.is_own_disk_stalled()
             && context.disk_stalls.longest_sync_duration() <= request.max_sync_duration
+            && (!request.needs_space || context.ledger.has_space(MIN_DELEGATE_SPACE_BYTES))
             && !self.lacks_index_space(context);
         if has_replicas && has_disk && !context.is_stopping && context.membership.is_active(&context.me.node)
         {
@@ -93,20 +98,24 @@ impl LocalShard {
             self.list_remaining_replicas(context).filter(|replica| !context.is_down(&replica.node)).count();
         let required_count = if self.role.is_writer() { REPLICA_MAJORITY } else { QUORUM_SIZE };
         let sync_duration = context.disk_stalls.pending_sync_duration();
-        let (min_replica_count, max_sync_duration) = if sync_duration >= SLOW_SYNC_DURATION {
+        let (min_replica_count, max_sync_duration, needs_space) = if sync_duration >= SLOW_SYNC_DURATION {
             // Three replicas suffice only with the last writer's promise, which needs its disk.
             let min_replica_count = if self.role.is_writer() { QUORUM_SIZE } else { REPLICA_MAJORITY };
-            (min_replica_count, sync_duration / MIN_SYNC_SPEEDUP)
+            (min_replica_count, sync_duration / MIN_SYNC_SPEEDUP, false)
         } else if self.lacks_index_space(context) {
-            (REPLICA_MAJORITY, u64::MAX)
+            (REPLICA_MAJORITY, u64::MAX, false)
         } else if replica_count < required_count.min(remaining_count) {
-            (REPLICA_MAJORITY.max(replica_count + 1), u64::MAX)
+            (REPLICA_MAJORITY.max(replica_count + 1), u64::MAX, false)
+        } else if !context.ledger.has_space(MIN_WRITER_SPACE_BYTES) {
+            // This node still saves removals, so the failover must not depend on a promise that it may fail to store.
+            (QUORUM_SIZE, u64::MAX, true)
         } else {
             return None;
         };
         Some(TakeoverRequest {
             min_replica_count: min_replica_count.min(remaining_count) as u8,
             max_sync_duration,
+            needs_space,
         })
     }
 
