@@ -10,3 +10,5 @@
 - **Cost:** One more round trip per campaign, without a disk sync. A replica that fails between its promise and its confirmation does not count.
 - **Tests:** `test_late_promise_completes_forgotten_term`, and the scenario `restore_two_replicas_during_campaign`. No model covers the confirmation:
   `old_disks` starts from a complete quorum of promises.
+- **Effect on another test, by reading:** The candidate in `test_old_disks_forget_promise` gets no confirmations, so it no longer starts its term.
+  The scenario `restore_two_replicas_without_promise` still covers that bug.
