@@ -155,6 +155,8 @@ pub struct Report {
     /// The sender's receipt for `last_head`, with which replicas certify it without the writer.
     pub last_receipt: Option<Receipt>,
     pub certified: Option<Arc<CertifiedHead>>,
+    /// The last writer and the promised ones, except those that the sender finds down. `None` unless three replicas remain.
+    pub reachable_writers: Option<Vec<jesper_types::NodeId>>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -145,6 +145,12 @@ impl LocalShard {
             return;
         }
         context.add_clock_sample(from, report.sent_at);
+        if from.lab == self.descriptor().owner {
+            self.list_reachable_writers(context)
+                .into_iter()
+                .flatten()
+                .for_each(|node| context.probe_node(node));
+        }
         self.anti_entropy.reports.insert(from, (report.clone(), context.now));
         let acceptable = report.get_last_counter().filter(|&counter| {
             counter.term >= self.promise_state.term() && !self.is_stopped_term(context, counter.term)
@@ -380,6 +386,7 @@ impl LocalShard {
             last_head: last_head.cloned(),
             last_receipt: last_receipt.map(|(_, receipt)| receipt.clone()),
             certified: self.get_certified(context).filter(|_| is_durable).cloned(),
+            reachable_writers: self.list_reachable_writers(context),
         })
     }
 

@@ -40,11 +40,27 @@ impl LocalShard {
     /// Returns whether `member` is a node of the owner for which a forced seal with three replicas no longer waits.
     ///
     /// Only a lying one can hide a write that `member` would report, and clients derive a possible loss from that seal.
+    /// A node that a replica still reaches may be serving.
     pub(super) fn is_overdue_writer(&self, context: &Context, member: &Member) -> bool {
+        let confirms_failure = |replica: Member| {
+            let nodes = self.get_report(&replica).and_then(|report| report.reachable_writers.as_ref());
+            nodes.is_some_and(|nodes| !nodes.contains(&member.node))
+        };
         member.node.lab == self.descriptor().owner
             && context.get_suspicion(&member.node) == Some(SuspicionReason::Unreachable)
             && self.list_remaining_replicas(context).count() == REPLICA_MAJORITY
+            && self.list_remaining_replicas(context).all(confirms_failure)
             && !self.may_have_lost_base(context)
+    }
+
+    /// Returns the value of [`Report::reachable_writers`].
+    pub(super) fn list_reachable_writers(&self, context: &Context) -> Option<Vec<NodeId>> {
+        if self.is_owner(context) || self.list_remaining_replicas(context).count() != REPLICA_MAJORITY {
+            return None;
+        }
+        let signer = self.get_quorum_head(context).map(|head| head.signer.node);
+        let nodes = self.promise_state.list_promises().map(|(writer, _)| writer.node).chain(signer);
+        Some(nodes.filter(|node| context.membership.is_known_node(node) && !context.is_down(node)).collect())
     }
 
     /// Returns the sequence of the latest forced seal in the lineage whose only remaining replica was `node`, or 0.

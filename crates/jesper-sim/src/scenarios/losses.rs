@@ -144,17 +144,36 @@ pub fn repair_without_last_writer(
     simulation.connect_only(&[writers[0], replicas[2], replicas[3], replicas[4]]);
     simulation.require_put()?;
     erase_replicas_beside_stopped_writer(simulation, writers[0], &replicas[3..])?;
-    let has_possible_loss = |simulation: &mut Simulation| -> CheckResult<bool> {
-        let directory = simulation.merge_directories()?;
-        let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
-        Ok(!list_possible_losses(&directory.get_lineage(&shard)).is_empty())
-    };
     simulation.run_for(15 * SECOND)?;
     ensure!(!has_possible_loss(simulation)?, Durability, "the repair did not wait for repair_grace_ms");
     simulation.wait_until(SECOND, 120 * SECOND, |simulation| {
         Ok((!has_possible_loss(simulation)?).then_some("the repair waits for the last writer"))
     })?;
     simulation.require_forced_seal()
+}
+
+fn has_possible_loss(simulation: &mut Simulation) -> CheckResult<bool> {
+    let directory = simulation.merge_directories()?;
+    let shard = directory.find_shard(&simulation.pool.labs[0].id, &[]).expect("lab 0 has a shard").id;
+    Ok(!list_possible_losses(&directory.get_lineage(&shard)).is_empty())
+}
+
+/// The writer and three replicas serve, and no other node can replace the two removed ones. Only a standby misses the writer.
+pub fn disconnect_standby_from_writer_of_three_replicas(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let [writer, standby] = [writers[0], writers[1]].map(|index| [Endpoint::Node(index)]);
+    simulation.retire_nodes(&replicas[3..])?;
+    simulation.connect_only(&[&replicas[..3], &writers[..2]].concat());
+    simulation.block_links(&writer, &standby);
+    simulation.block_links(&standby, &writer);
+    for _ in 0..10 {
+        simulation.require_put()?;
+        simulation.run_for(5 * SECOND)?;
+    }
+    ensure!(!has_possible_loss(simulation)?, Durability, "a standby forced a seal beside the running writer");
+    simulation.finish_run()
 }
 
 /// As [`repair_without_last_writer`], but that holder lies. No client may silently miss the write.
