@@ -29,4 +29,4 @@ def pair_local_source(
         if not recursive:
             return [], []
         paths = sorted({path.rstrip("/"), *LocalFileSystem().find(path, maxdepth)})
-    return paths, other_paths(paths, destination, exists=is_directory and not source.endswith("/"))
+    return paths, other_paths(paths, destination, exists=is_directory and not path.endswith("/"))
