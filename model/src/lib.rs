@@ -4,10 +4,13 @@
 //! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas,
 //! and [`possible_loss`] a third, of what clients refuse afterwards. [`old_disks`] and [`two_liars`] each follow one write
 //! through two faults, and [`full_replicas`] checks the read votes of replicas that cannot catch up.
+//! [`late_promises`] checks the confirmation of promises, and [`overdue_writers`] when a repair stops waiting for a writer.
 
 pub mod forced_seals;
 pub mod full_replicas;
+pub mod late_promises;
 pub mod old_disks;
+pub mod overdue_writers;
 pub mod possible_loss;
 pub mod two_liars;
 

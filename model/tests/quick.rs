@@ -2,8 +2,8 @@
 
 use clap::ValueEnum;
 use jesper_model::{
-    Config, Mutation, Reconfiguration, check_model, forced_seals, full_replicas, old_disks, possible_loss,
-    two_liars,
+    Config, Mutation, Reconfiguration, check_model, forced_seals, full_replicas, late_promises, old_disks,
+    overdue_writers, possible_loss, two_liars,
 };
 
 #[test]
@@ -148,4 +148,62 @@ fn only_quorums_that_fail_with_two_replicas_down_resist_an_owner_and_an_accompli
         assert_eq!(outcome.violation.is_none(), is_safe, "{config:?}: {outcome:?}");
         assert!(outcome.has_coverage || !is_safe, "{config:?} never served a later term");
     }
+}
+
+#[test]
+fn confirmed_promises_lose_no_write_with_two_restored_replicas() {
+    use late_promises::{Config, Mutation};
+    let config = Config {
+        restores_writer: false,
+        confirms_writer: false,
+        counts_lost_receipts: false,
+        mutation: None,
+    };
+    let outcome = check_model(config, false);
+    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+    for &mutation in Mutation::value_variants() {
+        let config = Config { mutation: Some(mutation), ..config };
+        assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+    }
+}
+
+/// An open bug: `journal/bugs/late-receipt-completes-lost-write.md`.
+#[test]
+fn late_receipt_loses_a_write_with_two_restored_replicas() {
+    use late_promises::Config;
+    let config =
+        Config { restores_writer: false, confirms_writer: false, counts_lost_receipts: true, mutation: None };
+    assert!(check_model(config, true).violation.is_some());
+}
+
+/// An open bug: `journal/bugs/restored-writer-forgets-promise.md`.
+#[test]
+fn unconfirmed_promise_of_restored_writer_loses_a_write() {
+    use late_promises::Config;
+    let config =
+        Config { restores_writer: true, confirms_writer: false, counts_lost_receipts: false, mutation: None };
+    assert!(check_model(config, true).violation.is_some());
+    let outcome = check_model(Config { confirms_writer: true, ..config }, false);
+    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+}
+
+#[test]
+fn writer_is_overdue_only_if_all_three_replicas_find_it_down() {
+    use overdue_writers::{Config, Mutation};
+    for liar in [None, Some(0)] {
+        let outcome = check_model(Config { liar, checks_progress: liar.is_none(), mutation: None }, false);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{liar:?}");
+        for &mutation in Mutation::value_variants() {
+            let config = Config { liar, checks_progress: false, mutation: Some(mutation) };
+            assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
+        }
+    }
+}
+
+/// An open bug: `journal/bugs/standby-forces-seal-beside-running-writer.md`.
+#[test]
+fn lying_replica_blocks_repair_without_writer() {
+    let config = overdue_writers::Config { liar: Some(0), checks_progress: true, mutation: None };
+    let property = check_model(config, true).violation.map(|(property, _)| property);
+    assert_eq!(property, Some(overdue_writers::PROGRESS_PROPERTY));
 }
