@@ -7,3 +7,4 @@
 - **Wrong guess:** The [confirmation of promises](late-promise-completes-forgotten-term.md) caused it. Without that rule, seed 4262 failed in the same way.
 - **Why it is open:** No fix was built. Counting both stores could lose a saved write, and the checker stays as strict as it was.
 - **Reproduction:** `jesper-sim --seed 175` at a39ef2d. Any change of the protocol can move it to other seeds.
+- **Test:** The scenario `restart_minimal_quorum_with_two_unverified_stores`, expected to fail. It marks both stores directly, and failed in 8 of 8 seeds.

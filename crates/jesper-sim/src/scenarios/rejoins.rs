@@ -197,6 +197,21 @@ pub fn verify_disks_with_fewest_members(
     Ok(())
 }
 
+/// A power loss leaves two of the three reachable replicas unverified. `check_minimal_quorums` requires progress there.
+pub fn restart_minimal_quorum_with_two_unverified_stores(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let members = [&replicas[..3], &writers[..]].concat();
+    simulation.connect_only(&members);
+    members.iter().for_each(|&index| simulation.crash_node(index, true));
+    // A torn last batch has the same effect, but only in some seeds.
+    replicas[..2].iter().for_each(|&index| mark_unverified(simulation, index));
+    members.iter().try_for_each(|&index| simulation.start_node(index))?;
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
 /// Four replicas have promised a term that never started. All stores are unverified, and the fifth replica is down.
 pub fn verify_disks_after_unfinished_failover(
     simulation: &mut Simulation,

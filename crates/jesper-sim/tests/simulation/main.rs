@@ -52,7 +52,9 @@ fn scenarios_of_open_bugs_fail() {
     for scenario in OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
             "fork_term_of_last_copy" => Property::Durability,
-            "replace_lying_learner" => Property::Convergence,
+            "replace_lying_learner" | "restart_minimal_quorum_with_two_unverified_stores" => {
+                Property::Convergence
+            }
             name => panic!("{name} has no expected violation"),
         };
         let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
