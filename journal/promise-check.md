@@ -284,3 +284,15 @@ At `c05a7cb`, all seeds of the last two rows pass.
 
 `withhold_promise_beside_higher_one` certifies no later term in its 3 s at seed 11, one of 400. The higher promise is reported only after
 the first pre-vote, so the failover needs a third campaign.
+
+## Release 0.3.0
+
+Models acting as testers wrote and ran their own recorder and checker, which detects 12 planted errors. It has no rules for S3, Python, `sync`, sandboxes, permissions, proofs or upgrades.
+
+- At be28156, 30 runs with 969 faults and 2.46 million operations had no violation. Eight of them destroyed or rolled back several labs' disks, and lost 3,556 writes, none silently.
+- At 5a7cd0e, 11 runs had 1.07 million operations and one report, in a run that destroyed four labs: after the acceptance, a snapshot from before the loss still listed lost versions.
+  Reads of those versions failed with an error. That is probably a gap in the checker, because the listing is true of the snapshot; the run was not repeated.
+- `check_upgrade.py` failed once in about 45 runs, from 0.1.0 to 52d6933 at a load average of 160: `status` still had a problem 120 s after the last node's upgrade.
+  The cause is unknown. The check now prints that status.
+- Testers judged two restore tests weaker than before: where clocks disagree, they require a refusal instead of a restoration.
+  `test_old_disks_trust_former_writer` repeats its set-up after any failed put, and by reading `test_old_disks_forget_promise` no longer reaches its trigger.
