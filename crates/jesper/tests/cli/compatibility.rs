@@ -113,6 +113,7 @@ fn fixtures_are_unchanged() {
     for (format, expected) in [
         ("format-1", "fd502bc2d27bd6b12d0047e2302ac25cd8bbe086c8a4a2d3066683a4c67332e8"),
         ("format-2", "2768a262b1fd2fbe089a526d5b255e8e4019ae7a1b37da94a8faf87603e22e01"),
+        ("format-3", "efbcbe0ddc43202712767aefbd23ac8242d3a8252f9f3dccb9136760138f1de9"),
     ] {
         let mut hasher = blake3::Hasher::new();
         for name in ["main.tar.xz", "main.json", "forced-seal.tar.xz", "forced-seal.json"] {
@@ -129,15 +130,31 @@ fn format_1_pool_serves_all_of_its_contents_and_accepts_changes() {
 
 #[test]
 fn format_2_pool_serves_all_of_its_contents_and_accepts_changes() {
-    let fixture = FixturePool::start("format-2/main");
-    check_main_pool(&fixture);
-    let change = fixture.run_as("lab-00", "--json watch lab-00:raw/samples/ --once --cursor files/cursor");
-    assert_eq!(change.parse_json()["key"], "samples/after-cursor");
+    check_main_pool_with_cursor(&FixturePool::start("format-2/main"));
+}
+
+#[test]
+fn format_3_pool_serves_all_of_its_contents_and_accepts_changes() {
+    check_main_pool_with_cursor(&FixturePool::start("format-3/main"));
 }
 
 #[test]
 fn format_2_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
-    let fixture = FixturePool::start("format-2/forced-seal");
+    check_pool_with_losses(&FixturePool::start("format-2/forced-seal"));
+}
+
+#[test]
+fn format_3_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
+    check_pool_with_losses(&FixturePool::start("format-3/forced-seal"));
+}
+
+fn check_main_pool_with_cursor(fixture: &FixturePool) {
+    check_main_pool(fixture);
+    let change = fixture.run_as("lab-00", "--json watch lab-00:raw/samples/ --once --cursor files/cursor");
+    assert_eq!(change.parse_json()["key"], "samples/after-cursor");
+}
+
+fn check_pool_with_losses(fixture: &FixturePool) {
     fixture.assert_manifest_across_restart();
     fixture.run_as("lab-00", "get lab-01:raw/key").assert_failure(4, "accept-loss");
 }
