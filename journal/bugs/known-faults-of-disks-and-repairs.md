@@ -10,7 +10,7 @@ A model listed these faults of release 0.2.0 from the documents and the journal.
 | K4 | A fork is split two against two, and the fifth replica is gone | **Impossible.** The runs in which the fifth receipted either branch leave the same state on all other nodes: `fork_evenly_and_retire_fifth_replica`, and the model's mutation `guess-branch` |
 | K5 | A seal known only to an unreachable minority is repeated | **Impossible.** The owner sees the messages of a run in which that minority is destroyed and no seal exists, where it must repair. It is reported: `find_second_seal_after_partition` |
 | K6 | A node cannot detect its old disk | **Fixed** for copied files: `test_two_rollbacks_lose_write` and `tests/regressions/old_disks/`. [**Impossible** for disk images](block-snapshots-lose-write.md). [**Fixed** for a deleted last segment](deleted-last-segments-lose-write.md) |
-| K7 | A replica that misses a seal drops uncertified commits | [**Fixed**](survivor-discards-saved-writes.md): `test_survivor_discards_saved_writes`. **Open**, not tried: evidence of a fork in that term still discards the whole copy, certified writes included (scenario `fork_term_of_last_copy`, expected to fail). A loss then needs a lying owner and three destroyed replicas, and is reported |
+| K7 | A replica that misses a seal drops uncertified commits | [**Fixed**](survivor-discards-saved-writes.md): `test_survivor_discards_saved_writes`. [**Fixed**](fork-discards-last-copy.md) for a fork in that term: scenario `fork_term_of_last_copy` |
 | K8 | No command imports `records.tar` | **Open**, not tried. The archive keeps the bytes. An import is a new command, which must decide between those versions and later ones with the same numbers |
 | K9 | Damage quarantines the whole directory | **Fixed** for [a record](two-flipped-bits-quarantine-node.md), [a frame header](flipped-frame-header-quarantines-node.md) and [transient errors](read-error-burst-aborts-node.md). **Open** for an event, a sector of the replayed log, the checkpoint, a head block or an extent map: `test_corrupt_sector_quarantines_node` |
 | K10 | Unwritten space that is not zero causes needless incarnations | **Open**, not reproduced. Stale bytes after the last marker look like a damaged synced batch. Marking the store as unverified would avoid the incarnation, but that tolerates no liar beside it |

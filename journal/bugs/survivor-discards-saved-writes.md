@@ -10,5 +10,5 @@
 - **Rejected:** Storing each certificate at once leaves the writes whose certificate has not arrived. Discarding the copy after a failed
   transfer would let one lying source destroy it.
 - **Cost:** An abandoned tail causes a whole transfer. The replaced copy is freed like a dropped shard, not erased. Evidence of a fork in the
-  kept term still discards the copy. The model has one ancestor head, so only the simulator checks this rule.
+  kept term [also discarded the copy](fork-discards-last-copy.md). The model has one ancestor head, so only the simulator checks this rule.
 - **Tests:** `test_survivor_discards_saved_writes`, and the scenarios `keep_uncertified_tail_through_split` and `replace_abandoned_tail_after_split`.

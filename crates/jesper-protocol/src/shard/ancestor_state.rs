@@ -57,14 +57,15 @@ impl LocalShard {
             precedes_across_terms(head, succession.certificate.head())
                 && !head.is_sealed()
                 && !succession.seal.may_abandon(head.counter)
-                && self.find_fork(head.counter.term).is_none()
         };
         self.list_tail_heads(context).take_while(may_be_saved).last().filter(|_| !self.is_owner(context))
     }
 
-    /// Returns whether this copy holds an ancestor's head without a certificate, which `later_term` may have abandoned.
+    /// Returns whether this copy holds an ancestor's head without a certificate, which `later_term` or the other
+    /// branch of a fork may have abandoned.
     pub(super) fn may_hold_abandoned_ancestor(&self, context: &Context, later_term: Term) -> bool {
-        self.find_uncertified_ancestor_term(context).is_some_and(|term| term < later_term)
+        self.find_uncertified_ancestor_term(context)
+            .is_some_and(|term| term < later_term || self.find_fork(term).is_some())
     }
 
     /// Stores, for each successor that the settled log does not reach, the proof of the state that it inherits.
@@ -127,11 +128,6 @@ impl LocalShard {
             tree_root = halves.map_err(|_| VerifyError::RootMismatch("split proof"))?[*half_index];
         }
         Ok(tree_root)
-    }
-
-    /// Returns whether this copy holds an ancestor's head of the forked `term` that has no certificate of its own.
-    pub(super) fn may_hold_forked_ancestor(&self, context: &Context, term: Term) -> bool {
-        self.find_uncertified_ancestor_term(context) == Some(term)
     }
 
     fn find_uncertified_ancestor_term(&self, context: &Context) -> Option<Term> {

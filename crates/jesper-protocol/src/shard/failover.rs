@@ -278,6 +278,10 @@ impl LocalShard {
         if context.ledger.get_head_hash(&self.shard.id, sequence) == Some(hash) {
             self.truncate_tail(context, sequence + 1);
         } else {
+            // An ancestor's state is settled without a certificate, so this index can be on another branch.
+            if !self.has_base(context) && sequence < self.get_settled_length(context) {
+                self.discard_copy(context);
+            }
             self.fetch_promised_head(context, Some(hash));
         }
     }

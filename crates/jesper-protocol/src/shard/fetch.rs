@@ -198,6 +198,8 @@ impl LocalShard {
         let Some(requested_index) = self.catch_up.find_requested_page(id, from) else { return };
         let progress = (self.get_last_counter(context), self.get_settled_length(context));
         let was_transfer = matches!(reply, FetchReply::Page { .. });
+        let has_outdated_target =
+            find_offered_counter(&reply).is_some_and(|counter| Some(counter) <= progress.0);
         let was_refused = matches!(reply, FetchReply::Refused | FetchReply::Barrier);
         let result = match reply {
             FetchReply::Refused => Err("the source refused the fetch".to_owned()),
@@ -269,6 +271,9 @@ impl LocalShard {
             self.catch_up.needs_replacement |= !was_refused
                 && context.ledger.get_resume_point(&self.shard.id).is_none()
                 && reported.is_some_and(|counter| self.may_hold_abandoned_ancestor(context, counter.term));
+            // Only a forced seal in that source's tail can replace this copy, and a request for everything gets no tail.
+            self.catch_up.needs_replacement &=
+                !(has_outdated_target && self.are_base_holders_removed(context));
             self.catch_up.record_failure(context.now, from);
         } else if was_transfer {
             return self.continue_fetch(context, from);
@@ -423,5 +428,14 @@ impl LocalShard {
             )?;
         }
         Ok(())
+    }
+}
+
+/// Returns the counter of the state that `reply` transfers, or that a forced seal at the start of its tail adopts.
+fn find_offered_counter(reply: &FetchReply) -> Option<Counter> {
+    match reply {
+        FetchReply::Page { target, .. } => Some(target.certified.head.counter),
+        FetchReply::Tail { commits, .. } => commits.first()?.0.body.get_forced_start()?.get_adopted_counter(),
+        FetchReply::Refused | FetchReply::Barrier => None,
     }
 }

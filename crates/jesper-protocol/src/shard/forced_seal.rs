@@ -132,7 +132,7 @@ impl LocalShard {
             && self.may_have_lost_values(context)
     }
 
-    /// Returns whether `commit` is a valid forced seal that supersedes this log and starts before its settled head.
+    /// Returns whether `commit` is a valid forced seal that supersedes this log and does not extend its settled head.
     pub(super) fn is_abandoned_by(
         &self,
         context: &mut Context,
@@ -143,11 +143,14 @@ impl LocalShard {
         let may_lose_values = |forced: &&ForcedStart| {
             forced.promises.len() < REPLICA_MAJORITY || self.is_below_base(forced.get_adopted_counter())
         };
-        commit
-            .body
-            .get_forced_start()
-            .filter(may_lose_values)
-            .is_some_and(|forced| forced.get_adopted_counter() < settled)
+        let omits_settled_head = |forced: &ForcedStart| match forced.adopted.as_deref() {
+            Some(Ancestor { head, .. }) if Some(head.counter) == settled => {
+                self.get_state(context).settled().is_some_and(|own| own.head.payload != head.payload)
+                    && self.may_hold_abandoned_ancestor(context, head.counter.term)
+            }
+            _ => forced.get_adopted_counter() < settled,
+        };
+        commit.body.get_forced_start().filter(may_lose_values).is_some_and(omits_settled_head)
             && self.get_last_counter(context).is_some_and(|last| last.term < commit.head.counter.term)
             && self.verify_head_signer(context, gossip, &commit.head).is_ok()
             && self.validate_term_opening(context, commit).is_ok()

@@ -72,9 +72,6 @@ impl LocalShard {
             self.forks.pop();
         }
         self.forks.push(evidence.clone());
-        if self.may_hold_forked_ancestor(context, fork.term()) {
-            self.discard_copy(context);
-        }
         if let Some(refusal) = self.get_stop_refusal(context) {
             self.stop_writer(context, "the shard forked");
             self.refuse_waiting_requests(context, &refusal);

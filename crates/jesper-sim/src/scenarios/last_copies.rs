@@ -3,6 +3,7 @@
 use jesper_client::{Consistency, ReadOptions};
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{Membership, NodeState, REPLICA_COUNT};
+use rand::Rng;
 
 use super::{Roles, forks::select_target, seals::split_first_shard};
 use crate::{
@@ -87,6 +88,50 @@ pub fn fork_term_of_last_copy(simulation: &mut Simulation, roles: Roles) -> Chec
     simulation.fork_old_commit(&target)?;
     simulation.statements.commits.extend(all_commits);
     repair_from_first_replica(simulation, roles)
+}
+
+/// One replica holds an unsaved branch of a fork, and misses a split in that term. It must still get the successors' base.
+pub fn replace_forked_tail_after_split(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    split_without_forked_replicas(simulation, roles, 1)?;
+    simulation.finish_run()
+}
+
+/// The only two remaining replicas hold different branches of a fork, and have missed the split.
+pub fn repair_from_two_forked_tails(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (owner, keys) = (simulation.pool.labs[0].id, [0, 1, 2].map(create_key));
+    simulation.retry_calls(0, owner, &keys, Simulation::create_put_action)?;
+    simulation.run_for(SECOND)?;
+    split_without_forked_replicas(simulation, roles, 2)?;
+    let (remaining, destroyed) = roles.replicas.split_at(2);
+    destroyed.iter().try_for_each(|&index| simulation.inject_fault(Fault::EmptyDisk, index, SECOND))?;
+    simulation.allow_lost_writes();
+    remaining.iter().try_for_each(|&index| simulation.start_node(index))?;
+    publish_and_wait(simulation)?;
+    simulation.reset_client(0);
+    for (key, index) in simulation.retry_calls(0, owner, &keys, Simulation::create_put_action)? {
+        let version = simulation.history[index].get_saved_write().map(|saved| saved.header.version);
+        ensure!(version > Some(1), Durability, "{key:?} has lost the version from before the fork");
+    }
+    Ok(())
+}
+
+fn split_without_forked_replicas(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+    replica_count: usize,
+) -> CheckResult {
+    for &index in &replicas[..replica_count] {
+        simulation.connect_only(&[index]);
+        for _ in 0..simulation.rng.random_range(1..=2) {
+            let target = select_target(simulation, index);
+            simulation.fork_next_commit(&target, &[]);
+        }
+        simulation.run_for(SECOND)?;
+        simulation.crash_node(index, false);
+    }
+    simulation.heal_network();
+    (0..3).try_for_each(|_| simulation.require_put().map(drop))?;
+    split_first_shard(simulation, writers[0])
 }
 
 fn split_without_holder_of_tail(

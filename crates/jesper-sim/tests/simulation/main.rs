@@ -51,7 +51,6 @@ fn scenarios_violate_no_property() {
 fn scenarios_of_open_bugs_fail() {
     for scenario in OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
-            "fork_term_of_last_copy" => Property::Durability,
             "replace_lying_learner" | "restart_minimal_quorum_with_two_unverified_stores" => {
                 Property::Convergence
             }
