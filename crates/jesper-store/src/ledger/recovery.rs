@@ -17,11 +17,13 @@ use super::checkpoint::load_checkpoint;
 use super::event::Event;
 use super::record::{RECORD_FRAME_HINT, create_leaf};
 use super::{DurableState, Ledger, StoredRecord};
-use crate::log::identity::{FORMAT_VERSION, ROLLBACK_FILE, read_identity};
+use crate::log::identity::{ROLLBACK_FILE, read_identity};
 use crate::log::{EntryKind, ReplayCursor, SegmentLog, describe_undecodable_entry, format_disk};
 use crate::{Disk, StoreConfig, StoreError};
 
 const MAX_PENDING_LEAVES: usize = 1 << 17;
+/// The first format version that sets space aside for removals.
+const REMOVAL_SPACE_VERSION: u32 = 3;
 const HASHED_BATCH_SIZE: usize = 256;
 /// Incarnations are timestamps. The random step keeps a copy of a directory, or a slow clock, from repeating one.
 const MAX_INCARNATION_STEP: u64 = 1_000_000;
@@ -98,7 +100,7 @@ impl Ledger {
         if disk.list_files()?.iter().any(|file| file.name == ROLLBACK_FILE) {
             ledger.replace_incarnation(&*disk)?;
         }
-        if ledger.update_unreserved_bytes(identity.version < FORMAT_VERSION)
+        if ledger.update_unreserved_bytes(identity.version < REMOVAL_SPACE_VERSION)
             && let Some(batch) = ledger.take_write_batch()
         {
             ledger.finish_write_batch(batch.execute())?;

@@ -10,7 +10,7 @@ use super::quarantine::quarantine_store;
 use crate::{Disk, DiskFile, StoreError};
 
 /// The version that this program writes. Each version only adds kinds of entries, so all earlier ones are readable.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 pub(crate) const CHECKPOINT_FILE: &str = "checkpoint";
 /// Marks the store as damaged, and holds the cause.
 pub(super) const DAMAGE_FILE: &str = "damaged";
@@ -71,10 +71,10 @@ mod tests {
     #[test]
     fn a_newer_format_is_not_damage() {
         let disk = crate::MemoryDisk::new(0);
-        disk.create_file(IDENTITY_FILE).unwrap().write_at(&encode_file_part(&4_u32, 0), 0).unwrap();
+        disk.create_file(IDENTITY_FILE).unwrap().write_at(&encode_file_part(&5_u32, 0), 0).unwrap();
         assert!(matches!(
             read_identity(&disk),
-            Err(StoreError::UnsupportedVersion { found: 4, supported: FORMAT_VERSION })
+            Err(StoreError::UnsupportedVersion { found: 5, supported: FORMAT_VERSION })
         ));
     }
 }

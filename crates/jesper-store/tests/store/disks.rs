@@ -10,9 +10,9 @@ use crate::harness::*;
 use crate::quarantine::read_files;
 
 const FORMAT_1_FILES: &str = include_str!("format-1.hex");
-/// The first frame of the identity file, in versions 1 and 3.
+/// The first frame of the identity file, in versions 1 and 4.
 pub const VERSION_FRAMES: [&str; 2] =
-    ["04000000052233231b9905a9ef7668ac3b01000000", "040000000545664636330b52dfedd7cd9803000000"];
+    ["04000000052233231b9905a9ef7668ac3b01000000", "0400000005eafa10fbb10c4e0c2f52e38a04000000"];
 
 #[test]
 fn a_real_directory_is_locked_compacted_and_reopened() {
