@@ -1,5 +1,7 @@
 # Skipped sleeps made a finished task exceed its limits
 
+The rule in `skipped-watchdog-hides-lost-output.md` has replaced this fix.
+
 - **Found by:** a model acting as tester.
 - **Symptom:** A script with a silent monitor, which computed for a second every ten minutes, failed at `--time`. Variants failed at the
   memory and process limits.

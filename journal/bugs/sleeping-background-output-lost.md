@@ -1,6 +1,6 @@
 # The output of a background process that slept first was lost
 
-Part of this bug is open.
+The rule in `skipped-watchdog-hides-lost-output.md` has replaced this fix.
 
 - **Found by:** a model acting as tester.
 - **Symptom:** `echo first; (sleep 5; echo second) &` completed under `--verify all` with only the first line, as with 0.2.0.
@@ -10,8 +10,7 @@ Part of this bug is open.
 - **Rejected:** Waiting for every process that has the output open fails each script with a monitor (`background-process-fails-task.md`).
 - **Cost:** About one more second, and 32 iterations of its monitor, for such a task. A monitor or watchdog that prints to standard
   output now fails its task; it succeeded with 0.2.0.
-- **Open:** Output is still lost after more than 32 sleeps, after a timeout of `select` or `epoll`, or if the process compares the clock
+- **Left open by it:** Output was still lost after more than 32 sleeps, after a timeout of `select` or `epoll`, or if the process compares the clock
   with a deadline. No finite observation tells such a process from a monitor. The log notes the kill. See also
   `skipped-sleeps-fail-finished-task.md` and `skipped-watchdog-hides-lost-output.md`.
-- **Tests:** `test_sleeping_background_output_lost`, `output_after_a_background_sleep_fails_the_task`,
-  `watchdog_or_daemon_without_output_does_not_fail_the_task`, and `test_background_timer_output_lost`, which is expected to fail.
+- **Tests:** `test_sleeping_background_output_lost`, `output_after_a_short_background_sleep_is_returned`.

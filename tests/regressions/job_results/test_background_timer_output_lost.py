@@ -3,12 +3,9 @@
 `--control` ends the script with `wait`.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_background_timer_output_lost(is_control):
     with Pool("--labs", 6, "--allow-native", is_json=False) as pool:
         pool.start_all()

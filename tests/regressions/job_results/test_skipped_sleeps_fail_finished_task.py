@@ -1,4 +1,4 @@
-"""A sleeping monitor that never writes to standard output must not fail its task. --control redirects its output."""
+"""A sleeping monitor must be named as the cause of a failure, and no limit. --control redirects it, and must succeed."""
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -11,9 +11,11 @@ def check_scenario(is_control):
         work = "python3 -c 'import time\nwhile time.process_time() < 1: pass'"
         redirection = ">/dev/null 2>&1" if is_control else ""
         pool.write_file("task.sh", f"#!/bin/bash\n(while sleep 600; do {work}; done) {redirection} &\necho result\n")
-        result = pool.run_command("job", "submit", "task.sh", "--time=20s", "--attempts=1", "--wait")
-        if result.returncode != 0:
+        result = pool.run_command("job", "submit", "task.sh", "--time=5:00", "--attempts=1", "--wait")
+        if is_control and result.returncode != 0:
             return f"expected a completed job; got {describe_result(result)}"
+        if not is_control and "background process kept standard output open" not in result.stderr:
+            return f"expected a failure that names the background process; got {describe_result(result)}"
 
 
 def test_skipped_sleeps_fail_finished_task(is_control):

@@ -1,7 +1,5 @@
 """Output after one background sleep must be returned or fail the task. --control omits the watchdog."""
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
@@ -17,7 +15,6 @@ def check_scenario(is_control):
                 return f"expected two lines or a failed job; got a completed job with {output!r}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_skipped_watchdog_hides_lost_output(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -1,8 +1,7 @@
-//! Decides when to stop waiting for the background processes of a native task whose program has succeeded.
+//! Watches the processes that keep a native task's standard output open after its program has succeeded.
 //!
-//! A filter such as `tee` or `sort` holds output that the program has written, so it must finish. A sleeping monitor
-//! or watchdog has only inherited standard output, and may never close it. It differs from a process that sleeps and
-//! then writes a result only in what follows the sleep, so the node ends the sleeps to observe that.
+//! An output is complete only at its end of file, because no observation tells a sleeping monitor from a process
+//! that will write a result. This module never accepts an output. It only makes a task fail before `--time`.
 
 use std::{
     fs, io,
@@ -16,15 +15,13 @@ use std::{
 
 use super::{
     process_tree::{list_children, measure_process_tree},
-    tracer::SleepInterrupter,
+    tracer::kill_process_if,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Polls are counted instead of time, so that a paused node gives the task no less time.
-const IDLE_POLL_COUNT: u32 = 5;
-/// A process that writes no output after this many sleeps counts as a monitor.
-const MAX_SKIPPED_SLEEPS: u32 = 32;
-const SKIP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// 10 s in total. Polls are counted instead of time, so that a paused node gives the task no less time.
+const MAX_IDLE_POLLS: u32 = 100;
+const SLEEP_PROGRAM_PATH: &str = "/bin/sleep";
 /// The supervisor is a child of the sandbox's process 1, which is a child of bubblewrap.
 const SUPERVISOR_DEPTH: usize = 2;
 
@@ -35,7 +32,6 @@ type PipeId = (u64, u64);
 pub(super) struct BackgroundMonitor {
     root_pid: u32,
     max_threads: usize,
-    stdin: PipeId,
     stdout: PipeId,
     exit_pipe: PipeId,
 }
@@ -44,7 +40,6 @@ impl BackgroundMonitor {
     pub fn new(
         root_pid: u32,
         max_threads: usize,
-        stdin: &impl AsRawFd,
         stdout: &impl AsRawFd,
         exit_pipe: &impl AsRawFd,
     ) -> io::Result<Self> {
@@ -54,37 +49,22 @@ impl BackgroundMonitor {
         Ok(Self {
             root_pid,
             max_threads,
-            stdin: get_id(stdin.as_raw_fd())?,
             stdout: get_id(stdout.as_raw_fd())?,
             exit_pipe: get_id(exit_pipe.as_raw_fd())?,
         })
     }
 
-    /// Returns once the program has succeeded, no filter remains, and the task neither runs nor writes output.
+    /// Returns once the task has neither run nor written output in [`MAX_IDLE_POLLS`] polls since its program succeeded.
     pub async fn wait_until_idle(self, get_output_length: impl Fn() -> usize) {
         let (mut idle_poll_count, mut output_length) = (0, 0);
-        while idle_poll_count < IDLE_POLL_COUNT {
+        while idle_poll_count < MAX_IDLE_POLLS {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let is_idle = tokio::task::spawn_blocking(move || self.is_idle()).await.unwrap_or(false);
+            let poll =
+                move || self.list_idle_processes().map(|pids| self.kill_leftover_sleeps(pids)).is_some();
+            let is_idle = tokio::task::spawn_blocking(poll).await.unwrap_or(false);
             let previous_length = std::mem::replace(&mut output_length, get_output_length());
-            idle_poll_count =
-                if is_idle && output_length == previous_length { idle_poll_count + 1 } else { 0 };
+            idle_poll_count += u32::from(is_idle && output_length == previous_length);
         }
-    }
-
-    /// Lets the processes of an idle task run without their next sleeps, until it is idle again.
-    pub async fn skip_sleeps(self, interrupter: &SleepInterrupter) {
-        let mut skipped_count = 0;
-        while skipped_count < MAX_SKIPPED_SLEEPS {
-            let usage =
-                crate::run_blocking(move || measure_process_tree(self.root_pid, self.max_threads)).await;
-            if !usage.has_active_thread {
-                usage.pids.into_iter().for_each(|pid| interrupter.interrupt_process(pid));
-                skipped_count += 1;
-            }
-            tokio::time::sleep(SKIP_POLL_INTERVAL).await;
-        }
-        self.wait_until_idle(|| 0).await;
     }
 
     /// The supervisor makes the exit pipe its standard input after the program has exited with 0.
@@ -93,25 +73,36 @@ impl BackgroundMonitor {
         list_processes(self.root_pid, SUPERVISOR_DEPTH).into_iter().any(is_waiting)
     }
 
-    fn is_idle(self) -> bool {
-        self.has_program_succeeded() && {
-            let usage = measure_process_tree(self.root_pid, self.max_threads);
-            !usage.has_active_thread && !usage.pids.into_iter().any(|pid| self.is_filter(pid))
+    /// Returns the task's processes if its program has succeeded and all their threads sleep.
+    fn list_idle_processes(self) -> Option<Vec<u32>> {
+        let usage =
+            self.has_program_succeeded().then(|| measure_process_tree(self.root_pid, self.max_threads))?;
+        (!usage.has_active_thread).then_some(usage.pids)
+    }
+
+    /// Kills the processes that have the output open if all of them run `sleep`, which writes nothing. A script that
+    /// kills its monitor's subshell leaves such a process.
+    fn kill_leftover_sleeps(self, mut pids: Vec<u32>) {
+        pids.retain(|&pid| self.has_output_open(pid).unwrap_or(true));
+        if pids.iter().all(|&pid| is_sleep_program(pid)) {
+            for pid in pids {
+                kill_process_if(pid, || self.has_output_open(pid).unwrap_or(false));
+            }
         }
     }
 
-    /// Returns whether the process has the output open, and reads from a pipe of the task.
-    fn is_filter(self, pid: u32) -> bool {
-        let (mut has_output, mut has_input) = (false, false);
-        for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
-            let Some(pipe) = find_pipe(&entry.path()) else { continue };
-            // The permissions of the link show the descriptor's access mode.
-            let is_readable = entry.metadata().is_ok_and(|link| link.mode() & libc::S_IRUSR != 0);
-            has_output |= pipe == self.stdout;
-            has_input |= is_readable && ![self.stdin, self.exit_pipe].contains(&pipe);
-        }
-        has_output && has_input
+    fn has_output_open(self, pid: u32) -> io::Result<bool> {
+        let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
+        Ok(descriptors.any(|descriptor| find_pipe(&descriptor.path()) == Some(self.stdout)))
     }
+}
+
+/// The name is compared too, because one executable can provide many commands.
+fn is_sleep_program(pid: u32) -> bool {
+    let get_file_id = |path: &str| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+    fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"sleep\n")
+        && get_file_id(&format!("/proc/{pid}/exe"))
+            .is_some_and(|id| Some(id) == get_file_id(SLEEP_PROGRAM_PATH))
 }
 
 fn find_pipe(path: &Path) -> Option<PipeId> {

@@ -82,7 +82,8 @@ pub enum TaskError {
     #[error("compiling the module exceeded the memory limit (--mem)")]
     CompilerMemoryLimit,
     #[error(
-        "the program exited before a background process wrote its output; `wait` for that process, or redirect its output"
+        "the program exited, but an idle background process kept standard output open, so the output may be incomplete; \
+        `wait` for that process, kill it, or start it as `(COMMAND) >/dev/null 2>&1 &`"
     )]
     BackgroundOutput,
 }

@@ -6,10 +6,6 @@ use std::{
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Command,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
     time::Duration,
 };
 
@@ -20,7 +16,7 @@ use super::{
     background::BackgroundMonitor,
     process_tree::measure_process_tree,
     seccomp::{create_filter_file, create_tracing_filter_file},
-    tracer::{SleepInterrupter, TracedProcess, spawn_traced},
+    tracer::{TracedProcess, spawn_traced},
 };
 
 pub(super) const MAX_THREADS: usize = 128;
@@ -28,8 +24,6 @@ pub(super) const MAX_THREADS: usize = 128;
 const MAX_SANDBOX_THREADS: usize = MAX_THREADS + 1;
 const MAX_OPEN_FILES: usize = 256;
 const USAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the time for which a busy monitor delays the result of a program that has succeeded.
-const SKIP_SLEEPS_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT_MS: u64 = 30_000;
 
 /// `/usr/local` and most of `/etc` are omitted, because operators keep configuration there.
@@ -56,12 +50,10 @@ const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns
 const LAUNCH_SCRIPT: &str = r#"read -r pipe || exit; unset PWD; umask 022
     exec 3<"$0" 4<"$1" 5>&1 >/dev/null 6<"$pipe"; shift; exec "$@""#;
 /// The sandbox ends with this script. After the program succeeds, the script waits until the node has read the output
-/// to its end, because a child such as `tee` may still write, or until [`BackgroundMonitor`] finds the task idle.
+/// to its end, because a child such as `tee` may still write.
 /// The traps keep it from ending at a task's `kill 0`.
 const SUPERVISOR_SCRIPT: &str = r#"signals='HUP INT QUIT TERM USR1 USR2'; trap : $signals
     "$@" >&5 5>&- 6<&- || exit; trap '' $signals; exec 5>&-; read -r _ <&6; exit 0"#;
-const IDLE_OUTPUT_MESSAGE: &str = "jesper: killed sleeping background processes that had standard output open; \
-    end the script with `wait` if they write results\n";
 const OPEN_OUTPUT_MESSAGE: &str = "jesper: the program exited with 0, but a background process kept standard output \
     open; end that process, or redirect its output, as with `>/dev/null 2>&1`\n";
 
@@ -123,76 +115,38 @@ impl NativeSandbox {
     }
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
-        let interrupter = Arc::<SleepInterrupter>::default();
-        let process =
-            spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes, interrupter.clone())
-                .await;
+        let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
         let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
             process.map_err(|error| TaskError::Start(error.to_string()))?;
-        let monitor = BackgroundMonitor::new(pid, MAX_SANDBOX_THREADS, &stdin, &stdout, &exit_pipe)
+        let monitor = BackgroundMonitor::new(pid, MAX_SANDBOX_THREADS, &stdout, &exit_pipe)
             .map_err(|error| TaskError::Start(error.to_string()))?;
         let write_stdin = async move {
             // A program may exit without reading its input.
             stdin.write_all(&invocation.stdin).await.or(Ok(()))
         };
-        let is_skipping_sleeps = AtomicBool::new(false);
         let run = async {
-            let (mut stdout, mut stderr) = (stdout, stderr);
-            let mut exit_pipe = Some(exit_pipe);
-            let read_stdout = async {
-                copy_pipe(&mut stdout, capture, Capture::append_output).await.map(|()| exit_pipe = None)
-            };
-            let copy_pipes = async {
-                tokio::try_join!(
-                    write_stdin,
-                    read_stdout,
-                    copy_pipe(&mut stderr, capture, Capture::append_log)
-                )
-            };
-            tokio::select! {
-                result = copy_pipes => {
-                    result?;
-                    return match exit_code.await.ok() {
-                        Some(0) => Ok(()),
-                        status => Err(TaskError::Exit(status.unwrap_or(-1))),
-                    };
-                }
-                () = monitor.wait_until_idle(|| capture.get_output_length()) => {}
-            }
-            capture.append_log(IDLE_OUTPUT_MESSAGE.as_bytes())?;
-            is_skipping_sleeps.store(true, Ordering::Relaxed);
-            // Skipped sleeps reorder the processes and trigger watchdogs, so nothing that follows is kept.
-            let detect_output = async {
-                tokio::try_join!(
-                    copy_pipe(stdout, capture, |_, _| Err(TaskError::BackgroundOutput)),
-                    copy_pipe(stderr, capture, |_, _| Ok(())),
-                )
-            };
-            let skip_sleeps = async {
-                let _ = tokio::time::timeout(SKIP_SLEEPS_TIMEOUT, monitor.skip_sleeps(&interrupter)).await;
-                drop(exit_pipe);
-                std::future::pending().await
-            };
-            tokio::select! {
-                result = detect_output => result.map(drop),
-                result = skip_sleeps => result,
+            let read_stdout =
+                async { copy_pipe(stdout, capture, Capture::append_output).await.map(|()| drop(exit_pipe)) };
+            tokio::try_join!(write_stdin, read_stdout, copy_pipe(stderr, capture, Capture::append_log))?;
+            match exit_code.await.ok() {
+                Some(0) => Ok(()),
+                status => Err(TaskError::Exit(status.unwrap_or(-1))),
             }
         };
         // The check must precede the drop of `run`, which closes the exit pipe and so ends the supervisor.
         let time_out = async {
             tokio::time::sleep(invocation.limits.get_timeout()).await;
-            if !is_skipping_sleeps.load(Ordering::Relaxed) && monitor.has_program_succeeded() {
+            if monitor.has_program_succeeded() {
                 capture.append_log(OPEN_OUTPUT_MESSAGE.as_bytes())?;
             }
             Err(TaskError::TimeLimit)
         };
-        let limit_status = tokio::select! {
-            status = run => return status,
+        tokio::select! {
+            status = run => status,
+            () = monitor.wait_until_idle(|| capture.get_output_length()) => Err(TaskError::BackgroundOutput),
             error = wait_for_excess_usage(pid, invocation.limits.memory_bytes) => Err(error),
             status = time_out => status,
-        };
-        // A limit still kills the processes whose sleeps the node has skipped, but their usage is not the task's.
-        if is_skipping_sleeps.load(Ordering::Relaxed) { Ok(()) } else { limit_status }
+        }
     }
 
     fn build_command(&self, invocation: &Invocation) -> Command {

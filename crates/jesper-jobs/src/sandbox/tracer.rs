@@ -1,5 +1,4 @@
-//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`], and to end the
-//! sleeps of its background processes.
+//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`].
 //!
 //! One thread per task is the parent and the tracer of all its processes, which the kernel kills when that thread
 //! ends. The tracer is no security boundary: it reads only directories that the task has open.
@@ -9,12 +8,7 @@ use std::{
     io::{self, PipeReader, PipeWriter, Write},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
     process::{Child, Command, Stdio},
-    ptr,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread,
+    ptr, thread,
 };
 
 use libc::{c_int, c_long, pid_t};
@@ -29,14 +23,7 @@ const TRACE_OPTIONS: c_int = libc::PTRACE_O_TRACESECCOMP
     | libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACECLONE
-    | libc::PTRACE_O_TRACESYSGOOD
     | libc::PTRACE_O_EXITKILL;
-/// The stop signal at the entry of a system call, with `PTRACE_O_TRACESYSGOOD`.
-const SYSCALL_STOP_SIGNAL: c_int = libc::SIGTRAP | 0x80;
-/// It is ignored by default, so it is harmless to a process that has reused a thread's id.
-const INTERRUPT_SIGNAL: c_int = libc::SIGURG;
-/// The calls with which the kernel resumes an interrupted sleep that is relative, or else absolute.
-const RESUMED_SLEEP_CALLS: [c_long; 2] = [libc::SYS_restart_syscall, libc::SYS_clock_nanosleep];
 const IS_X86_64: bool = cfg!(target_arch = "x86_64");
 /// Indexes in the general register set of x86-64, or else of AArch64.
 const NUMBER_REGISTER: usize = if IS_X86_64 { 15 } else { 8 };
@@ -58,24 +45,6 @@ pub(super) struct TracedProcess {
     pub kill_guard: KillGuard,
 }
 
-/// Makes sleeping threads of a task continue as if their sleep had elapsed.
-#[derive(Default)]
-pub(super) struct SleepInterrupter {
-    /// Until it is set, the tracer delivers [`INTERRUPT_SIGNAL`] like any other signal.
-    is_active: AtomicBool,
-}
-
-impl SleepInterrupter {
-    pub fn interrupt_process(&self, pid: u32) {
-        self.is_active.store(true, Ordering::SeqCst);
-        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-        for thread_id in threads.filter_map(|thread| thread.file_name().to_str()?.parse::<pid_t>().ok()) {
-            // SAFETY: The call takes no pointer. If the thread has ended, it fails without an effect.
-            unsafe { libc::syscall(libc::SYS_tgkill, pid, thread_id, INTERRUPT_SIGNAL) };
-        }
-    }
-}
-
 /// Kills the process of this pidfd when it is dropped.
 pub(super) struct KillGuard(OwnedFd);
 
@@ -84,8 +53,6 @@ enum TraceRequest<'a> {
     Continue {
         signal: c_int,
     },
-    /// Discards the signal, and stops the thread at the entry of its next system call.
-    ContinueToSyscall,
     /// Leaves the thread stopped until `SIGCONT`.
     Listen,
     GetRegisters(&'a mut [u64]),
@@ -97,11 +64,7 @@ enum TraceRequest<'a> {
 
 /// Starts `command`, which must read one line of its standard input before it forks or installs the seccomp filter.
 /// That line is the path of the read end of [`TracedProcess::exit_pipe`].
-pub(super) async fn spawn_traced(
-    mut command: Command,
-    max_listing_bytes: u64,
-    interrupter: Arc<SleepInterrupter>,
-) -> io::Result<TracedProcess> {
+pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -> io::Result<TracedProcess> {
     if !IS_X86_64 && !cfg!(target_arch = "aarch64") {
         return Err(io::Error::other("native tasks need x86-64 or AArch64"));
     }
@@ -121,9 +84,7 @@ pub(super) async fn spawn_traced(
             .inspect_err(|_| drop(child.kill()));
         // Without a receiver this drops the kill guard. The loop then reaps the child.
         drop(process_sender.send(process));
-        if let Some(code) =
-            trace_until_exit(child.id() as pid_t, SortedListings::new(max_listing_bytes), &interrupter)
-        {
+        if let Some(code) = trace_until_exit(child.id() as pid_t, SortedListings::new(max_listing_bytes)) {
             let _ = exit_code_sender.send(code);
         }
     })?;
@@ -159,11 +120,7 @@ fn attach_child(
 }
 
 /// Resumes each stopped thread of the task until `root_pid` ends. Returns its exit code, if it has one.
-fn trace_until_exit(
-    root_pid: pid_t,
-    mut listings: SortedListings,
-    interrupter: &SleepInterrupter,
-) -> Option<i32> {
+fn trace_until_exit(root_pid: pid_t, mut listings: SortedListings) -> Option<i32> {
     loop {
         let mut status = 0;
         // SAFETY: `status` is valid for writes. `__WNOTHREAD` excludes the children of the node's other threads.
@@ -178,13 +135,6 @@ fn trace_until_exit(
             continue;
         }
         let request = match (status >> 16, libc::WSTOPSIG(status)) {
-            (0, INTERRUPT_SIGNAL) if interrupter.is_active.load(Ordering::SeqCst) => {
-                TraceRequest::ContinueToSyscall
-            }
-            (0, SYSCALL_STOP_SIGNAL) => {
-                let _ = skip_sleep_call(thread_id);
-                TraceRequest::Continue { signal: 0 }
-            }
             (0, signal) => TraceRequest::Continue { signal },
             (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => TraceRequest::Listen,
             (libc::PTRACE_EVENT_SECCOMP, _) => {
@@ -219,15 +169,6 @@ fn answer_listing_call(thread_id: pid_t, listings: &mut SortedListings) -> io::R
     skip_call(thread_id, registers, result)
 }
 
-fn skip_sleep_call(thread_id: pid_t) -> io::Result<()> {
-    let mut registers = [0; REGISTER_COUNT];
-    send_request(thread_id, TraceRequest::GetRegisters(&mut registers))?;
-    match RESUMED_SLEEP_CALLS.contains(&(registers[NUMBER_REGISTER] as c_long)) {
-        true => skip_call(thread_id, registers, 0),
-        false => Ok(()),
-    }
-}
-
 /// Makes the system call at whose entry `thread_id` is stopped return `result`.
 fn skip_call(thread_id: pid_t, mut registers: [u64; REGISTER_COUNT], result: c_long) -> io::Result<()> {
     registers[RESULT_REGISTER] = result as u64;
@@ -258,7 +199,6 @@ fn send_request(thread_id: pid_t, request: TraceRequest) -> io::Result<()> {
     let (code, address, data) = match request {
         TraceRequest::Seize => (libc::PTRACE_SEIZE, 0, TRACE_OPTIONS as usize),
         TraceRequest::Continue { signal } => (libc::PTRACE_CONT, 0, signal as usize),
-        TraceRequest::ContinueToSyscall => (libc::PTRACE_SYSCALL, 0, 0),
         TraceRequest::Listen => (libc::PTRACE_LISTEN, 0, 0),
         TraceRequest::GetRegisters(values) => {
             vector = libc::iovec { iov_len: size_of_val(values), iov_base: values.as_mut_ptr().cast() };
@@ -283,6 +223,15 @@ fn write_memory(thread_id: pid_t, address: u64, bytes: &[u8]) -> io::Result<c_lo
     match check_result(byte_count)? as usize == bytes.len() {
         true => Ok(byte_count),
         false => Err(io::Error::from_raw_os_error(libc::EFAULT)),
+    }
+}
+
+/// Kills the process that had the id `pid` before `is_expected` ran, so a reuse of the id harms no other process.
+pub(super) fn kill_process_if(pid: u32, is_expected: impl FnOnce() -> bool) {
+    if let Ok(pidfd) = open_pidfd(pid as pid_t)
+        && is_expected()
+    {
+        drop(KillGuard(pidfd));
     }
 }
 

@@ -162,51 +162,38 @@ async fn output_ends_when_its_last_writer_closes_it() {
 }
 
 #[tokio::test]
-async fn sleeping_background_process_does_not_delay_the_end() {
-    for script in ["sleep 600 & echo a", "while :; do date >>log; sleep 1; done & echo a"] {
+async fn leftover_sleep_does_not_fail_the_task() {
+    for script in ["sleep 600 & echo a", "(while :; do sleep 600; done) & sleep 1; kill $!; echo a"] {
         assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()), "{script}");
     }
-    // A filter finishes first, even if it sleeps.
-    let script = "sleep 600 & echo a | (sleep 2; cat) &";
-    assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()));
 }
 
 #[tokio::test]
-async fn output_after_a_background_sleep_fails_the_task() {
-    for command in [
+async fn output_after_a_short_background_sleep_is_returned() {
+    for script in ["sleep 600 & echo a | (sleep 2; cat) &", "(sleep 2 && echo a) &"] {
+        assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()), "{script}");
+    }
+}
+
+#[tokio::test]
+async fn idle_background_process_fails_the_task_unless_it_is_redirected() {
+    let commands = [
         "sleep 900 && echo b",
-        "for index in 1 2 3 4 5; do sleep 900; done; echo b",
         "python3 -c 'import time; time.sleep(900); print(1)'",
-    ] {
-        let execution = run_script(&format!("({command}) & echo a"), |_| {}).await;
-        assert_eq!(execution.output, Err(TaskError::BackgroundOutput), "{command}");
-    }
-}
-
-#[tokio::test]
-async fn watchdog_or_daemon_without_output_does_not_fail_the_task() {
-    for command in [
-        "sleep 900; echo expired >&2; kill $$",
+        "python3 -c 'import threading; threading.Event().wait(900); print(1)'",
+        "while :; do date >>log; sleep 1; done",
         "sleep 900; kill -9 0",
-        "python3 -c 'import time\nwhile True: time.sleep(900)'",
-        "python3 -c 'import socketserver; socketserver.UnixStreamServer(\"socket\", None).serve_forever(900)'",
-    ] {
-        let execution = run_script(&format!("({command}) & echo a"), |_| {}).await;
-        assert_eq!(execution.output, Ok("a\n".into()), "{command}");
-        assert!(!String::from_utf8_lossy(&execution.log).contains("expired"));
-    }
-}
-
-#[tokio::test]
-async fn usage_after_a_skipped_sleep_does_not_fail_the_task() {
-    for command in [
         "tail -f /dev/null | grep ERROR",
-        "for index in 1 2 3; do python3 -c 'import signal; data = b\"x\" * (40 << 20); signal.pause()' & done; wait",
-    ] {
-        let script = format!("(sleep 900; {command}) & echo a");
-        let execution = run_script(&script, |_| {}).await;
+        "(echo b; sleep 900) | sort",
+    ];
+    let check_command = |command| async move {
+        let execution =
+            run_script(&format!("({command}) & echo a"), |run| run.limits.time_ms = 600_000).await;
+        assert_eq!(execution.output, Err(TaskError::BackgroundOutput), "{command}");
+        let execution = run_script(&format!("({command}) >/dev/null 2>&1 & echo a"), |_| {}).await;
         assert_eq!(execution.output, Ok("a\n".into()), "{command}");
-    }
+    };
+    futures::future::join_all(commands.map(check_command)).await;
 }
 
 #[tokio::test]
