@@ -6,6 +6,6 @@ A model acting as tester found it. Two different certificates were published dur
 - **Fix:** an admission is sent only after a quorum of labs has responded without another one, and succeeds only if a quorum accepts it.
 - **Cost:** one more round trip. Without a quorum, which counts admitted labs whose nodes have not started, it needs `pool publish --force`.
 - **Rejected:** letting nodes select one certificate, because the other one's shard can hold saved writes.
-- **Remaining, by reading:** two different certificates that are published at the same moment, or with `--force`, still split the
+- **Remaining, by reading:** two different certificates that are published with `--force` during opposite outages still split the
   nodes. The lab must then be removed and created again under another name.
 - **Test:** `test_two_admissions_split_membership`.

@@ -39,6 +39,7 @@ impl LabDirectory {
             (node.key, if is_published { node.name.clone() } else { format!("{}.{}", list.name, node.name) })
         }));
         revoked_keys.extend(previous.iter().flat_map(|ring| ring.revoked_keys.clone()));
+        revoked_keys.extend(entry.iter().flat_map(|entry| entry.removed_users.clone()));
 
         list.users.retain(|user| !revoked_keys.contains_key(&user.key));
         for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains_key(&node.key)) {

@@ -1,6 +1,6 @@
 //! Merges the node lists that copies of a lab directory have published with one version.
 //!
-//! Each command reads the nodes' lists after its publication, so of two concurrent ones at least one sees the other.
+//! The membership lock prevents a tie, unless the two commands reach different nodes.
 //! If two lists change one user or node, the pool's current list decides. The key rings hold the removals.
 
 use jesper_types::{NodeList, UserEntry};
@@ -30,7 +30,7 @@ impl LabDirectory {
         let (Some(published), [current, others @ ..]) = (self.find_published_lab(), &lists[..]) else {
             return;
         };
-        let is_valid = |user: &UserEntry| !published.key_rings.is_revoked(&user.key);
+        let is_valid = |user: &UserEntry| !published.is_revoked(&user.key);
         let mut users = self.list.users.clone();
         users.retain(is_valid);
         for user in others.iter().flat_map(|list| &list.users) {

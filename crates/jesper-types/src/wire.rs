@@ -21,6 +21,8 @@ pub const MAX_PAGE_VALUE_BYTES: usize = 2 << 20;
 pub const MAX_ROUTE_SUCCESSIONS: usize = 1024;
 /// The longest time for which a replica holds a [`Request::WaitForChange`].
 pub const CHANGE_WAIT_US: u64 = 30_000_000;
+/// Another caller can take a membership lock this long after its last acquisition.
+pub const MEMBERSHIP_LEASE_US: u64 = 10_000_000;
 /// An unresponsive writer causes probes of at most this many nodes, from the start of the failover order.
 pub const MAX_PROBED_WRITERS: usize = 8;
 
@@ -104,6 +106,25 @@ pub enum Request {
         range: KeyRange,
         sequence: u64,
     },
+    /// Operates on an advisory lock that serializes administrative commands. The random `token` identifies the
+    /// command. Answered by `Done` or `LockConflict`.
+    LockMembership {
+        token: u64,
+        action: LockAction,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum LockAction {
+    /// Locks the lab whose root key is the caller. With `is_preemptive`, it takes the lock from any other key.
+    Acquire {
+        is_preemptive: bool,
+    },
+    /// Locks the lab of an unpublished node list, or the set of labs for an unpublished certificate.
+    AcquireForUpdate(MembershipUpdate),
+    /// As [`Request::PublishMembership`], if the caller still holds its lock.
+    Publish(Vec<MembershipUpdate>),
+    Release,
 }
 
 /// What a resumption does if a replica is permanently removed, and several branches of the fork may hold saved writes.
@@ -191,6 +212,8 @@ pub enum Response {
     Refused(Refusal),
     LogPath(Vec<Hash>),
     Age(Option<Counter>),
+    /// The caller does not hold the membership lock.
+    LockConflict,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -3,13 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
 from regressions.harness.pool import Pool
 
 
-@pytest.mark.xfail(strict=False, reason="a revocation names only the key that its command has seen")
 def test_concurrent_rotation_undoes_revocation(is_control):
     with Pool() as pool, ThreadPoolExecutor(1 if is_control else 2) as executor:
         pool.start_all()

@@ -6,13 +6,10 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.founded_pool import FoundedPool
 from regressions.harness.support import wait_until
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_concurrent_removals_leave_five_labs(is_control):
     with FoundedPool() as pool, ThreadPoolExecutor(1 if is_control else 2) as executor:
         pool.found_pool(7, 1, "--sponsor-count", "2")
@@ -27,4 +24,4 @@ def test_concurrent_removals_leave_five_labs(is_control):
             return sum(json.loads(line)["state"] != "removed" for line in lines)
 
         wait_until(lambda: count_labs() < 6, 5)
-        assert count_labs() >= 6, f"expected 6 labs; got {count_labs()} after the exit codes {exit_codes}"
+        assert count_labs() == 6, f"expected 6 labs; got {count_labs()} after the exit codes {exit_codes}"

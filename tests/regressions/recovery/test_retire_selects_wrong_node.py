@@ -1,36 +1,48 @@
-"""Two copies of a lab directory run `node add n1` at once, and one command fails. The lab must still be able to rotate its
-root key, and must not be told to retire its working node. `--control` gives the two nodes different names.
+"""Two copies of a lab directory run `node add n1` during opposite outages, which the membership lock cannot serialize.
+The lab must still be able to rotate its root key, and must not be told to retire its working node.
+
+`--control` gives the two nodes different names.
 """
 
 import json
 import re
 import shutil
+import signal
+import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from regressions.harness.founded_pool import FoundedPool
-from regressions.harness.support import MissedTriggerError, describe_result
+from regressions.harness.support import describe_result, require, require_within
 
 
 def check_scenario(is_control):
-    with FoundedPool() as pool, ThreadPoolExecutor(2) as executor:
+    with FoundedPool() as pool:
         pool.found_pool(6, 1)
         shutil.copytree(pool.root / "lab0", pool.root / "copy")
         directories, names = ["lab0", "copy"], ["n1", "n2" if is_control else "n1"]
         addresses = [pool.allocate_address() for _ in directories]
 
-        def add_node(directory, name, address):
-            return pool.run_admin(directory, "node", "add", name, "--address", address, should_check=False)
+        def is_listening(node):
+            host, port = pool.addresses[node].split(":")
+            with socket.socket() as connection:
+                return connection.connect_ex((host, int(port))) == 0
 
         def list_nodes():
             rows = map(json.loads, pool.run_client("lab1", "--json", "node", "list").stdout.splitlines())
             return [(row["node"], row["state"], row["address"]) for row in rows if row["lab"] == "lab0"]
 
-        print([describe_result(result) for result in executor.map(add_node, directories, names, addresses)])
-        time.sleep(3)
+        halves = [list(pool.processes)[:3], list(pool.processes)[3:]]
+        pool.stop_nodes(halves[0] + halves[1])
+        for directory, name, address, running_nodes in zip(directories, names, addresses, halves, strict=True):
+            pool.start_nodes(running_nodes)
+            require_within(lambda: all(map(is_listening, pool.processes)), 60, "the start of the nodes")
+            pool.run_admin(directory, "--timeout=30s", "node", "add", name, "--address", address)
+            pool.stop_nodes(running_nodes, signal.SIGTERM)
+        pool.start_nodes(halves[0] + halves[1])
+        paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.processes]
+        require_within(lambda: len({path.read_bytes() for path in paths}) == 1, 60, "equal memberships")
         nodes = list_nodes()
-        if all(state != "draining" for _, state, _ in nodes):
-            raise MissedTriggerError(f"the commands did not overlap: {nodes}")
+        require(any(state == "draining" for _, state, _ in nodes), f"the lists do not conflict: {nodes}")
         (index,) = [
             addresses.index(address) for _, state, address in nodes if state == "active" and address in addresses
         ]

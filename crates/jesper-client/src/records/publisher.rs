@@ -1,5 +1,7 @@
 //! Publishes membership updates, and asks every directory node which node lists and key rings of a lab it holds.
 
+mod lock;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -19,11 +21,15 @@ const MAX_UNCONFIRMED_GENERATIONS: usize = 64;
 const MAX_DENIAL_RETRIES: usize = 24;
 const DENIAL_RETRY_INTERVAL_US: u64 = 50_000;
 
+type NodeResult = (NodeId, Result<Response, Answer>);
+
 /// Reaches the directory nodes of all labs, and all nodes of one lab, which enforce its revocations.
+#[derive(Clone)]
 pub struct Publisher {
     clients: Vec<RecordClient>,
     unpublished_address_client: Option<RecordClient>,
     lab: LabId,
+    lock: Option<lock::LockGrants>,
 }
 
 /// The node lists and key rings of one lab that the pool holds.
@@ -43,7 +49,7 @@ impl Publisher {
     /// A node gets the request from the first of `clients` that it accepts, because a root key rotation reaches the
     /// nodes at different times. `clients` must not be empty, and their membership selects the nodes.
     pub fn new(clients: Vec<RecordClient>, lab: LabId) -> Self {
-        Self { clients, unpublished_address_client: None, lab }
+        Self { clients, unpublished_address_client: None, lab, lock: None }
     }
 
     /// Also calls each node at its address in the membership of `client`. A node can move before or after a publication.
@@ -52,11 +58,14 @@ impl Publisher {
     }
 
     /// Returns the number of labs that accept `updates`, or fails if it is below two. A node also accepts an update that
-    /// a newer one has replaced.
+    /// a newer one has replaced. It also fails if this publisher has acquired a lock and lost it.
     pub async fn publish_updates(&self, updates: Vec<MembershipUpdate>) -> Result<usize> {
+        let (mut results, mut other_nodes) = (self.publish_under_lock(&updates).await?, self.list_nodes());
+        for (node, _) in &results {
+            other_nodes.remove(node);
+        }
         let request = Request::PublishMembership(updates);
-        let results =
-            join_all(self.list_nodes().into_iter().map(|node| self.call_node(node, &request))).await;
+        results.extend(join_all(other_nodes.into_iter().map(|node| self.call_node(node, &request))).await);
         let lab_count = count_labs(results.iter().filter(|(_, result)| result.is_ok()).map(|(node, _)| node));
         if lab_count >= MIN_CONFIRMING_LAB_COUNT {
             return Ok(lab_count);
@@ -70,26 +79,14 @@ impl Publisher {
     pub async fn survey_lab(&self, known: &Membership, awaits_own_nodes: bool) -> Result<LabSurvey> {
         let (client, mut membership) = (&self.clients[0], known.without_lab_changes(&[self.lab]));
         let request = Request::Membership(membership.compute_lab_digest(&self.lab));
-        let mut pending_nodes = self.list_nodes();
-        let mut calls =
-            FuturesUnordered::from_iter(pending_nodes.iter().map(|&node| self.call_node(node, &request)));
         let (mut responses, mut answers) = (BTreeMap::new(), Vec::new());
-        let mut wake_at = client.compute_deadline().saturating_add(STRAGGLER_TIMEOUT_US);
-        while let Either::Left((Some((node, result)), _)) =
-            select(calls.next(), client.environment().sleep_until(wake_at)).await
-        {
-            pending_nodes.remove(&node);
+        for (node, result) in self.call_quorum(&request, compute_lab_quorum(known), awaits_own_nodes).await {
             match result {
                 Ok(Response::Membership(updates)) if !is_truncated(&updates) => {
                     responses.insert(node, updates);
                     answers.push((node, Answer::Voted));
                 }
                 result => answers.push((node, result.err().unwrap_or(Violation::UnexpectedResponse.into()))),
-            }
-            if count_labs(responses.keys()) >= compute_lab_quorum(known)
-                && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
-            {
-                wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
             }
         }
 
@@ -125,7 +122,37 @@ impl Publisher {
         directory_nodes.chain(membership.list_lab_nodes(&self.lab)).collect()
     }
 
-    async fn call_node(&self, node: NodeId, request: &Request) -> (NodeId, Result<Response, Answer>) {
+    /// Calls all nodes. Once `quorum` labs have responded, it waits as [`Self::survey_lab`] describes.
+    async fn call_quorum(&self, request: &Request, quorum: usize, awaits_own_nodes: bool) -> Vec<NodeResult> {
+        let (client, mut pending_nodes) = (&self.clients[0], self.list_nodes());
+        let mut calls =
+            FuturesUnordered::from_iter(pending_nodes.iter().map(|&node| self.call_node(node, request)));
+        let (mut results, mut responding_labs) = (Vec::new(), BTreeSet::new());
+        let mut wake_at = client.compute_deadline().saturating_add(STRAGGLER_TIMEOUT_US);
+        while let Either::Left((Some((node, result)), _)) =
+            select(calls.next(), client.environment().sleep_until(wake_at)).await
+        {
+            pending_nodes.remove(&node);
+            let has_responded = match &result {
+                Ok(Response::Membership(updates)) => !is_truncated(updates),
+                // A node refuses a lock for an update that it already holds.
+                Err(Answer::Refused(Refusal::Invalid(_))) => {
+                    matches!(request, Request::LockMembership { .. })
+                }
+                result => result.is_ok(),
+            };
+            responding_labs.extend(has_responded.then_some(node.lab));
+            results.push((node, result));
+            if responding_labs.len() >= quorum
+                && !(awaits_own_nodes && pending_nodes.iter().any(|node| node.lab == self.lab))
+            {
+                wake_at = wake_at.min(client.environment().get_time() + STRAGGLER_TIMEOUT_US);
+            }
+        }
+        results
+    }
+
+    async fn call_node(&self, node: NodeId, request: &Request) -> NodeResult {
         let get_address = |client: &RecordClient| {
             client.get_membership().get_node(&node).map(|entry| entry.address.clone())
         };

@@ -210,7 +210,7 @@ impl Core {
     }
 }
 
-fn estimate_verification_us<T: BorshSerialize>(items: &[T]) -> u64 {
+pub(super) fn estimate_verification_us<T: BorshSerialize>(items: &[T]) -> u64 {
     SIGNED_ITEM_US * items.len() as u64 + get_encoded_length(&items) / VERIFIED_BYTES_PER_US
 }
 

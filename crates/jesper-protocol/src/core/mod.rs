@@ -6,6 +6,7 @@ mod deferred_input;
 mod head_exchange;
 mod invitations;
 mod lifecycle;
+mod membership_locks;
 mod messages;
 mod prefetch;
 mod requests;
@@ -63,6 +64,7 @@ pub struct Core {
     shards: BTreeMap<ShardId, LocalShard>,
     inbox: Vec<(NodeId, PeerMessage)>,
     deferred_input: deferred_input::DeferredInput,
+    membership_locks: membership_locks::MembershipLocks,
     waiting_audits: prefetch::WaitingAudits,
     /// The shards that the next flush must advance.
     dirty: BTreeSet<ShardId>,
@@ -110,6 +112,7 @@ impl Core {
             shards: BTreeMap::new(),
             inbox: Vec::new(),
             deferred_input: Default::default(),
+            membership_locks: Default::default(),
             waiting_audits: Default::default(),
             dirty: BTreeSet::new(),
             ticked_at: 0,

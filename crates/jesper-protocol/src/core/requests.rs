@@ -112,6 +112,9 @@ impl Core {
                 self.schedule_publication(token, principal.lab(), updates)?;
                 None
             }
+            Request::LockMembership { token: lock_token, action } => {
+                self.handle_lock_request(token, principal, lock_token, action)?
+            }
             Request::ReportHead(head) => {
                 let response = Response::Evidence(self.compare_head(&head).into_iter().collect());
                 self.acknowledge_head(token, principal.lab(), &head, response);

@@ -33,6 +33,8 @@ pub struct Lab {
     /// The capped sum of the active nodes' weights.
     pub weight: u64,
     pub key_rings: KeyRings,
+    /// The listed keys that are invalid because one of two divergent key rings has removed their user, with its name.
+    pub removed_users: BTreeMap<PublicKey, String>,
     /// `None` for a founder.
     pub(super) admission: Option<Arc<SponsorCertificate>>,
     pub(super) removal: Option<Arc<SponsorCertificate>>,
@@ -76,11 +78,11 @@ impl Lab {
     }
 
     pub fn find_user(&self, key: &PublicKey) -> Option<&UserEntry> {
-        self.get_current_list()
-            .users
-            .iter()
-            .find(|user| user.key == *key)
-            .filter(|_| !self.key_rings.is_revoked(key))
+        self.get_current_list().users.iter().find(|user| user.key == *key).filter(|_| !self.is_revoked(key))
+    }
+
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.key_rings.is_revoked(key) || self.removed_users.contains_key(key)
     }
 
     /// Returns the nodes that are not retired, in the order of the lab's list.
@@ -115,6 +117,7 @@ impl Lab {
             nodes: Vec::new(),
             weight: 0,
             key_rings: KeyRings::default(),
+            removed_users: BTreeMap::new(),
             admission: certificate,
             removal: None,
             lists: Vec::new(),

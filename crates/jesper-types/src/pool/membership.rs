@@ -212,7 +212,8 @@ impl Membership {
         self.list_all_labs().map(|lab| &lab.first_descriptor)
     }
 
-    pub(super) fn store_lab(&mut self, lab: Lab) {
+    pub(super) fn store_lab(&mut self, mut lab: Lab) {
+        lab.removed_users = lab.find_removed_users();
         self.generation += 1;
         if self.get_lab(&lab.id).is_none_or(|stored| stored.is_removed() != lab.is_removed()) {
             self.site_caps = Arc::default();

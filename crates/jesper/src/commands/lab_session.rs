@@ -1,4 +1,4 @@
-//! What the commands that use a lab's root key share: they fetch the pool's membership, sign a change and publish it.
+//! What the commands that use a lab's root key share: they lock the lab, fetch the membership, sign a change and publish it.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use jesper_client::{Client, LabSurvey, Publisher, RecordClient, compute_lab_quor
 use jesper_types::{DataKeys, Lab, Membership, NodeList};
 use serde_json::Value;
 
+use super::membership_lock::MembershipLock;
 use super::publication::{Publication, require_lab_count, require_own_nodes};
 use crate::context::Context;
 
@@ -28,6 +29,8 @@ pub struct LabArguments {
 
 /// An open, locked lab directory.
 pub struct LabSession<'a> {
+    /// Declared before `lab`, so that it is released before the next command in the directory starts.
+    lock: MembershipLock,
     pub lab: LabDirectory,
     /// False with `--offline` and before the lab has joined a pool.
     pub is_online: bool,
@@ -56,7 +59,7 @@ impl LabArguments {
         is_setup: bool,
     ) -> Result<LabSession<'a>> {
         let mut session = self.open_unrefreshed_session(context)?;
-        match session.refresh_membership().await {
+        match session.refresh_membership(true).await {
             Err(_) if is_setup && session.unjoined_pool.is_some() => session.is_online = false,
             result => {
                 result.context("cannot reach the pool, so nothing was changed; --offline works without it")?
@@ -80,7 +83,8 @@ impl LabArguments {
         let lab = open_directory(&self.lab_directory)?;
         let unjoined_pool = if self.offline { None } else { lab.load_unjoined_pool()? };
         let is_online = !self.offline && (lab.get_membership().is_ok() || unjoined_pool.is_some());
-        Ok(LabSession { is_online, lab, needs_lab_quorum: false, unjoined_pool, context })
+        let lock = MembershipLock::for_root_key();
+        Ok(LabSession { lock, is_online, lab, needs_lab_quorum: false, unjoined_pool, context })
     }
 
     /// Adds the generations that saved values use, but that the published key ring has lost, and publishes it again.
@@ -114,13 +118,17 @@ impl LabArguments {
 }
 
 impl LabSession<'_> {
-    /// Stores the pool's membership in the lab directory, unless the session is offline.
-    pub async fn refresh_membership(&mut self) -> Result<()> {
+    /// Stores the pool's membership in the lab directory, unless the session is offline. With `should_lock`, it first
+    /// waits for the commands of other copies of the directory.
+    pub async fn refresh_membership(&mut self, should_lock: bool) -> Result<()> {
         if self.is_online {
             let known = self.unjoined_pool.as_ref().map_or_else(|| self.lab.get_membership(), Ok)?;
             let known = self.connect(known).await?.get_membership();
-            let survey = self.create_publisher(&known).survey_lab(&known, false).await?;
-            self.apply_survey(survey)?;
+            let mut publisher = self.create_publisher(&known);
+            if should_lock {
+                publisher = self.lock.acquire(publisher).await?;
+            }
+            self.apply_survey(publisher.survey_lab(&known, false).await?)?;
             self.unjoined_pool = None;
         }
         Ok(())
@@ -175,12 +183,17 @@ impl LabSession<'_> {
             .get_current_list()
             .clone();
         let signed_list = self.lab.list().clone();
-        self.publish_until_merged(&base_list)
+        let is_published = self.publish_until_merged(&base_list)
             .await
             .context("the change is signed and saved, but the pool has not confirmed it; retry with `jesper lab publish`")?;
         self.lab.distribute_pool_files()?;
         ensure!(
-            self.lab.find_published_lab().is_some_and(|lab| has_changes(lab, &base_list, &signed_list)),
+            is_published
+                && self.lab.find_published_lab().is_some_and(|lab| has_changes(
+                    lab,
+                    &base_list,
+                    &signed_list
+                )),
             "another copy of the lab directory has published a change at the same time, which replaced this one; repeat the command"
         );
         Ok(())
@@ -193,13 +206,20 @@ impl LabSession<'_> {
         if self.is_online { self.publish_list().await } else { Ok(()) }
     }
 
-    async fn publish_until_merged(&mut self, base_list: &NodeList) -> Result<()> {
+    /// Returns false if `lab.toml` would undo a change that was published after this command had signed it.
+    async fn publish_until_merged(&mut self, base_list: &NodeList) -> Result<bool> {
         let mut required_count =
             if self.needs_lab_quorum { compute_lab_quorum(self.lab.get_membership()?) } else { 0 };
         for _ in 0..MAX_PUBLICATION_ATTEMPTS {
             let file = self.lab.file().context("lab.toml is missing")?.clone();
             let (known, publisher) =
                 (self.lab.get_membership()?.clone(), self.create_publisher(&self.lab.build_publication()?));
+            let publisher = self.lock.acquire(publisher).await?;
+            let survey = publisher.survey_lab(&known, false).await?;
+            if survey.get_lab().is_some_and(|lab| file.is_outdated(lab)) {
+                self.apply_survey(survey)?;
+                return Ok(false);
+            }
             let publication = Publication { publisher: &publisher, file: &file, known: &known };
             required_count = publication.count_required_labs()?.max(required_count);
             if publication.is_rotation()? {
@@ -213,7 +233,7 @@ impl LabSession<'_> {
             if !self.lab.merge_tied_lists(base_list)
                 && !self.lab.find_published_lab().is_some_and(Lab::needs_new_key_ring)
             {
-                return Ok(());
+                return Ok(true);
             }
             self.lab.save_list()?;
         }

@@ -13,6 +13,7 @@ mod lab;
 mod lab_session;
 mod locate;
 mod ls;
+mod membership_lock;
 mod namespace;
 mod node;
 mod node_drain;

@@ -1,5 +1,6 @@
 //! `jesper pool`: founds a pool, and admits and removes labs by their sponsors' signatures.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::lab_session::{LabArguments, LabSession};
+use super::membership_lock::MembershipLock;
 use super::node_drain::count_shards_dependent_on_lab;
 use super::pool_settings::SettingsArguments;
 use super::publication::{publish_lab_file, require_lab_count};
@@ -77,7 +79,7 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
-        /// Remove a lab even if that can lose other labs' saved writes, or admit one without a quorum of labs
+        /// Remove a lab even if that can lose other labs' saved writes, admit one without a quorum of labs, or ignore a lock after 60 s
         #[arg(long)]
         force: bool,
     },
@@ -177,11 +179,9 @@ async fn sign_certificate(
     let is_published = signature_count >= required_count && session.is_online;
     let next_step = if is_published {
         let failure = "the certificate is complete, but not published; retry with `jesper pool publish`";
-        if let Decision::Remove(id) = certificate.decision {
-            check_remaining_copies(&session.connect(&membership).await?, id).await.context(failure)?;
-        }
+        let client = session.connect(&membership).await.context(failure)?;
         let publisher = session.create_publisher(&membership);
-        publish_decision(&publisher, &mut membership, certificate, false).await.context(failure)?;
+        publish_decision(&client, publisher, &mut membership, certificate, false).await.context(failure)?;
         session.lab.set_membership(membership)?;
         "It is published and in effect.".into()
     } else if signature_count >= required_count {
@@ -246,7 +246,7 @@ async fn publish_file(path: &Path, is_forced: bool, context: &Context) -> Result
     match PublicFile::load(path, client.get_membership().pool_id())? {
         PublicFile::Lab(file) => {
             let secret_key = context.load_config()?.secret_key;
-            publish_lab_file(&client, &secret_key, &file).await?
+            publish_lab_file(&client, &secret_key, &file, is_forced).await?
         }
         PublicFile::Certificate(file) => publish_certificate(client, file.certificate, is_forced).await?,
     }
@@ -259,36 +259,45 @@ async fn publish_certificate(
     is_forced: bool,
 ) -> Result<()> {
     let mut membership = client.fetch_published_membership(&[client.lab()]).await?;
-    // Other labs can have left since the sponsors signed a removal.
-    if let Decision::Remove(id) = &certificate.decision
-        && membership.get_lab(id).is_some_and(|lab| !lab.is_removed())
-    {
-        check_decision(&certificate.decision, &membership)?;
-        if !is_forced {
-            check_remaining_copies(&client, *id).await?;
-        }
-    }
     let publisher = Publisher::new(vec![client.clone()], client.lab());
-    publish_decision(&publisher, &mut membership, certificate, is_forced).await
+    publish_decision(&client, publisher, &mut membership, certificate, is_forced).await
 }
 
 /// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, so an admission
 /// needs a quorum of labs, which includes holders of every earlier one.
 async fn publish_decision(
-    publisher: &Publisher,
+    client: &RecordClient,
+    publisher: Publisher,
     membership: &mut Membership,
     certificate: SponsorCertificate,
     is_forced: bool,
 ) -> Result<()> {
-    let (known, verifier) = (membership.clone(), Verifier::new(membership.pool_id()));
+    let (mut known, verifier) = (membership.clone(), Verifier::new(membership.pool_id()));
     let update = MembershipUpdate::Certificate(Arc::new(certificate.clone()));
     membership.apply_update(&update, &verifier)?;
+    let mut lock = MembershipLock::for_update(update.clone(), is_forced);
+    let mut checked_labs = None;
+    let (publisher, mut survey) = loop {
+        let publisher = lock.acquire(publisher.clone()).await?;
+        let survey = publisher.survey_lab(&known, false).await?;
+        let labs = BTreeSet::from_iter(survey.membership.list_labs().map(|lab| lab.id));
+        // Other labs can have left since the sponsors signed a removal. Its checks can outlast the lock's lease.
+        match &certificate.decision {
+            Decision::Remove(id) if labs.contains(id) && checked_labs.as_ref() != Some(&labs) => {
+                check_decision(&certificate.decision, &survey.membership)?;
+                if !is_forced {
+                    check_remaining_copies(client, *id).await?;
+                }
+                (known, checked_labs) = (survey.membership, Some(labs));
+            }
+            _ => break (publisher, survey),
+        }
+    };
     let mut required_count = 0;
     if let Decision::Admit(admission)
     | Decision::AdmitInSite { admission, .. }
     | Decision::AdmitWithIncarnations { admission, .. } = &certificate.decision
     {
-        let mut survey = publisher.survey_lab(&known, false).await?;
         required_count = if is_forced { 0 } else { compute_lab_quorum(&survey.membership) };
         require_lab_count(survey.count_responding_labs(), required_count, "respond").context(
             "cannot exclude an earlier admission of this lab or name; if there is none, `jesper pool publish --force` skips the quorum",

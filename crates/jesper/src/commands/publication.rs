@@ -10,6 +10,7 @@ use jesper_admin::LabFile;
 use jesper_client::{LabSurvey, Publisher, RecordClient, compute_lab_quorum};
 use jesper_types::{Lab, Membership, MembershipError, MembershipUpdate, NodeList, SecretKey};
 
+use super::membership_lock::MembershipLock;
 use crate::exit::ExitCode;
 
 /// Suffices for a change to nodes, so that a pool can recover from the loss of most of its labs.
@@ -84,18 +85,25 @@ impl Publication<'_> {
 }
 
 /// Publishes the `lab.toml` of any lab. Without its root key, this cannot merge another published change into it.
-pub async fn publish_lab_file(client: &RecordClient, secret_key: &SecretKey, file: &LabFile) -> Result<()> {
+pub async fn publish_lab_file(
+    client: &RecordClient,
+    secret_key: &SecretKey,
+    file: &LabFile,
+    is_forced: bool,
+) -> Result<()> {
     let (id, name) = (file.lab.compute_lab_id(), &file.lab.name);
     let next_step =
         "repeat the change without --offline, or after copying a current pool.updates into the lab directory";
     client.refresh_membership().await?;
     let mut unpublished = (*client.get_membership()).clone();
+    let update = MembershipUpdate::NodeList(file.to_signed_list().into());
     // An invalid list adds no address, and the following checks report it.
-    let _ = unpublished
-        .apply_update(&MembershipUpdate::NodeList(file.to_signed_list().into()), client.verifier());
+    let _ = unpublished.apply_update(&update, client.verifier());
     let address_client =
         RecordClient::new(unpublished, client.lab(), secret_key).with_timeout(client.timeout());
     let publisher = Publisher::new(vec![client.clone()], id).with_unpublished_addresses(address_client);
+    let mut lock = MembershipLock::for_update(update, is_forced);
+    let publisher = lock.acquire(publisher).await?;
     let survey = publisher.survey_lab(&client.get_membership(), false).await?;
     let is_outdated = |survey: &LabSurvey| survey.get_lab().is_some_and(|lab| file.is_outdated(lab));
     ensure!(

@@ -76,7 +76,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             }
             UserCommand::List(lab) => {
                 let mut session = lab.open_unrefreshed_session(context)?;
-                let is_refreshed = session.refresh_membership().await.is_ok();
+                let is_refreshed = session.refresh_membership(false).await.is_ok();
                 session.lab.require_list()?;
                 let mut users = session.lab.list().users.clone();
                 if !is_refreshed {
@@ -84,7 +84,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 } else if let Some(published) = session.lab.find_published_lab().filter(|_| session.is_online)
                 {
                     users.clone_from(&published.get_current_list().users);
-                    users.retain(|user| !published.key_rings.is_revoked(&user.key));
+                    users.retain(|user| !published.is_revoked(&user.key));
                     if session.lab.has_unpublished_change() {
                         eprintln!("warning: lab.toml has an unpublished change; --offline lists its users");
                     }

@@ -4,6 +4,7 @@
 //! to no generation and are in the config files, so a lab has no key ring until one of these happens.
 
 mod grant;
+mod removed_users;
 mod salt;
 #[cfg(test)]
 mod tests;
