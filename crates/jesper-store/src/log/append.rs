@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
-use super::last_segment::record_last_segment;
+use super::last_segment::{record_durable_position, record_last_segment};
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
@@ -29,11 +29,13 @@ pub(super) struct ActiveFile {
     file: Arc<dyn DiskFile>,
     pub length: u64,
     zeros_end: u64,
+    /// The file `last-segment-START`, once it names this segment.
+    marker: Option<Arc<dyn DiskFile>>,
 }
 
 impl ActiveFile {
     pub fn new(file: Arc<dyn DiskFile>, length: u64) -> Self {
-        Self { file, length, zeros_end: 0 }
+        Self { file, length, zeros_end: 0, marker: None }
     }
 }
 
@@ -173,14 +175,18 @@ impl SegmentAppend {
         }
         active.zeros_end = active.zeros_end.max(self.zeros.end);
         file.sync().map_err(make_fatal)?;
-        if self.offset == 0 && !self.bytes.is_empty() {
+        if active.marker.is_none() && !self.bytes.is_empty() {
             // An outdated marker only detects less, so a full directory must not fail the append.
-            let _ = record_last_segment(disk, self.segment_start);
+            active.marker = record_last_segment(disk, self.segment_start).ok();
         }
         if is_new_segment {
             disk.sync_directory().map_err(make_fatal)?;
         }
-        write_sync_marker(file, self.segment_start, self.offset + self.bytes.len() as u64, self.salt)?;
+        let end_offset = self.offset + self.bytes.len() as u64;
+        write_sync_marker(file, self.segment_start, end_offset, self.salt)?;
+        if let Some(marker) = &active.marker {
+            let _ = record_durable_position(&**marker, self.segment_start + end_offset);
+        }
         Ok(active)
     }
 }

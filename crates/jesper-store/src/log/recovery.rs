@@ -10,7 +10,7 @@ use super::frame::has_unknown_kind;
 use super::identity::{
     DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, UNVERIFIED_FILE, read_identity, write_identity,
 };
-use super::last_segment::lacks_last_segment;
+use super::last_segment::lacks_synced_entries;
 use super::operation::TEMPORARY_FILE;
 use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
@@ -105,7 +105,7 @@ impl SegmentLog {
         }
         let end = self.durable_position + self.writing.len() as u64;
         if matches!(recovery.invalid_tail, Some(InvalidTail::Torn))
-            || recovery.invalid_tail.is_none() && lacks_last_segment(disk, end)?
+            || recovery.invalid_tail.is_none() && lacks_synced_entries(disk, end)?
         {
             write_with_reserve(disk, || Ok(create_unverified_file(disk)?))?;
             self.is_unverified = true;

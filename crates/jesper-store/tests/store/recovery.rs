@@ -167,6 +167,27 @@ fn a_missing_last_segment_makes_the_store_unverified() {
 }
 
 #[test]
+fn truncation_at_a_batch_boundary_makes_the_store_unverified() {
+    let mut node = create_populated_node();
+    node.ledger.put_metadata(b"padding", vec![1; StoreConfig::for_simulation().segment_bytes as usize]);
+    node.flush();
+    node.ledger.put_metadata(b"first", vec![1]);
+    node.flush();
+    let boundary = node.ledger.durable_position();
+    node.ledger.put_metadata(b"last", vec![1]);
+    node.flush();
+    let disk = node.disk.copy_disk();
+    assert!(!TestNode::open(disk.copy_disk()).unwrap().ledger.is_unverified());
+    let segment =
+        disk.list_files().unwrap().into_iter().rfind(|file| file.name.ends_with(".segment")).unwrap();
+    let start = u64::from_str_radix(segment.name.trim_end_matches(".segment"), 16).unwrap();
+    assert!(start < boundary);
+    disk.open_file(&segment.name).unwrap().truncate(boundary - start).unwrap();
+    let recovered = TestNode::open(disk).unwrap();
+    assert_eq!((recovered.ledger.get_metadata(b"last"), recovered.ledger.is_unverified()), (None, true));
+}
+
+#[test]
 fn metadata_the_archive_and_the_incarnation_survive_replay_and_checkpoints() {
     for run_seconds in [0, 2] {
         let mut node = create_populated_node();
