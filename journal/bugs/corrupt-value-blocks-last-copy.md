@@ -9,7 +9,6 @@
   blames no peer for it.
 - **Rejected:** Accepting that from any source would let one liar leave a new replica without its values.
 - **Cost:** Log entry kind 9. That one replica can omit those values later too, until scrubbing fetches them.
-- **Open:** Until the key is purged, only that node can supply a new replica (by reading). A corrupt record header on the last copy, or the same value
-  corrupt on two remaining replicas, still fails the transfer: `test_corrupt_header_blocks_last_copy` and `test_corrupt_value_blocks_last_two_copies`,
-  both expected to fail. No fix was tried: a receiver would have to accept a chain that it cannot verify, or let two sources agree on a loss.
+- **Open:** Until the key is purged, only that node can supply a new replica (by reading). [Two remaining replicas](corrupt-value-with-lagging-survivor.md)
+  needed a further fix.
 - **Tests:** `test_corrupt_value_blocks_last_copy`, `a_lost_value_is_transferred_only_if_both_sides_allow_it_and_stays_repairable`.

@@ -3,8 +3,10 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 UNPRIVILEGED_ID = 65534
@@ -59,6 +61,30 @@ def set_disk_limit(pool, node, byte_count):
     path = pool.get_node_directory(node) / "node.toml"
     text = re.sub(r"(?m)^disk_limit_bytes.*\n", "", path.read_text())
     path.write_text(f"disk_limit_bytes = {byte_count}\n{text}")
+
+
+def remove_parity_files(directory):
+    """Makes the node with the data directory `directory` unable to repair its present files by itself."""
+    for path in directory.glob("*.parity"):
+        path.unlink(missing_ok=True)
+
+
+def overwrite_marker(pool, node, marker, has_parity=False, find_marker=bytes.index):
+    """Overwrites two bytes of one occurrence of `marker` in the last segment of the running `node`."""
+    directory = pool.get_data_directory(node)
+    with pause_process(pool.processes[node]), open(max(directory.glob("*.segment")), "r+b") as file:
+        os.pwrite(file.fileno(), b"XX", find_marker(file.read(), marker))
+        if not has_parity:
+            remove_parity_files(directory)
+
+
+@contextmanager
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
 
 
 def flip_bit(pool, node, marker):

@@ -3,10 +3,9 @@
 The other keys must become usable again, and no replica may fail an audit for that value. `--control` corrupts nothing.
 """
 
-import os
 import time
 
-from regressions.harness.disk_faults import count_occurrences
+from regressions.harness.disk_faults import count_occurrences, overwrite_marker
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within, wait_until
 
@@ -24,8 +23,7 @@ def test_corrupt_value_blocks_last_copy(is_control):
         require_within(lambda: count_occurrences(pool, survivor, VALUE.encode()) >= 2, 60, f"the copy on {survivor}")
         pool.stop_nodes(destroyed)
         if not is_control:
-            with open(max(pool.get_data_directory(survivor).glob("*.segment")), "r+b") as file:
-                os.pwrite(file.fileno(), b"XX", file.read().rindex(CORRUPT_VALUE.encode()))
+            overwrite_marker(pool, survivor, CORRUPT_VALUE.encode(), find_marker=bytes.rindex)
         for node in destroyed:
             pool.erase_disk(node)
         pool.start_nodes(destroyed)

@@ -3,11 +3,7 @@
 The range must become usable again. `--control` corrupts nothing.
 """
 
-import os
-
-import pytest
-
-from regressions.harness.disk_faults import count_occurrences
+from regressions.harness.disk_faults import count_occurrences, overwrite_marker
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within, wait_until
 
@@ -15,7 +11,6 @@ ADDRESS, CORRUPT_ADDRESS = "lab-00:data/intact", "lab-00:data/corrupt"
 VALUE, CORRUPT_VALUE = "the intact value", "the corrupt value"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_corrupt_value_with_lagging_survivor(is_control):
     with Pool() as pool:
         pool.start_all()
@@ -27,8 +22,7 @@ def test_corrupt_value_with_lagging_survivor(is_control):
         require_within(lambda: count_occurrences(pool, survivor, VALUE.encode()) >= 2, 60, f"the copy on {survivor}")
         pool.stop_nodes(destroyed)
         if not is_control:
-            with open(max(pool.get_data_directory(survivor).glob("*.segment")), "r+b") as file:
-                os.pwrite(file.fileno(), b"XX", file.read().rindex(CORRUPT_VALUE.encode()))
+            overwrite_marker(pool, survivor, CORRUPT_VALUE.encode(), find_marker=bytes.rindex)
         for node in destroyed:
             pool.erase_disk(node)
         pool.start_nodes([lagging, *destroyed])

@@ -3,11 +3,9 @@
 `--control` corrupts nothing.
 """
 
-import os
-
 import pytest
 
-from regressions.harness.disk_faults import count_occurrences
+from regressions.harness.disk_faults import count_occurrences, overwrite_marker
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within, wait_until
 
@@ -30,8 +28,7 @@ def check_repair(survivor_count, marker):
         )
         pool.stop_nodes(destroyed)
         for node in survivors if marker else []:
-            with open(max(pool.get_data_directory(node).glob("*.segment")), "r+b") as file:
-                os.pwrite(file.fileno(), b"XX", file.read().index(marker.encode()))
+            overwrite_marker(pool, node, marker.encode())
         for node in destroyed:
             pool.erase_disk(node)
         pool.start_nodes(destroyed)
@@ -48,6 +45,5 @@ def test_corrupt_header_blocks_last_copy(is_control):
     check_repair(1, None if is_control else CORRUPT_KEY)
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_corrupt_value_blocks_last_two_copies(is_control):
     check_repair(2, None if is_control else CORRUPT_VALUE)

@@ -89,6 +89,15 @@ impl LocalShard {
         })
     }
 
+    /// Returns whether the donors have had time to offer their copies, and each required one has reported.
+    pub(super) fn has_donor_reports(&self, context: &Context) -> bool {
+        let is_missing = |donor: &NodeId| {
+            !self.anti_entropy.reports.contains_key(donor) && self.is_required_donor(context, donor)
+        };
+        self.anti_entropy.donor_search_started_at.is_some_and(|time| context.has_elapsed(time, DONOR_TIMEOUT))
+            && !self.list_donors(context).iter().any(is_missing)
+    }
+
     /// Reports this copy to the nodes that may need it. Placement changes, so they cannot derive every former learner.
     pub(super) fn offer_copy(&mut self, context: &mut Context) {
         if self.is_owner(context)
@@ -151,7 +160,7 @@ impl LocalShard {
             && !self.is_remaining_node(context, node)
     }
 
-    fn is_remaining_node(&self, context: &Context, node: &NodeId) -> bool {
+    pub(super) fn is_remaining_node(&self, context: &Context, node: &NodeId) -> bool {
         self.list_remaining_replicas(context).any(|member| member.node == *node)
     }
 }

@@ -144,7 +144,7 @@ impl LocalShard {
                     context.ledger.begin_export(&self.shard.id, request.settled_length, request.with_values);
                 request.resume_point.into_iter().for_each(|point| export.resume_from(point));
                 if request.with_values {
-                    export.allow_lost_values(self.find_sole_copy_end(context, context.me.node));
+                    export.allow_lost_values(self.find_lost_value_end(context));
                 }
                 let transfer = Transfer {
                     id: request.id,

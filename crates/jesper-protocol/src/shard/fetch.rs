@@ -364,10 +364,8 @@ impl LocalShard {
             } else {
                 context.ledger.begin_import(&self.shard.id, target.certified, tree_root);
             }
-            if !self.is_owner(context) {
-                context.ledger.allow_lost_values(&self.shard.id, self.find_sole_copy_end(context, source));
-            }
         }
+        self.confirm_lost_values(context, source, &page)?;
         context.import_credit.add_page(&page, self.is_owner(context), context.membership.limits());
         context.counters.transferred_bytes += page.byte_count() as u64;
         if page.is_last {

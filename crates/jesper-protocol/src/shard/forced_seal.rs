@@ -63,19 +63,6 @@ impl LocalShard {
         Some(nodes.filter(|node| context.membership.is_known_node(node) && !context.is_down(node)).collect())
     }
 
-    /// Returns the sequence of the latest forced seal in the lineage whose only remaining replica was `node`, or 0.
-    /// An earlier value that `node` has lost may have no other copy, so a transfer from it must succeed without that.
-    pub(super) fn find_sole_copy_end(&self, context: &Context, node: NodeId) -> u64 {
-        let is_sole_copy =
-            |forced: &ForcedStart| matches!(&forced.promises[..], [only] if only.promise.member.node == node);
-        context
-            .directory
-            .list_lineage_ids(self.shard.id)
-            .filter_map(|id| context.directory.get_succession(&id))
-            .find(|succession| succession.seal.forced.as_ref().is_some_and(is_sole_copy))
-            .map_or(0, |succession| succession.certificate.head().counter.sequence)
-    }
-
     /// Returns the promises of the remaining replicas, once all have promised.
     pub(super) fn list_remaining_promises<'a>(
         &self,

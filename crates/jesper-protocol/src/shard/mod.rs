@@ -18,6 +18,7 @@ mod full_disk;
 mod full_learner;
 mod handover;
 mod leadership;
+mod lost_values;
 mod minimal_repair;
 mod move_backoff;
 mod page_records;

@@ -43,6 +43,22 @@ pub enum TransferItem {
     Link(Record),
 }
 
+impl TransferItem {
+    /// Returns the header of a link that has zeros in place of its value.
+    pub fn find_lost_link(&self) -> Option<&RecordHeader> {
+        match self {
+            Self::Link(Record { header, value: Some(value) }) if is_lost_value(header, value) => Some(header),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn is_lost_value(header: &RecordHeader, value: &[u8]) -> bool {
+    value.len() == header.value_size as usize
+        && value.iter().all(|byte| *byte == 0)
+        && !header.matches_value(value)
+}
+
 impl TransferPage {
     pub fn byte_count(&self) -> usize {
         get_encoded_length(self)

@@ -12,7 +12,7 @@ use jesper_types::wire::Record;
 use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
 
 use super::event::Event;
-use super::export::TransferScope;
+use super::export::{TransferScope, is_lost_value};
 use super::head_log::HeadLog;
 use super::link_validation::{LinkSummary, check_fields, validate_link, validate_predecessor};
 use super::record::{append_record, append_value, create_leaf};
@@ -113,7 +113,11 @@ impl Ledger {
         let shard = empty.as_ref().unwrap_or(held);
         let mut scope = TransferScope::new(next_sequence, shard.keeps_values, target.head.timestamp);
         let (ranges, imported) = if let Some(suspended) = self.imports.remove(shard_id) {
-            (suspended.resume_point.ranges, ImportedState { target, ..suspended.imported })
+            // Each transfer sends all term heads.
+            (
+                suspended.resume_point.ranges,
+                ImportedState { target, term_heads: Vec::new(), ..suspended.imported },
+            )
         } else {
             let mut head_log = shard.head_log.clone();
             head_log.truncate(next_sequence);
@@ -302,9 +306,7 @@ impl Ledger {
         let actual_match = value.as_ref().map(|value| header.matches_value(value));
         let is_lost = (expected_match, actual_match) == (Some(true), Some(false))
             && import.scope.may_lack_value(&header)
-            && value.as_ref().is_some_and(|value| {
-                value.len() == header.value_size as usize && value.iter().all(|byte| *byte == 0)
-            });
+            && value.as_ref().is_some_and(|value| is_lost_value(&header, value));
         if actual_match != expected_match && !is_lost {
             return Err(ImportError::ValueMismatch);
         }

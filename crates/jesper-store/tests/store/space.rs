@@ -150,3 +150,16 @@ fn an_upgraded_store_keeps_half_of_its_free_space_for_values() {
         assert!(!open_with_free_bytes(CAPACITY).has_space(1));
     }
 }
+
+#[test]
+fn a_store_that_restarts_past_its_disk_limit_accepts_a_shrinking_import() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    for index in 0..100 {
+        node.commit(&shard_id, vec![create_put("key", generate_value(index, 1000))]);
+        node.flush();
+    }
+    let config = StoreConfig { disk_limit_bytes: 1000, ..StoreConfig::for_simulation() };
+    node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+    node.run_for_seconds(1);
+    assert!(node.ledger.has_shrinking_import_space(1000) && !node.ledger.has_reserve_space(1000));
+}

@@ -296,6 +296,31 @@ fn an_interrupted_transfer_resumes_at_later_heads() {
 }
 
 #[test]
+fn a_transfer_resumes_after_any_page_of_term_heads() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    for number in 0..60 {
+        source.term.number = number;
+        source.commit(&shard_id, vec![create_put(&format!("key-{number}"), "value")]);
+    }
+    let (target, pages) = source.export_to(&TestNode::with_shard(true).0, &shard_id);
+    let first_index = pages.iter().position(|page| !page.term_heads.is_empty()).unwrap();
+    assert!(!pages[first_index].is_last);
+    for page_count in first_index + 1..pages.len() {
+        let (mut learner, _) = TestNode::with_shard(true);
+        learner.import(&shard_id, &target, &pages[..page_count]).unwrap();
+        learner.ledger.suspend_import(&shard_id);
+        let mut export = source.ledger.begin_export(&shard_id, 0, true);
+        export.resume_from(learner.ledger.get_resume_point(&shard_id).unwrap().clone());
+        learner.import(&shard_id, &target, &[]).unwrap();
+        while !learner.ledger.import_page(&shard_id, source.ledger.export_page(&mut export).unwrap()).unwrap()
+        {
+        }
+        source.ledger.end_export(export);
+        assert_eq!(learner.verify_contents(), source.verify_contents());
+    }
+}
+
+#[test]
 fn a_lost_value_is_transferred_only_if_both_sides_allow_it_and_stays_repairable() {
     let (mut source, shard_id) = create_source();
     let value = generate_value(107, 50);

@@ -12,6 +12,7 @@ use jesper_types::*;
 use rand::Rng;
 
 use self::{open_requests::OpenRequests, sources::Sources};
+use super::lost_values::LostValueReports;
 use super::validation::opens_term;
 use crate::{
     MILLISECOND, SECOND, copy_window::PAGE_TIMEOUT, import_credit::ImportCredit, message::FetchReply,
@@ -51,6 +52,7 @@ pub(super) struct CatchUp {
     pub is_replaying_replica_tail: bool,
     /// A later term's log did not extend the ancestor's state that this copy holds.
     pub needs_replacement: bool,
+    pub lost_value_reports: LostValueReports,
 }
 
 /// The node from which to fetch a gap.
