@@ -9,7 +9,5 @@
 - **Rejected:** Confirming only in campaigns longer than 1 s, because safety would depend on a clock.
 - **Cost:** One more round trip per campaign, without a disk sync. A replica that fails between its promise and its confirmation does not count.
 - **Tests:** `test_late_promise_completes_forgotten_term`, and the scenario `restore_two_replicas_during_campaign`.
-- **Model:** `late_promises` rejects four mutations of this rule. It also finds two open violations: a [late receipt](late-receipt-completes-lost-write.md),
-  and a [restored former writer](restored-writer-forgets-promise.md). Without those cases, the rule holds in all 1.2 million states.
-- **Effect on another test, by reading:** The candidate in `test_old_disks_forget_promise` gets no confirmations, so it no longer starts its term.
-  The scenario `restore_two_replicas_without_promise` still covers that bug.
+- **Model:** `late_promises` rejects four mutations of this rule. It also found a [late receipt](late-receipt-completes-lost-write.md)
+  and a [restored former writer](restored-writer-forgets-promise.md).

@@ -6,3 +6,4 @@
 - **Fix:** Its own promises count too.
 - **Cost:** In that state the shard waits for a fifth member.
 - **Tests:** `test_old_disks_trust_former_writer`, the scenario `restore_two_replicas_beside_former_writer`, and the model `old_disks`.
+  That test once repeated its set-up after any failed put, and now requires the put. It failed in 3 of 3 runs of release 0.2.0, and in 4 of 4 of a build without this rule.

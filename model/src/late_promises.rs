@@ -16,10 +16,6 @@ const WRITER: usize = 0;
 pub struct Config {
     /// Whether the former writer is one of the two restored members.
     pub restores_writer: bool,
-    /// The protocol requests no confirmation from a node of the owner.
-    pub confirms_writer: bool,
-    /// Whether a receipt still counts if its member loses the write before that is saved. In the protocol, it does.
-    pub counts_lost_receipts: bool,
     pub mutation: Option<Mutation>,
 }
 
@@ -32,6 +28,14 @@ pub enum Mutation {
     IgnorePromisedTerms,
     /// An answer confirms a promise although it reports a later commit.
     IgnoreLastCounter,
+    SkipWriterConfirmation,
+    /// Any four receipts save the write.
+    CountLateReceipts,
+    ConfirmOnlyLateReceipts,
+    /// The confirmation of a receipt also counts for the signers that follow it.
+    IgnoreSignerMask,
+    /// A member confirms a receipt that its earlier process signed.
+    ConfirmLostReceipt,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,13 +43,23 @@ struct Member {
     is_promiser: bool,
     has_backup: bool,
     has_write: bool,
-    has_receipted: bool,
+    receipt: ReceiptState,
     has_promise: bool,
     /// The candidate holds a promise of this member that reports no write.
     is_promise_received: bool,
     is_confirmed: bool,
     /// `None` while the log is verified.
     comparison: Option<Comparison>,
+}
+
+/// It is reset once the write is saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct ReceiptState {
+    /// The comparison nonce has changed between the signature of the head and the first receipt.
+    is_late: bool,
+    is_received: bool,
+    is_signed_by_running_process: bool,
+    confirmed_mask: u8,
 }
 
 /// The peers are bit sets, as in [`crate::old_disks`].
@@ -60,6 +74,8 @@ struct Comparison {
 pub struct State {
     members: [Member; MEMBER_COUNT],
     has_writer_term: bool,
+    is_write_signed: bool,
+    is_write_saved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +87,9 @@ pub enum Action {
         member: usize,
     },
     Confirm {
+        member: usize,
+    },
+    ConfirmReceipt {
         member: usize,
     },
     Restore {
@@ -86,8 +105,13 @@ pub enum Action {
 }
 
 impl State {
-    fn is_write_saved(&self) -> bool {
-        self.members.iter().filter(|member| member.has_receipted).count() >= QUORUM_SIZE
+    fn get_signer_mask(&self) -> u8 {
+        (0..MEMBER_COUNT).map(|member| u8::from(self.members[member].receipt.is_received) << member).sum()
+    }
+
+    fn change_nonce(&mut self, member: usize) {
+        let receipt = &mut self.members[member].receipt;
+        receipt.is_late |= member != WRITER && self.is_write_signed && !receipt.is_received;
     }
 
     fn can_join_quorum(&self, member: usize) -> bool {
@@ -101,7 +125,23 @@ impl Config {
     }
 
     fn needs_confirmation(&self, member: usize) -> bool {
-        (member != WRITER || self.confirms_writer) && !self.has_mutation(Mutation::SkipConfirmation)
+        (member != WRITER || !self.has_mutation(Mutation::SkipWriterConfirmation))
+            && !self.has_mutation(Mutation::SkipConfirmation)
+    }
+
+    /// Replicas that certify without the writer treat every receipt as late, so they accept a subset of these quorums.
+    fn has_receipt_quorum(&self, state: &State) -> bool {
+        let signer_mask = state.get_signer_mask();
+        list_member_sets(QUORUM_SIZE).filter(|quorum| quorum & signer_mask == *quorum).any(|quorum| {
+            let replicas = (1..MEMBER_COUNT).filter(|member| quorum >> member & 1 == 1);
+            let mut receipts = replicas.map(|member| state.members[member].receipt);
+            self.has_mutation(Mutation::CountLateReceipts)
+                || receipts.clone().all(|receipt| !receipt.is_late)
+                || receipts.all(|receipt| {
+                    receipt.confirmed_mask & quorum == quorum
+                        || !receipt.is_late && self.has_mutation(Mutation::ConfirmOnlyLateReceipts)
+                })
+        })
     }
 
     fn can_start_term(&self, state: &State) -> bool {
@@ -112,13 +152,16 @@ impl Config {
     }
 }
 
+fn list_member_sets(size: usize) -> impl Iterator<Item = u8> {
+    (0..1u8 << MEMBER_COUNT).filter(move |set| set.count_ones() as usize == size)
+}
+
 impl Model for Config {
     type State = State;
     type Action = Action;
 
     /// Lists each choice of four promisers and two restored members, up to the order of the replicas.
     fn init_states(&self) -> Vec<State> {
-        let list_sets = |size| (0..1u8 << MEMBER_COUNT).filter(move |set| set.count_ones() as usize == size);
         let create_state = |promisers: u8, restored: u8| State {
             members: std::array::from_fn(|index| Member {
                 is_promiser: promisers >> index & 1 == 1,
@@ -126,9 +169,11 @@ impl Model for Config {
                 ..Member::default()
             }),
             has_writer_term: true,
+            is_write_signed: false,
+            is_write_saved: false,
         };
-        list_sets(QUORUM_SIZE)
-            .flat_map(|promisers| list_sets(2).map(move |restored| create_state(promisers, restored)))
+        list_member_sets(QUORUM_SIZE)
+            .flat_map(|promisers| list_member_sets(2).map(move |restored| create_state(promisers, restored)))
             .filter(|state| state.members[WRITER].has_backup == self.restores_writer)
             .filter(|state| state.members[1..].is_sorted())
             .collect()
@@ -143,9 +188,10 @@ impl Model for Config {
         }
         let keeps_confirmations = self.has_mutation(Mutation::KeepEarlierConfirmations)
             || state.members.iter().all(|own| own.is_promise_received == own.is_promiser);
-        let is_signed = state.members[WRITER].has_receipted;
+        let requests_confirmations = state.get_signer_mask().count_ones() as usize >= QUORUM_SIZE
+            || self.has_mutation(Mutation::IgnoreSignerMask);
         for (member, own) in state.members.iter().enumerate() {
-            if !own.has_promise && (is_signed || member == WRITER && state.has_writer_term) {
+            if !own.has_promise && (state.is_write_signed || member == WRITER && state.has_writer_term) {
                 actions.push(Action::Store { member });
             }
             if own.is_promiser && state.can_join_quorum(member) {
@@ -158,6 +204,9 @@ impl Model for Config {
                 && (!own.has_write || self.has_mutation(Mutation::IgnoreLastCounter))
             {
                 actions.push(Action::Confirm { member });
+            }
+            if requests_confirmations && own.receipt.is_signed_by_running_process {
+                actions.push(Action::ConfirmReceipt { member });
             }
             if own.has_backup {
                 actions.extend([false, true].map(|keeps_write| Action::Restore { member, keeps_write }));
@@ -179,8 +228,21 @@ impl Model for Config {
         let mut next = state.clone();
         match action {
             Action::Store { member } => {
-                next.members[member].has_write = true;
-                next.members[member].has_receipted |= state.can_join_quorum(member);
+                let own = &mut next.members[member];
+                (own.has_write, next.is_write_signed) = (true, true);
+                if member == WRITER {
+                    own.receipt.is_received |= !state.is_write_signed;
+                } else if state.can_join_quorum(member) {
+                    (own.receipt.is_received, own.receipt.is_signed_by_running_process) = (true, true);
+                }
+            }
+            Action::ConfirmReceipt { member } => {
+                next.members[member].receipt.confirmed_mask = if self.has_mutation(Mutation::IgnoreSignerMask)
+                {
+                    u8::MAX
+                } else {
+                    state.get_signer_mask()
+                };
             }
             Action::Promise { member } => {
                 let own = &mut next.members[member];
@@ -197,10 +259,13 @@ impl Model for Config {
             Action::Restore { member, keeps_write } => {
                 let own = &mut next.members[member];
                 own.has_write &= keeps_write;
-                own.has_receipted &= keeps_write || self.counts_lost_receipts || state.is_write_saved();
+                // Only the writer's process holds its own receipt.
+                own.receipt.is_received &= member != WRITER;
+                own.receipt.is_signed_by_running_process &= self.has_mutation(Mutation::ConfirmLostReceipt);
                 (own.has_backup, own.has_promise) = (false, false);
                 own.comparison = Some(Comparison::default());
                 next.has_writer_term &= member != WRITER;
+                next.change_nonce(member);
             }
             Action::Compare { member, peer } => {
                 let own = &mut next.members[member];
@@ -214,8 +279,15 @@ impl Model for Config {
                     own.has_promise |= comparison.has_found_promise;
                     own.comparison = None;
                 }
+                if member != WRITER {
+                    next.change_nonce(peer);
+                }
             }
             Action::StartLowerTerm => next.has_writer_term = true,
+        }
+        next.is_write_saved = next.is_write_saved || self.has_receipt_quorum(&next);
+        if next.is_write_saved {
+            next.members.iter_mut().for_each(|member| member.receipt = ReceiptState::default());
         }
         Some(next)
     }
@@ -223,11 +295,11 @@ impl Model for Config {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("no term starts without the saved write", |config, state| {
-                !state.is_write_saved() || !config.can_start_term(state)
+                !state.is_write_saved || !config.can_start_term(state)
             }),
             Property::<Self>::sometimes(COVERAGE_PROPERTY, |config, state| {
                 config.can_start_term(state)
-                    && state.members[WRITER].has_receipted
+                    && state.is_write_signed
                     && state.members.iter().all(|member| !member.has_backup && member.comparison.is_none())
             }),
         ]

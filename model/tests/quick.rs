@@ -151,40 +151,28 @@ fn only_quorums_that_fail_with_two_replicas_down_resist_an_owner_and_an_accompli
 }
 
 #[test]
-fn confirmed_promises_lose_no_write_with_two_restored_replicas() {
-    use late_promises::{Config, Mutation};
-    let config = Config {
-        restores_writer: false,
-        confirms_writer: false,
-        counts_lost_receipts: false,
-        mutation: None,
-    };
-    let outcome = check_model(config, false);
-    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
-    for &mutation in Mutation::value_variants() {
-        let config = Config { mutation: Some(mutation), ..config };
-        assert!(check_model(config, true).violation.is_some(), "{mutation:?} was not detected");
+fn confirmed_promises_and_receipts_lose_no_write_with_two_restored_members() {
+    for restores_writer in [false, true] {
+        let outcome = check_model(late_promises::Config { restores_writer, mutation: None }, false);
+        assert_eq!(
+            (outcome.violation, outcome.has_coverage),
+            (None, true),
+            "restores_writer is {restores_writer}"
+        );
     }
 }
 
-/// An open bug: `journal/bugs/late-receipt-completes-lost-write.md`.
 #[test]
-fn late_receipt_loses_a_write_with_two_restored_replicas() {
-    use late_promises::Config;
-    let config =
-        Config { restores_writer: false, confirms_writer: false, counts_lost_receipts: true, mutation: None };
-    assert!(check_model(config, true).violation.is_some());
-}
-
-/// An open bug: `journal/bugs/restored-writer-forgets-promise.md`.
-#[test]
-fn unconfirmed_promise_of_restored_writer_loses_a_write() {
-    use late_promises::Config;
-    let config =
-        Config { restores_writer: true, confirms_writer: false, counts_lost_receipts: false, mutation: None };
-    assert!(check_model(config, true).violation.is_some());
-    let outcome = check_model(Config { confirms_writer: true, ..config }, false);
-    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+fn confirmation_mutations_cause_violations() {
+    use late_promises::{Config, Mutation};
+    for &mutation in Mutation::value_variants() {
+        let config = Config {
+            restores_writer: mutation == Mutation::SkipWriterConfirmation,
+            mutation: Some(mutation),
+        };
+        // A breadth-first search needs far longer to reach these traces.
+        assert!(check_model(config, false).violation.is_some(), "{mutation:?} was not detected");
+    }
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub enum ShardMessage {
     Receipt {
         counter: Counter,
         receipt: Receipt,
+        /// Changes when the sender restarts, or answers a replica's `RequestLogState`.
+        comparison_nonce: u64,
     },
     RequestCertificate {
         sequence: u64,
@@ -92,6 +94,16 @@ pub enum ShardMessage {
     LogState(Box<LogState>),
     /// A node of the owner that makes no progress asks another one to become the delegate.
     RequestTakeover(TakeoverRequest),
+    RequestReceiptConfirmation(ReceiptConfirmation),
+    /// Repeats the request, if the sender still holds the commit.
+    ConfirmReceipt(ReceiptConfirmation),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptConfirmation {
+    pub counter: Counter,
+    /// One bit for each member index whose receipt the requester held when it asked.
+    pub signer_mask: u8,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -139,6 +151,8 @@ pub struct LogState {
     pub last_counter: Option<Counter>,
     /// Per writer, the highest term that the sender has promised.
     pub promised_terms: Vec<(Member, Term)>,
+    /// As in [`ShardMessage::Receipt`], so that the receipts for a term start need no confirmation.
+    pub comparison_nonce: u64,
 }
 
 /// A node's state of one shard.
@@ -299,8 +313,13 @@ impl PeerMessage {
     pub fn may_overtake_commits(&self) -> bool {
         matches!(
             self,
-            Self::Shard(_, ShardMessage::Receipt { .. } | ShardMessage::RequestCertificate { .. })
-                | Self::Gossip(_)
+            Self::Shard(
+                _,
+                ShardMessage::Receipt { .. }
+                    | ShardMessage::RequestCertificate { .. }
+                    | ShardMessage::RequestReceiptConfirmation(_)
+                    | ShardMessage::ConfirmReceipt(_)
+            ) | Self::Gossip(_)
                 | Self::Ping
                 | Self::Pong(_)
                 | Self::Leaving

@@ -177,8 +177,10 @@ impl Simulation {
                 ShardMessage::Receipt {
                     counter: commit.head.counter,
                     receipt: Receipt { member_index, signature },
+                    comparison_nonce: 0,
                 }
             }
+            ShardMessage::RequestReceiptConfirmation(request) => ShardMessage::ConfirmReceipt(request),
             ShardMessage::Prepare { term, incarnation } => {
                 let candidate = Member { node: self.nodes[sender].id, incarnation };
                 let mut promise = Promise {

@@ -41,6 +41,8 @@ pub enum Rule {
     RecoverBeforeJoiningQuorums,
     DetectRollback,
     VerifyOldLog,
+    ConfirmOwnerPromise,
+    ConfirmLateReceipts,
     ExcludeRetirement,
     AttestAge,
     AgeQuorum,

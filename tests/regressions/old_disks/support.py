@@ -39,6 +39,12 @@ def start_with_second_writer(pool):
     return location["writer"], second_writer, location["replicas"]
 
 
+def wait_for_term_start(pool, candidate):
+    """Returns whether the running process of `candidate` has started a term before the timeout."""
+    has_started = lambda: pool.get_metrics(candidate).get("started_terms_total", 0) > 0
+    return wait_until(has_started, 60, 0.02)
+
+
 def start_campaign(pool, candidate, shard, promisers):
     """Starts the node `candidate`, and returns once the logs of all `promisers` have a further promise for `shard`."""
     marker = b"vote/" + bytes.fromhex(shard)

@@ -3,22 +3,22 @@
 They must save no write in the former writer's term, which that start would replace. `--control` keeps their disks.
 """
 
+import signal
 import time
 
-from regressions.harness.disk_faults import delay_log_syncs
-from regressions.harness.network_faults import heal_partitions, partition_nodes, run_nft
+from regressions.harness.disk_faults import hang_disk, inject_fault
+from regressions.harness.network_faults import heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
+from regressions.harness.support import MissedTriggerError
 
-from .support import ADDRESS, create_backups, restore_backups, start_campaign, start_with_second_writer
-
-
-def drop_outgoing_data(pool, node):
-    """Acknowledgements still pass, so `node` keeps receiving."""
-    selectors = [f"ct mark {pool.group_ids[node]} ct direction original", f"tcp sport {pool.get_port(node)}"]
-    run_nft(
-        "add chain inet faults data { type filter hook output priority 1; }",
-        *(f"add rule inet faults data {selector} meta length gt 80 drop" for selector in selectors),
-    )
+from .support import (
+    ADDRESS,
+    create_backups,
+    restore_backups,
+    start_campaign,
+    start_with_second_writer,
+    wait_for_term_start,
+)
 
 
 def test_old_disks_forget_promise(is_control):
@@ -29,20 +29,28 @@ def test_old_disks_forget_promise(is_control):
         partition_nodes(pool, restored, [node for node in pool.nodes if node not in [candidate, *restored]])
         partition_nodes(pool, [former_writer, replicas[2]], [candidate, *promisers])
         create_backups(pool, restored)
-        tracer = delay_log_syncs(pool, promisers[0], 1)
-        start_campaign(pool, candidate, shard, [*restored, *promisers])
-        drop_outgoing_data(pool, candidate)
+        tracer = hang_disk(pool, restored[0])
+        start_campaign(pool, candidate, shard, [restored[1], *promisers])
+        # The intact promisers still confirm their promises, but crash before they have written the term start.
         time.sleep(2)
+        tracers = [
+            inject_fault(pool, node, "disk", "pwrite64,pwritev,pwritev2", "delay_enter=900s") for node in promisers
+        ]
         tracer.kill()
-        pool.stop_nodes([candidate, *restored])
+        if not wait_for_term_start(pool, candidate):
+            raise MissedTriggerError("a promiser's writes were blocked before its promise was durable")
+        time.sleep(1)
+        pool.signal_nodes([candidate, *promisers], signal.SIGKILL)
+        for tracer in tracers:
+            tracer.kill()
+        pool.stop_nodes([candidate, *restored, *promisers])
         restore_backups(pool, [] if is_control else restored)
         heal_partitions()
         partition_nodes(pool, [former_writer, replicas[2]], promisers)
-        pool.start_nodes(restored)
+        pool.start_nodes([*restored, *promisers])
         is_saved = pool.put_value(ADDRESS, "new", timeout="20s").returncode == 0
         pool.stop_node(former_writer)
         heal_partitions()
-        run_nft("flush chain inet faults data")
         pool.start_node(candidate)
         pool.put_value(ADDRESS + "-2", "value", config=pool.create_client("lab-00"), timeout="20s")
         answer = pool.get_value(ADDRESS, pool.create_client("lab-01"), "20s")

@@ -4,31 +4,31 @@ The former writer has promised the new term, and holds none of its commits. It m
 `--control` keeps the two disks.
 """
 
-import time
-
-from regressions.harness.disk_faults import delay_log_syncs
 from regressions.harness.network_faults import heal_partitions, partition_nodes
 from regressions.harness.pool import Pool
-from regressions.harness.support import MissedTriggerError
 
-from .support import ADDRESS, create_backups, restore_backups, start_campaign, start_with_second_writer
+from .support import (
+    ADDRESS,
+    create_backups,
+    restore_backups,
+    start_campaign,
+    start_with_second_writer,
+    wait_for_term_start,
+)
 
 
 def test_old_disks_trust_former_writer(is_control):
     with Pool("--labs=6", "--nodes-per-lab=2") as pool:
         writer, former_writer, replicas = start_with_second_writer(pool)
-        shard, restored, third_holder = pool.locate_key(ADDRESS)["shard"], replicas[:2], replicas[2]
+        shard, restored = pool.locate_key(ADDRESS)["shard"], replicas[:2]
         # No peer may remember a log position above that of a backup.
         pool.stop_nodes(set(pool.processes) - {former_writer, *replicas[:3]})
         partition_nodes(pool, [former_writer], replicas[:3])
         create_backups(pool, restored)
-        tracer = delay_log_syncs(pool, third_holder, 3)
         start_campaign(pool, writer, shard, [former_writer])
-        time.sleep(2)
+        assert wait_for_term_start(pool, writer), "three replicas and the former writer started no term"
         pool.stop_node(former_writer)
-        tracer.kill()
-        if pool.put_value(ADDRESS, "new", timeout="30s").returncode != 0:
-            raise MissedTriggerError("the former writer stopped before it had sent its promise")
+        pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes(pool.processes)
         restore_backups(pool, [] if is_control else restored)
         heal_partitions()

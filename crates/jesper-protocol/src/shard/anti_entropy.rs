@@ -171,7 +171,7 @@ impl LocalShard {
             acceptable.max(certified_counter).inspect(|counter| self.note_gap(context, *counter));
         }
         if let Some((counter, receipt)) = report.get_last_counter().zip(report.last_receipt.clone()) {
-            self.handle_receipt(from, counter, receipt);
+            self.handle_receipt(from, counter, receipt, None);
             self.certify_without_writer(context);
         }
     }

@@ -26,6 +26,8 @@ mod placement;
 mod promise_state;
 mod quota;
 mod reads;
+mod receipt_confirmation;
+mod receipt_set;
 mod reconfiguration;
 mod rejoin;
 mod replica;
@@ -52,11 +54,12 @@ use jesper_types::{
     wire::Refusal,
     *,
 };
+use rand::Rng;
 
 use self::{
     anti_entropy::AntiEntropy, catch_up::CatchUp, export::Exports, leadership::Leadership,
-    promise_state::PromiseState, reads::WaitingReads, replica::Tail, resumption::ResumeRequests, role::Role,
-    unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
+    promise_state::PromiseState, reads::WaitingReads, receipt_confirmation::ComparisonNonces, replica::Tail,
+    resumption::ResumeRequests, role::Role, unfinished_replays::UnfinishedReplays, write_queue::WriteQueue,
 };
 pub(crate) use self::{
     donors::has_lost_replica_majority, forks::compare_with_unlogged_heads, write_queue::MAX_COMMIT_MUTATIONS,
@@ -72,6 +75,7 @@ pub(crate) struct LocalShard {
     move_counts: std::cell::OnceCell<std::collections::BTreeMap<LabId, usize>>,
     promise_state: PromiseState,
     pub rejoin: rejoin::Rejoin,
+    comparison_nonces: ComparisonNonces,
     tail: Tail,
     anti_entropy: AntiEntropy,
     catch_up: CatchUp,
@@ -106,6 +110,7 @@ impl LocalShard {
             move_counts: Default::default(),
             promise_state: PromiseState::load(context, &shard),
             rejoin,
+            comparison_nonces: ComparisonNonces { own: context.rng.random(), replicas: Default::default() },
             tail: Tail::default(),
             anti_entropy: AntiEntropy::new(context.now),
             catch_up: CatchUp::default(),
@@ -148,9 +153,16 @@ impl LocalShard {
                 }
             }
             ShardMessage::Certificate(notice) => self.handle_certificate_notice(context, from, notice),
-            ShardMessage::Receipt { counter, receipt } => {
+            ShardMessage::Receipt { counter, receipt, comparison_nonce } => {
                 context.peer_latencies.record_receipt(from, self.shard.id, counter.sequence, context.now);
-                self.handle_receipt(from, counter, receipt);
+                self.record_comparison_nonce(from, comparison_nonce);
+                self.handle_receipt(from, counter, receipt, Some(comparison_nonce));
+            }
+            ShardMessage::RequestReceiptConfirmation(request) => {
+                self.handle_confirmation_request(context, from, request)
+            }
+            ShardMessage::ConfirmReceipt(confirmation) => {
+                self.handle_receipt_confirmation(context, from, confirmation)
             }
             ShardMessage::RequestCertificate { sequence } => {
                 self.handle_certificate_request(context, from, sequence)
@@ -184,7 +196,7 @@ impl LocalShard {
             ShardMessage::RequestLogState(request_id) if self.is_member_node(&from) => {
                 self.send_log_state(context, from, request_id)
             }
-            ShardMessage::LogState(state) => self.handle_log_state(context, from, *state),
+            ShardMessage::LogState(state) => self.handle_log_state(context, gossip, from, *state),
             _ => {}
         }
     }

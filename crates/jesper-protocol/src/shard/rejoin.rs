@@ -14,6 +14,7 @@ use super::{LocalShard, election::select_term_number};
 use crate::{
     MILLISECOND,
     context::Context,
+    gossip::Gossip,
     message::{LogState, ShardMessage},
     rollback::INCOMPLETE_STORE_KEY,
 };
@@ -100,18 +101,30 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn send_log_state(&self, context: &mut Context, to: NodeId, request_id: u64) {
+    pub(super) fn send_log_state(&mut self, context: &mut Context, to: NodeId, request_id: u64) {
+        // A writer's receipt counts only in the process that signed it, so a restored writer has lost none.
+        if self.descriptor().has_replica_node(&to) {
+            self.comparison_nonces.own = self.comparison_nonces.own.wrapping_add(1);
+        }
         let state = LogState {
             request_id,
             incarnation: context.me.incarnation,
             is_unverified: self.rejoin.is_log_unverified,
             last_counter: self.get_quorum_head(context).map(|head| head.counter),
             promised_terms: self.promise_state.list_promises().collect(),
+            comparison_nonce: self.comparison_nonces.own,
         };
         self.send_message(context, to, ShardMessage::LogState(Box::new(state)));
     }
 
-    pub(super) fn handle_log_state(&mut self, context: &Context, from: NodeId, state: LogState) {
+    pub(super) fn handle_log_state(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip,
+        from: NodeId,
+        state: LogState,
+    ) {
+        self.record_comparison_nonce(from, state.comparison_nonce);
         if let Some(election) = self.role.as_candidate_mut() {
             election.add_confirmation(from, &state);
         }
@@ -123,6 +136,10 @@ impl LocalShard {
             && self.list_compared_members(context).any(|member| member.node == from)
             && !self.rejoin.log_states.get(&from).is_some_and(is_awaited)
         {
+            if state.promised_terms.iter().any(|(writer, _)| !context.membership.is_known_node(&writer.node))
+            {
+                gossip.request_membership(context, from);
+            }
             self.rejoin.log_states.insert(from, state);
         }
     }
@@ -154,10 +171,9 @@ impl LocalShard {
         later_promises.map(|(writer, _)| writer).chain(self.find_last_writer(context)).collect()
     }
 
+    /// Accepts any incarnation: a term start outlives its signer's disk, and an old disk lacks the later incarnations.
     fn is_known_writer(&self, context: &Context, writer: &Member) -> bool {
-        writer.node.lab == self.descriptor().owner
-            && context.membership.is_known_node(&writer.node)
-            && context.membership.get_member(&writer.node) == *writer
+        writer.node.lab == self.descriptor().owner && context.membership.is_known_node(&writer.node)
     }
 
     /// Lists the promises of this member and of all compared ones.
@@ -211,9 +227,15 @@ impl LocalShard {
         if self.find_stopping_fork(context).is_some() || self.may_have_lost_values(context) {
             return true;
         }
+        // A promise that cannot be restored may be true, so its sender counts as silent.
+        let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
+        let max_term = restored_term.max(self.promise_state.term());
         let find_covered_state = |member: &Member| {
-            let state = self.rejoin.log_states.get(&member.node);
-            state.filter(|state| state.incarnation == member.incarnation && self.covers_log(context, state))
+            self.rejoin.log_states.get(&member.node).filter(|state| {
+                state.incarnation == member.incarnation
+                    && self.covers_log(context, state)
+                    && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
+            })
         };
         let mut states = Vec::from_iter(self.descriptor().replicas.iter().filter_map(find_covered_state));
         if self

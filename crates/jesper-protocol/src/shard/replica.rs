@@ -10,6 +10,8 @@ use jesper_types::{
 
 use super::{
     LocalShard,
+    receipt_set::ReceiptKind,
+    replica_certificate::ReportedReceipts,
     validation::{Rejection, opens_term},
 };
 use crate::{
@@ -33,6 +35,7 @@ pub(super) struct Tail {
     certified: Option<Arc<CertifiedHead>>,
     /// This node's latest receipt, with the counter of its head.
     pub last_receipt: Option<(Counter, Receipt)>,
+    pub reported_receipts: Option<Box<ReportedReceipts>>,
     /// The highest sequence for which a certificate was requested from the writer.
     pub requested_sequence: u64,
     /// Whether a read needed the latest commit, so that one will probably need the next commit's certificate.
@@ -131,11 +134,15 @@ impl LocalShard {
 
     pub fn handle_own_receipt(&mut self, context: &mut Context, counter: Counter, receipt: Receipt) {
         if let Some(writer) = self.role.as_writer_mut() {
-            return writer.add_receipt(counter, receipt);
+            if let Some(receipts) = writer.find_receipts(counter) {
+                receipts.add_receipt(receipt, ReceiptKind::Own);
+            }
+            return;
         }
         self.tail.last_receipt = Some((counter, receipt.clone()));
         if let Some(signer) = self.get_state(context).last_head().map(|head| head.signer.node) {
-            self.send_message(context, signer, ShardMessage::Receipt { counter, receipt });
+            let comparison_nonce = self.comparison_nonces.own;
+            self.send_message(context, signer, ShardMessage::Receipt { counter, receipt, comparison_nonce });
         }
         // The request then shares the receipt's packet.
         if std::mem::take(&mut self.tail.has_hot_reads) {
@@ -293,6 +300,7 @@ impl LocalShard {
         if !certified.head.is_sealed() {
             self.cancel_import(context);
             self.tail.certified.take_if(|known| known.head.counter.sequence <= sequence);
+            self.tail.reported_receipts.take_if(|reported| reported.head.counter.sequence <= sequence);
             self.tail.settled_at = context.now;
             return context.ledger.settle(&self.shard.id, certified);
         }

@@ -7,7 +7,12 @@ use jesper_store::{AppliedBatch, CommitError, ExpiryWalks, StagedCommit};
 use jesper_types::{wire::*, *};
 
 use super::{
-    LocalShard, handover::DeferredPrepare, reconfiguration::Reconfiguration, retries::RecentRequests,
+    LocalShard,
+    handover::DeferredPrepare,
+    receipt_confirmation::request_receipt_confirmations,
+    receipt_set::{ReceiptKind, ReceiptSet},
+    reconfiguration::Reconfiguration,
+    retries::RecentRequests,
     role::Role,
 };
 use crate::{
@@ -59,21 +64,17 @@ struct PendingCommit {
     batch: AppliedBatch,
     tokens: Vec<u64>,
     /// Unverified until there are enough of them.
-    receipts: Vec<Receipt>,
+    receipts: ReceiptSet,
+    /// The replicas' comparison nonces that were known at `signed_at`.
+    comparison_nonces: [Option<u64>; REPLICA_COUNT],
     required_count: usize,
     byte_count: usize,
     signed_at: Timestamp,
 }
 
 impl Writer {
-    pub fn add_receipt(&mut self, counter: Counter, receipt: Receipt) {
-        if let Some(pending) = self.pipeline.iter_mut().find(|pending| pending.commit.head.counter == counter)
-            && pending.receipts.iter().all(|known| known.member_index != receipt.member_index)
-        {
-            // The writer's own receipt goes first, because it needs no verification.
-            let index = if receipt.member_index == WRITER_INDEX { 0 } else { pending.receipts.len() };
-            pending.receipts.insert(index, receipt);
-        }
+    pub fn find_receipts(&mut self, counter: Counter) -> Option<&mut ReceiptSet> {
+        self.find_pending_commit(counter).map(|pending| &mut pending.receipts)
     }
 
     /// Returns the number of receipts that the next certificate needs. A forced seal needs fewer than four.
@@ -93,17 +94,25 @@ impl Writer {
 
     /// Returns the index of the last commit that has enough receipts.
     fn find_certifiable(&self) -> Option<usize> {
-        self.pipeline.iter().rposition(|pending| pending.receipts.len() >= pending.required_count)
+        self.pipeline.iter().rposition(|pending| pending.find_quorum().is_some())
+    }
+
+    fn find_pending_commit(&mut self, counter: Counter) -> Option<&mut PendingCommit> {
+        self.pipeline.iter_mut().find(|pending| pending.commit.head.counter == counter)
     }
 }
 
 impl PendingCommit {
-    /// Returns the replicas' signatures among the first `required_count` receipts.
+    fn find_quorum(&self) -> Option<impl Iterator<Item = &Receipt>> {
+        self.receipts.find_quorum(self.required_count)
+    }
+
+    /// Returns the replicas' signatures in the quorum.
     fn list_signatures<'a>(
         &'a self,
         descriptor: &'a Descriptor,
     ) -> impl Iterator<Item = (ReceiptPayload, &'a Receipt)> {
-        self.receipts[..self.required_count].iter().filter_map(|receipt| {
+        self.find_quorum().into_iter().flatten().filter_map(|receipt| {
             let member = *descriptor.replicas.get(usize::from(receipt.member_index))?;
             Some((ReceiptPayload { head_hash: self.head_hash, member }, receipt))
         })
@@ -113,6 +122,7 @@ impl PendingCommit {
 impl LocalShard {
     pub fn start_writer(&mut self, context: &mut Context, term: Term) {
         self.cancel_fetch(context);
+        self.tail.reported_receipts = None;
         self.role = Role::Writer(Box::new(Writer {
             term,
             started_at: context.now,
@@ -211,7 +221,8 @@ impl LocalShard {
             head_hash,
             batch,
             tokens,
-            receipts: Vec::new(),
+            receipts: ReceiptSet::default(),
+            comparison_nonces: self.comparison_nonces.replicas,
             required_count,
             byte_count,
             signed_at: context.now,
@@ -253,14 +264,23 @@ impl LocalShard {
                     .is_err()
             });
             if let Some(member_index) = invalid.map(|(_, receipt)| receipt.member_index) {
-                pending.receipts.retain(|receipt| receipt.member_index != member_index);
+                pending.receipts.remove_receipt(member_index);
                 continue;
             }
-            let mut receipts = std::mem::take(&mut pending.receipts);
-            receipts.truncate(pending.required_count);
+            let mut receipts = Vec::from_iter(pending.find_quorum().into_iter().flatten().cloned());
             receipts.sort_unstable_by_key(|receipt| receipt.member_index);
             let certified = Arc::new(CertifiedHead { head: pending.commit.head.clone(), receipts });
             self.complete_commits(context, certified);
+        }
+        for pending in self.role.as_writer_mut().into_iter().flat_map(|writer| &mut writer.pipeline) {
+            let PendingCommit { commit, receipts, required_count, .. } = pending;
+            request_receipt_confirmations(
+                context,
+                &self.shard,
+                commit.head.counter,
+                receipts,
+                *required_count,
+            );
         }
     }
 
@@ -274,10 +294,24 @@ impl LocalShard {
         }
     }
 
-    pub(super) fn handle_receipt(&mut self, from: NodeId, counter: Counter, receipt: Receipt) {
-        let is_from_signer = self.find_node_index(&from) == Some(receipt.member_index.into());
-        if is_from_signer && let Some(writer) = self.role.as_writer_mut() {
-            writer.add_receipt(counter, receipt);
+    /// A receipt from a report has no `comparison_nonce`.
+    pub(super) fn handle_receipt(
+        &mut self,
+        from: NodeId,
+        counter: Counter,
+        receipt: Receipt,
+        comparison_nonce: Option<u64>,
+    ) {
+        let index = usize::from(receipt.member_index);
+        if self.find_node_index(&from) == Some(index)
+            && let Some(pending) =
+                self.role.as_writer_mut().and_then(|writer| writer.find_pending_commit(counter))
+        {
+            let is_timely =
+                comparison_nonce.is_some() && comparison_nonce == pending.comparison_nonces[index];
+            pending
+                .receipts
+                .add_receipt(receipt, if is_timely { ReceiptKind::Timely } else { ReceiptKind::Late });
         }
     }
 
@@ -323,6 +357,7 @@ impl LocalShard {
         if writer.is_stalled(context)
             && context.poll_interval(&mut writer.retransmitted_at, RETRANSMIT_INTERVAL)
         {
+            writer.pipeline.iter_mut().for_each(|pending| pending.receipts.reset_requests());
             let expired = writer
                 .pipeline
                 .iter_mut()

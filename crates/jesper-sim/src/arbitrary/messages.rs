@@ -85,7 +85,7 @@ impl Generator<'_> {
         match &mut message {
             _ if self.is_selected(0.1) => {}
             ShardMessage::Append { commit, .. } => *commit = self.generate_commit(),
-            ShardMessage::Receipt { counter, receipt } => {
+            ShardMessage::Receipt { counter, receipt, .. } => {
                 let head = self.generate_head();
                 (*counter, *receipt) = (head.counter, self.sign_receipt(&head));
             }

@@ -152,7 +152,7 @@ fn force_seal_with_own_keys(
     let mut receipts =
         vec![Receipt { member_index: WRITER_INDEX, signature: key.sign(&pool, payload).signature }];
     receipts.extend(owner.inbox.take().into_iter().filter_map(|(_, message)| match message {
-        ShardMessage::Receipt { counter: receipted, receipt } if receipted == counter => Some(receipt),
+        ShardMessage::Receipt { counter: receipted, receipt, .. } if receipted == counter => Some(receipt),
         _ => None,
     }));
     ensure!(

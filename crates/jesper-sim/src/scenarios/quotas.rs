@@ -269,7 +269,7 @@ impl LyingWriter {
         }
         simulation.run_for(10 * MILLISECOND)?;
         let receipts = self.owner.inbox.take().into_iter().filter_map(|(_, message)| match message {
-            ShardMessage::Receipt { counter, receipt } if counter == head.counter => Some(receipt),
+            ShardMessage::Receipt { counter, receipt, .. } if counter == head.counter => Some(receipt),
             _ => None,
         });
         self.receipts = receipts.collect();

@@ -10,11 +10,12 @@ use rand::{Rng, seq::SliceRandom};
 use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
-    liar::is_fetch_reply,
-    network::Endpoint,
+    liar::{carries_commits, is_fetch_reply},
+    network::{Endpoint, Payload},
     node::open_ledger,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
+    workload::create_key,
 };
 
 /// Two replicas of a saved write return from backups, while its other holders are unreachable.
@@ -79,21 +80,45 @@ pub fn restore_two_replicas_beside_former_writer(
 }
 
 /// Four replicas promise a term, and two of them return from backups. They must save no write in an earlier term.
-pub fn restore_two_replicas_without_promise(
+pub fn restore_two_replicas_without_promise(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    restore_two_promisers(simulation, roles, 100, 0, &roles.replicas)
+}
+
+/// The same, if the restored replicas do not know the candidate's incarnation.
+pub fn restore_two_replicas_without_promise_to_new_incarnation(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    restore_two_promisers(simulation, roles, 100, 1, &roles.replicas)
+}
+
+/// The same, if only one compared member reports the term, whose number is far above all others.
+pub fn restore_two_replicas_without_distant_promise(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> CheckResult {
+    restore_two_promisers(simulation, roles, 5000, 0, &[&roles.replicas[..4], &roles.writers[..1]].concat())
+}
+
+fn restore_two_promisers(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
+    term_number: u64,
+    incarnation: u64,
+    compared_nodes: &[usize],
 ) -> CheckResult {
     let promisers = [replicas[0], replicas[1], replicas[3], replicas[4]];
-    let (shard, term) = (get_first_shard(simulation), Term { number: 100, nonce: 0 });
+    let (shard, term) = (get_first_shard(simulation), Term { number: term_number, nonce: 0 });
     simulation.connect_only(&[&promisers[..], &writers[1..2]].concat());
     replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
     for index in promisers {
-        let prepare = ShardMessage::Prepare { term, incarnation: 0 };
+        let prepare = ShardMessage::Prepare { term, incarnation };
         simulation.send_peer_message(writers[1], index, PeerMessage::Shard(shard, prepare));
     }
     simulation.run_for(100 * MILLISECOND)?;
     restart_from_backups(simulation, &replicas[..2])?;
-    simulation.connect_only(&replicas);
+    simulation.connect_only(compared_nodes);
+    simulation.block_links(&[Endpoint::Node(replicas[3])], &[Endpoint::Node(writers[0])]);
     simulation.run_for(3 * SECOND)?;
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
     simulation.try_put()?;
@@ -118,9 +143,7 @@ pub fn restore_two_replicas_during_campaign(
     simulation.connect_only(&campaign_nodes);
     simulation.block_links(&replicas.map(Endpoint::Node), &replicas.map(Endpoint::Node));
     replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
-    simulation.drop_messages_to(&replicas[3..4], |message| {
-        matches!(message, PeerMessage::Shard(_, ShardMessage::Prepare { .. }))
-    });
+    simulation.drop_messages_to(&replicas[3..4], is_prepare);
     simulation.network.blocked_links.remove(&(Endpoint::Node(writers[0]), Endpoint::Node(writers[1])));
     let delegation = ShardMessage::Delegate(simulation.nodes[writers[1]].id);
     simulation.send_peer_message(
@@ -130,12 +153,7 @@ pub fn restore_two_replicas_during_campaign(
     );
     simulation.run_for(SECOND)?;
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[3], replicas[4]]);
-    for &index in &replicas[..2] {
-        simulation.crash_node(index, true);
-        simulation.restore_or_create_backup(index);
-        mark_unverified(simulation, index);
-        simulation.start_node(index)?;
-    }
+    replicas[..2].iter().try_for_each(|&index| restart_from_backup(simulation, index))?;
     simulation.run_for(1500 * MILLISECOND)?;
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[4]]);
     simulation.try_put()?;
@@ -144,6 +162,70 @@ pub fn restore_two_replicas_during_campaign(
         simulation.run_for(2 * SECOND)?;
     }
     simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// The former writer promises a term and returns from a backup. Three replicas then promise, and one of them returns
+/// from a backup too. With the other two replicas, both restored members can save a write in a lower term.
+pub fn restore_former_writer_during_campaign(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.run_for(12 * SECOND)?;
+    let campaign_nodes = [writers[0], writers[1], replicas[0], replicas[1], replicas[2]];
+    let lower_term_nodes = [writers[0], replicas[0], replicas[3], replicas[4]];
+    simulation.connect_only(&campaign_nodes);
+    simulation.block_links(&[Endpoint::Node(writers[0])], &replicas.map(Endpoint::Node));
+    simulation.drop_messages_to(&replicas, is_prepare);
+    simulation.restore_or_create_backup(writers[0]);
+    let delegation = ShardMessage::Delegate(simulation.nodes[writers[1]].id);
+    simulation.send_peer_message(
+        writers[0],
+        writers[1],
+        PeerMessage::Shard(get_first_shard(simulation), delegation),
+    );
+    simulation.run_for(SECOND)?;
+    simulation.connect_only(&lower_term_nodes);
+    simulation.drop_messages_to(&replicas, is_prepare);
+    restart_from_backup(simulation, writers[0])?;
+    simulation.run_for(SECOND)?;
+    simulation.connect_only(&campaign_nodes[1..]);
+    simulation.drop_messages_to(&replicas, carries_commits);
+    simulation.restore_or_create_backup(replicas[0]);
+    simulation.run_for(SECOND)?;
+    simulation.connect_only(&lower_term_nodes);
+    restart_from_backup(simulation, replicas[0])?;
+    simulation.try_put()?;
+    simulation.connect_only(&[&replicas[1..], &writers[1..2]].concat());
+    simulation.run_for(3 * SECOND)?;
+    simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// A replica receipts a write, returns from a backup, and verifies its log with three replicas that lack the write.
+/// One of those then supplies the fourth receipt, and returns from a backup too.
+pub fn restore_replica_before_last_receipt(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let [holder, early_signer, late_signer, ..] = replicas;
+    simulation.run_for(12 * SECOND)?;
+    limit_replication(simulation, &[writers[0], holder, early_signer]);
+    simulation.restore_or_create_backup(early_signer);
+    let action = simulation.create_put_action(create_key(0));
+    let call_index = simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+    simulation.run_for(300 * MILLISECOND)?;
+    limit_replication(simulation, &replicas[1..]);
+    restart_from_backup(simulation, early_signer)?;
+    simulation.run_for(600 * MILLISECOND)?;
+    limit_replication(simulation, &[writers[0], holder, late_signer]);
+    simulation.restore_or_create_backup(late_signer);
+    simulation.wait_for_call(call_index)?;
+    simulation.connect_only(&[&replicas[1..], &writers[1..2]].concat());
+    restart_from_backup(simulation, late_signer)?;
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
+    simulation.try_put()?;
     simulation.finish_run()
 }
 
@@ -291,6 +373,26 @@ fn restart_from_backups(simulation: &mut Simulation, restored: &[usize]) -> Chec
         mark_unverified(simulation, index);
     }
     nodes.iter().try_for_each(|&index| simulation.start_node(index))
+}
+
+fn restart_from_backup(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.crash_node(index, true);
+    simulation.restore_or_create_backup(index);
+    mark_unverified(simulation, index);
+    simulation.start_node(index)
+}
+
+/// Passes shard messages and log positions only between `nodes`. Pings still arrive, so no failover starts.
+fn limit_replication(simulation: &mut Simulation, nodes: &[usize]) {
+    let endpoints = Vec::from_iter(nodes.iter().copied().map(Endpoint::Node));
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        matches!(packet.payload, Payload::Peer(PeerMessage::Shard(..) | PeerMessage::Position { .. }))
+            && !(endpoints.contains(&packet.source) && endpoints.contains(&packet.destination))
+    }));
+}
+
+fn is_prepare(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Shard(_, ShardMessage::Prepare { .. }))
 }
 
 /// Does what a node does when it finds that its files are copies.

@@ -143,6 +143,8 @@ fn get_expected_violation(rule: Rule) -> (Option<&'static str>, Property) {
             (Some("read_from_old_disk_and_liar"), Property::Linearizability)
         }
         Rule::VerifyOldLog => (Some("restore_two_replicas"), Property::Durability),
+        Rule::ConfirmOwnerPromise => (Some("restore_former_writer_during_campaign"), Property::Durability),
+        Rule::ConfirmLateReceipts => (Some("restore_replica_before_last_receipt"), Property::Durability),
         Rule::ExcludeRetirement => (Some("restart_retired_replicas"), Property::Linearizability),
         Rule::ResumeWithoutLoss => (Some("fork_evenly_and_retire_fifth_replica"), Property::Durability),
         Rule::RefuseLostRange => (Some("destroy_every_copy"), Property::Linearizability),

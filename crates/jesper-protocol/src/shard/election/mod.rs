@@ -34,7 +34,7 @@ pub(super) struct Election {
     /// `None` during the quorum check.
     term: Option<Term>,
     promises: BTreeMap<Member, Signed<Promise>>,
-    /// The last counter of each replica that has confirmed its promise since `promised_at`.
+    /// The last counter of each member that has confirmed its promise since `promised_at`.
     confirmations: BTreeMap<Member, Option<Counter>>,
     /// The nodes that have been sent a `Prepare`.
     prepared_nodes: BTreeSet<NodeId>,
@@ -92,7 +92,7 @@ impl Election {
         self.confirmations.clear();
     }
 
-    /// Returns the request id of the confirmations, which changes with each promise. Until the last one, two replicas may
+    /// Returns the request id of the confirmations, which changes with each promise. Until the last one, two members may
     /// have returned from backups, and have compared their logs only with members that had not promised yet.
     pub fn get_confirmation_id(&self) -> Option<u64> {
         self.term.map(|term| term.nonce.wrapping_add(self.promises.len() as u64))
@@ -112,7 +112,9 @@ impl Election {
     /// Returns whether the member may have forgotten `promise`, and then have receipted a commit above `adopted`.
     pub fn lacks_confirmation(&self, promise: &Promise, adopted: Option<Counter>) -> bool {
         let covered = adopted.max(promise.get_last_counter());
-        promise.member.node.lab != promise.candidate.node.lab
+        promise.member != promise.candidate
+            && (promise.member.node.lab != promise.candidate.node.lab
+                || is_enforced(Rule::ConfirmOwnerPromise))
             && self.confirmations.get(&promise.member).is_none_or(|counter| *counter > covered)
     }
 
