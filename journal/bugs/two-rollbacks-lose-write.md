@@ -17,7 +17,7 @@ A power loss during writes can cause that.
 **Wrong guess.** The first version let a later promise stand in for a missing commit. A node of the owner promises while it is unverified,
 so it verified itself by campaigning. Seed 17 of `restore_two_random_holders` showed that.
 
-**Not fixable** while four members must suffice after a restart: two rollbacks that leave no trace, such as restored block devices. Let A and B be
+**Not fixable** while four members must suffice after a restart: two rollbacks that leave no trace, not even a [new mount](block-snapshots-lose-write.md). Let A and B be
 restored, C and D have missed the write, and the others be down. Every byte on the four disks, and every message, is then the same as in a run without
 the write, in which they must make progress. `model/src/old_disks.rs` finds that trace. A copy of a node that had never run likewise equals its first start.
 The operator can create the file `unverified` in both cases.

@@ -16,6 +16,7 @@ mod metrics;
 mod services;
 mod sessions;
 mod shared_commit;
+mod store_mount;
 mod store_origin;
 
 use std::io;
@@ -151,8 +152,12 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         result => result?,
     };
     store_origin::check_origin(&mut ledger, node, &config.data_directory, has_restored_segment)?;
+    let mount = store_mount::MountIdentity::read(&config.data_directory).map_err(StoreError::Io)?;
+    store_mount::check_mount(&mut ledger, &mount);
     if ledger.is_unverified() {
-        tracing::info!("the store is a copy or had a torn write; comparing its shards with more members");
+        tracing::info!(
+            "the store is a copy, is on a new mount or had a torn write; comparing its shards with more members"
+        );
     }
     for entry in ledger.list_quarantined_data() {
         tracing::warn!(entry.directory, entry.cause, "data is quarantined until an operator deletes it");

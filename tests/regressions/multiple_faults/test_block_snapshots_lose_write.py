@@ -1,6 +1,6 @@
 """Two of a saved write's three replicas start from an older disk image, while its other holders are down.
 
-An image keeps the change times of its files, so a node cannot detect the copy. `--control` keeps the current images.
+An image keeps the change times of its files, so only the new mount shows it. `--control` keeps the current images.
 """
 
 import signal
@@ -10,21 +10,34 @@ import pytest
 
 from regressions.harness.disk_faults import mount_ext4
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB
+from regressions.harness.support import MIB, require
 
 ADDRESS = "lab-00:data/key"
 
 
-def copy_image(pool, node, source, destination):
-    """Unmounts the data directory of the stopped `node` during the copy."""
-    directory = pool.get_data_directory(node)
-    subprocess.run(["umount", directory], check=True)
+def copy_image(source, destination):
     subprocess.run(["cp", "--sparse=always", "--remove-destination", source, destination], check=True)
-    subprocess.run(["mount", "-o", "loop", pool.root / f"{node}.img", directory], check=True)
+
+
+def create_snapshot(pool, node):
+    """Freezes the file system during the copy, as a volume manager does. It stays mounted."""
+    directory = pool.get_data_directory(node)
+    require(directory.is_mount(), f"{directory} is not a mount point")
+    subprocess.run(["fsfreeze", "--freeze", directory], check=True)
+    try:
+        copy_image(pool.root / f"{node}.img", pool.root / f"{node}.backup")
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", directory], check=True)
+
+
+def restore_snapshot(pool, node):
+    directory, image = pool.get_data_directory(node), pool.root / f"{node}.img"
+    subprocess.run(["umount", directory], check=True)
+    copy_image(pool.root / f"{node}.backup", image)
+    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
 
 
 @pytest.mark.requires_device("/dev/loop-control")
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_block_snapshots_lose_write(is_control):
     with Pool() as pool:
         writer, *replicas = pool.nodes
@@ -38,13 +51,13 @@ def test_block_snapshots_lose_write(is_control):
         pool.stop_nodes(replicas[3:])
         pool.stop_nodes(restored, signal.SIGTERM)
         for node in restored:
-            copy_image(pool, node, pool.root / f"{node}.img", pool.root / f"{node}.backup")
+            create_snapshot(pool, node)
         pool.start_nodes(restored)
         pool.save_value(ADDRESS, "new", timeout="60s")
         pool.stop_nodes([writer, third_holder])
         pool.stop_nodes(restored, signal.SIGTERM)
         for node in [] if is_control else restored:
-            copy_image(pool, node, pool.root / f"{node}.backup", pool.root / f"{node}.img")
+            restore_snapshot(pool, node)
         pool.start_nodes([*restored, *replicas[3:]])
         read_value = lambda: pool.get_value(ADDRESS, pool.create_client("lab-01"), "10s")
         answers = [read_value()]
@@ -52,3 +65,23 @@ def test_block_snapshots_lose_write(is_control):
         pool.start_nodes([writer, third_holder])
         answers.append(read_value())
         assert (0, "old") not in answers, f"expected 'new' or a refusal, got {answers}"
+        assert pool.get_value(ADDRESS, pool.create_client("lab-01"), "60s") == (0, "new")
+
+
+@pytest.mark.requires_device("/dev/loop-control")
+def test_remounted_pool_serves_with_one_replica_down(is_control):
+    """Every store is unverified, as after a reboot of all machines. `--control` keeps the mounts."""
+    with Pool() as pool:
+        members = pool.nodes[:-1]
+        for node in members:
+            mount_ext4(pool, node, 1024 * MIB)
+        pool.start_all()
+        pool.run_checked("namespace", "create", "data", "--shared", timeout="60s")
+        pool.save_value(ADDRESS, "old", timeout="60s")
+        pool.stop_nodes(pool.nodes)
+        for node in [] if is_control else members:
+            create_snapshot(pool, node)
+            restore_snapshot(pool, node)
+        pool.start_nodes(members)
+        assert pool.get_value(ADDRESS, pool.create_client("lab-01"), "60s") == (0, "old")
+        pool.save_value(ADDRESS, "new", timeout="60s")
