@@ -10,3 +10,5 @@
   An outdated report can still make a writer overdue after its link has healed. `possible_loss` allows the seal at any time, so it covers that.
 - **Open:** A lying replica can list a stopped writer as reachable, which blocks the repair until that writer returns or is retired.
   Only the model shows it, in `lying_replica_blocks_repair_without_writer`. Accepting two reports would excuse a writer that the third replica reaches.
+  It would not end the stall either: the same liar can withhold its promise, and a forced seal needs that of every remaining replica. Two promises cannot suffice,
+  because a silent third replica may be honest, and the only remaining holder of a saved write.
