@@ -274,15 +274,18 @@ impl LocalShard {
         if self.queue.awaits_membership(context) {
             self.request_membership_check(context);
         }
-        while self
-            .queue
-            .0
-            .front()
-            .is_some_and(|write| context.has_elapsed(write.received_at, self.get_write_timeout(context)))
+        while self.queue.0.front().is_some_and(|write| self.has_expired(context, write))
             && let Some(write) = self.queue.pop_write(context)
         {
             context.send_refusal(write.token, Refusal::Unavailable(self.describe_missing_quorum(context)));
         }
+    }
+
+    fn has_expired(&self, context: &Context, write: &QueuedWrite) -> bool {
+        // Commits pass a write that waits for the disk, so their certificates are no progress for it.
+        let writer = self.role.as_writer().filter(|_| !ReadTicket::is_pending(&write.ticket));
+        let waiting_since = write.received_at.max(writer.map_or(0, |writer| writer.certified_at));
+        context.has_elapsed(waiting_since, self.get_write_timeout(context))
     }
 
     /// Returns how long a write may stay queued, and how long it may stay uncertified.

@@ -47,8 +47,8 @@ pub(super) struct Writer {
     /// Per replica, the sequence up to which its waiting reads need certificates at once.
     awaited_sequences: [Option<u64>; REPLICA_COUNT],
     retransmitted_at: Timestamp,
-    /// A commit's timeout restarts at each earlier commit's certificate, because a slow link carries them in turn.
-    certified_at: Timestamp,
+    /// A write's timeout restarts at each earlier commit's certificate, because a slow link carries them in turn.
+    pub certified_at: Timestamp,
 }
 
 /// A commit whose head awaits the node's batch signature.

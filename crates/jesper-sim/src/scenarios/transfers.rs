@@ -6,7 +6,7 @@ use std::{
 };
 
 use jesper_protocol::{PeerMessage, ShardMessage, message::FetchReply};
-use jesper_types::{NodeState, Operation};
+use jesper_types::{NodeState, Operation, wire::Response};
 
 use super::Roles;
 use crate::{
@@ -160,4 +160,40 @@ fn require_put_on_slow_link(simulation: &mut Simulation, delay: u64) -> CheckRes
         Ok((!is_saved).then_some("no put is saved on the slow link"))
     })?;
     simulation.finish_run().map(|()| tail_count)
+}
+
+/// The writer's link carries one copy of a commit per second, so the last write stays queued for over 30 s.
+pub fn queue_writes_behind_slow_uplink(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    const WRITE_COUNT: usize = 24;
+    let (commits, saved_count) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
+    let (captured, counter, writer) = (commits.clone(), saved_count.clone(), Endpoint::Node(writers[0]));
+    simulation.network.diversion = Some(Box::new(move |packet| match &packet.payload {
+        Payload::Peer(message) if packet.source == writer && message.is_bulk() => {
+            let is_commit = matches!(message, PeerMessage::Shard(_, ShardMessage::Append { .. }));
+            captured.borrow_mut().extend(is_commit.then(|| packet.clone()));
+            true
+        }
+        Payload::Response(_, Ok(Response::Saved(_))) => {
+            counter.set(counter.get() + 1);
+            false
+        }
+        _ => false,
+    }));
+    for index in 0..WRITE_COUNT {
+        let operation = Operation::Put { value: vec![index as u8; 1 << 20].into(), metadata: Vec::new() };
+        let action = Action::Write(Write { operation, ..simulation.create_put(create_key(index)) });
+        simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+    }
+    let mut idle_at = 0;
+    simulation.wait_until(10 * MILLISECOND, 180 * SECOND, |simulation| {
+        for packet in commits.take() {
+            idle_at = idle_at.max(simulation.scheduler.now) + SECOND;
+            simulation.scheduler.schedule_at(idle_at, Event::Deliver(Box::new(packet)));
+        }
+        Ok((saved_count.get() < WRITE_COUNT).then_some("the writer did not save every queued write"))
+    })?;
+    simulation.finish_run()
 }
