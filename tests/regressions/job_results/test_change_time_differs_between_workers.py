@@ -3,12 +3,9 @@
 They print its status change time, or with `--control` its modification time.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_change_time_differs_between_workers(is_control):
     with Pool("--labs", 6, "--allow-native", is_json=False) as pool:
         pool.start_all()

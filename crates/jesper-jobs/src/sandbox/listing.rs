@@ -16,6 +16,14 @@ use std::{
     },
 };
 
+use super::MountedFiles;
+
+/// Static programs with glibc before 2.28 use the older call.
+pub(super) const LISTING_CALLS: &[libc::c_long] = &[
+    libc::SYS_getdents64,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_getdents,
+];
 /// Follows the last entry of every snapshot. All file systems accept positions of 31 bits.
 const END_POSITION: u64 = i32::MAX as u64 - 1;
 const MAX_SNAPSHOTS: usize = 1024;
@@ -36,6 +44,7 @@ pub(super) struct SortedListings {
     next_position: u64,
     byte_count: u64,
     max_bytes: u64,
+    mounted_files: MountedFiles,
 }
 
 struct Snapshot {
@@ -60,19 +69,26 @@ struct Entry {
 }
 
 impl SortedListings {
-    pub fn new(max_bytes: u64) -> Self {
+    pub fn new(max_bytes: u64, mounted_files: MountedFiles) -> Self {
         Self {
             snapshots: BTreeMap::new(),
             cursors: BTreeMap::new(),
             next_position: 1,
             byte_count: 0,
             max_bytes,
+            mounted_files,
         }
     }
 
     /// Returns the next records of `directory`, with at most `capacity` bytes, and advances its position.
-    pub fn read_records(&mut self, mut directory: &File, capacity: usize) -> io::Result<Vec<u8>> {
-        let directory_inode = directory.metadata()?.ino();
+    /// `is_legacy` selects `linux_dirent`, which has the type in its last byte.
+    pub fn read_records(
+        &mut self,
+        mut directory: &File,
+        capacity: usize,
+        is_legacy: bool,
+    ) -> io::Result<Vec<u8>> {
+        let (device, directory_inode) = directory.metadata().map(|file| (file.dev(), file.ino()))?;
         let mut position = match directory.stream_position()? {
             END_POSITION => return Ok(Vec::new()),
             0 => self.insert_snapshot(take_snapshot(directory, directory_inode, self.max_bytes)?),
@@ -99,12 +115,13 @@ impl SortedListings {
             }
             snapshot.next_index = (position - start) as usize + 1;
             position = if position == last_position { END_POSITION } else { position + 1 };
-            records.extend(entry.inode.to_ne_bytes());
+            records.extend(self.mounted_files.translate_inode(device, entry.inode).to_ne_bytes());
             records.extend(position.to_ne_bytes());
             records.extend((record_length as u16).to_ne_bytes());
-            records.push(entry.file_type);
+            records.extend((!is_legacy).then_some(entry.file_type));
             records.extend(entry.name.as_encoded_bytes());
-            records.resize(record_end, 0);
+            records.resize(record_end - 1, 0);
+            records.push(if is_legacy { entry.file_type } else { 0 });
         }
         if records.is_empty() {
             return Err(io::Error::from_raw_os_error(libc::EINVAL));
@@ -146,7 +163,7 @@ impl SortedListings {
     /// snapshots stay until they are evicted. A position without a snapshot or a cursor fails with `ESTALE`.
     fn insert_snapshot(&mut self, snapshot: Snapshot) -> u64 {
         if self.next_position + snapshot.entries.len() as u64 >= END_POSITION {
-            *self = Self::new(self.max_bytes);
+            *self = Self::new(self.max_bytes, self.mounted_files.clone());
         }
         self.byte_count += snapshot.byte_count;
         while (self.snapshots.len() >= MAX_SNAPSHOTS || self.byte_count > self.max_bytes)

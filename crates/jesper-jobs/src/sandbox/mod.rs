@@ -3,6 +3,7 @@
 
 mod background;
 mod compiler;
+mod file_status;
 mod listing;
 mod module_cache;
 mod native;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 
 pub(crate) use compiler::OWN_EXECUTABLE;
 pub use compiler::run_compiler_if_requested;
+pub use file_status::{MountIndex, MountedFiles};
 pub use native::NativeSandbox;
 pub(crate) use native::{DEFAULT_PATH, is_system_path};
 pub use wasi::WasiSandbox;
@@ -48,6 +50,8 @@ pub struct Invocation {
     pub variables: Vec<(String, String)>,
     /// Read-only directories: the host path and the path in the sandbox.
     pub mounts: Vec<(PathBuf, &'static str)>,
+    /// The files whose status is the same on every worker. Only native commands need it.
+    pub mounted_files: MountedFiles,
     pub stdin: Bytes,
     pub limits: TaskLimits,
 }

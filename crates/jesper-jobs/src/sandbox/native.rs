@@ -73,7 +73,8 @@ const DEFAULT_VARIABLES: [(&str, &str); 6] = [
 #[derive(Debug)]
 pub struct NativeSandbox {
     bubblewrap_path: PathBuf,
-    seccomp_filters: [File; 2],
+    /// The denials, then the traced calls of a task without mounted files, and those of a task with them.
+    seccomp_filters: [File; 3],
 }
 
 impl NativeSandbox {
@@ -92,7 +93,9 @@ impl NativeSandbox {
             .find(|path| path.is_file())
             .ok_or("bubblewrap (bwrap) is not on PATH")?;
         let seccomp_filters = create_filter_file()
-            .and_then(|first| Ok([first, create_tracing_filter_file()?]))
+            .and_then(|first| {
+                Ok([first, create_tracing_filter_file(false)?, create_tracing_filter_file(true)?])
+            })
             .map_err(|error| format!("cannot build the seccomp filter: {error}"))?;
         let sandbox = Self { bubblewrap_path, seccomp_filters };
         let limits = TaskLimits { time_ms: PROBE_TIMEOUT_MS, ..TaskLimits::default() };
@@ -115,7 +118,12 @@ impl NativeSandbox {
     }
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
-        let process = spawn_traced(self.build_command(invocation), invocation.limits.memory_bytes).await;
+        let process = spawn_traced(
+            self.build_command(invocation),
+            invocation.limits.memory_bytes,
+            invocation.mounted_files.clone(),
+        )
+        .await;
         let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
             process.map_err(|error| TaskError::Start(error.to_string()))?;
         let monitor = BackgroundMonitor::new(pid, MAX_SANDBOX_THREADS, &stdout, &exit_pipe)
@@ -152,10 +160,13 @@ impl NativeSandbox {
     fn build_command(&self, invocation: &Invocation) -> Command {
         let memory_bytes = invocation.limits.memory_bytes.to_string();
         let format_path = |filter: &File| format!("/proc/{}/fd/{}", std::process::id(), filter.as_raw_fd());
+        let [denial_filter, listing_filter, status_filter] = &self.seccomp_filters;
+        let tracing_filter =
+            if invocation.mounted_files.0.is_empty() { listing_filter } else { status_filter };
         let mut command = Command::new("/bin/sh");
         command
             .args(["-c", LAUNCH_SCRIPT])
-            .args(self.seccomp_filters.iter().map(format_path))
+            .args([denial_filter, tracing_filter].map(format_path))
             .arg(&self.bubblewrap_path);
         // Process 1 of the sandbox is a fork of bubblewrap, so it must not inherit the node's variables.
         command.env_clear().args(ISOLATION_ARGUMENTS.split_whitespace());

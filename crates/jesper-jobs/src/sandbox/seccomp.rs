@@ -6,6 +6,8 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
+use super::{file_status::STATUS_CALLS, listing::LISTING_CALLS};
+
 const DENIED_SYSCALLS: [i64; 12] = [
     // Memory that belongs to no process.
     libc::SYS_memfd_create,
@@ -44,9 +46,11 @@ pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
     write_filter(rules, denial)
 }
 
-/// Returns a second filter, which stops a task for its tracer whenever it reads a directory.
-pub(super) fn create_tracing_filter_file() -> Result<File, Box<dyn Error>> {
-    write_filter(BTreeMap::from([(libc::SYS_getdents64, Vec::new())]), SeccompAction::Trace(0))
+/// Returns a second filter, which stops a task for its tracer whenever it reads a directory, and optionally a file's status.
+pub(super) fn create_tracing_filter_file(traces_status: bool) -> Result<File, Box<dyn Error>> {
+    let status_calls = STATUS_CALLS.iter().filter(|_| traces_status).map(|call| &call.number);
+    let rules = LISTING_CALLS.iter().chain(status_calls).map(|&number| (number, Vec::new()));
+    write_filter(rules.collect(), SeccompAction::Trace(0))
 }
 
 fn write_filter(

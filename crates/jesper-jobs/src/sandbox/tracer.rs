@@ -1,4 +1,5 @@
-//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`].
+//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`], and to
+//! normalize the status of its [`MountedFiles`].
 //!
 //! One thread per task is the parent and the tracer of all its processes, which the kernel kills when that thread
 //! ends. The tracer is no security boundary: it reads only directories that the task has open.
@@ -17,17 +18,24 @@ use tokio::{
     sync::oneshot,
 };
 
-use super::listing::SortedListings;
+use super::{
+    MountedFiles,
+    file_status::{STATUS_CALLS, StatusCall},
+    listing::{LISTING_CALLS, SortedListings},
+};
 
 const TRACE_OPTIONS: c_int = libc::PTRACE_O_TRACESECCOMP
     | libc::PTRACE_O_TRACEFORK
     | libc::PTRACE_O_TRACEVFORK
     | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACESYSGOOD
     | libc::PTRACE_O_EXITKILL;
+/// The stop signal at the exit of a system call, with `PTRACE_O_TRACESYSGOOD`.
+const SYSCALL_STOP_SIGNAL: c_int = libc::SIGTRAP | 0x80;
 const IS_X86_64: bool = cfg!(target_arch = "x86_64");
 /// Indexes in the general register set of x86-64, or else of AArch64.
 const NUMBER_REGISTER: usize = if IS_X86_64 { 15 } else { 8 };
-const ARGUMENT_REGISTERS: [usize; 3] = if IS_X86_64 { [14, 13, 12] } else { [0, 1, 2] };
+const ARGUMENT_REGISTERS: [usize; 5] = if IS_X86_64 { [14, 13, 12, 7, 9] } else { [0, 1, 2, 3, 4] };
 const RESULT_REGISTER: usize = if IS_X86_64 { 10 } else { 0 };
 const REGISTER_COUNT: usize = if IS_X86_64 { 27 } else { 34 };
 /// The AArch64 register set with the number of the system call that the kernel will run.
@@ -53,6 +61,8 @@ enum TraceRequest<'a> {
     Continue {
         signal: c_int,
     },
+    /// Stops the thread again at the exit of its current system call.
+    ContinueToSyscallExit,
     /// Leaves the thread stopped until `SIGCONT`.
     Listen,
     GetRegisters(&'a mut [u64]),
@@ -64,7 +74,11 @@ enum TraceRequest<'a> {
 
 /// Starts `command`, which must read one line of its standard input before it forks or installs the seccomp filter.
 /// That line is the path of the read end of [`TracedProcess::exit_pipe`].
-pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -> io::Result<TracedProcess> {
+pub(super) async fn spawn_traced(
+    mut command: Command,
+    max_listing_bytes: u64,
+    mounted_files: MountedFiles,
+) -> io::Result<TracedProcess> {
     if !IS_X86_64 && !cfg!(target_arch = "aarch64") {
         return Err(io::Error::other("native tasks need x86-64 or AArch64"));
     }
@@ -84,7 +98,8 @@ pub(super) async fn spawn_traced(mut command: Command, max_listing_bytes: u64) -
             .inspect_err(|_| drop(child.kill()));
         // Without a receiver this drops the kill guard. The loop then reaps the child.
         drop(process_sender.send(process));
-        if let Some(code) = trace_until_exit(child.id() as pid_t, SortedListings::new(max_listing_bytes)) {
+        let listings = SortedListings::new(max_listing_bytes, mounted_files.clone());
+        if let Some(code) = trace_until_exit(child.id() as pid_t, listings, &mounted_files) {
             let _ = exit_code_sender.send(code);
         }
     })?;
@@ -120,7 +135,11 @@ fn attach_child(
 }
 
 /// Resumes each stopped thread of the task until `root_pid` ends. Returns its exit code, if it has one.
-fn trace_until_exit(root_pid: pid_t, mut listings: SortedListings) -> Option<i32> {
+fn trace_until_exit(
+    root_pid: pid_t,
+    mut listings: SortedListings,
+    mounted_files: &MountedFiles,
+) -> Option<i32> {
     loop {
         let mut status = 0;
         // SAFETY: `status` is valid for writes. `__WNOTHREAD` excludes the children of the node's other threads.
@@ -135,13 +154,24 @@ fn trace_until_exit(root_pid: pid_t, mut listings: SortedListings) -> Option<i32
             continue;
         }
         let request = match (status >> 16, libc::WSTOPSIG(status)) {
-            (0, signal) => TraceRequest::Continue { signal },
-            (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => TraceRequest::Listen,
-            (libc::PTRACE_EVENT_SECCOMP, _) => {
-                // After an error, such as for an invalid descriptor, the kernel answers the call.
-                let _ = answer_listing_call(thread_id, &mut listings);
+            (0, SYSCALL_STOP_SIGNAL) => {
+                // This fails only if the task has unmapped the result, or has been killed.
+                let _ = rewrite_status_result(thread_id, mounted_files);
                 TraceRequest::Continue { signal: 0 }
             }
+            (0, signal) => TraceRequest::Continue { signal },
+            (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => TraceRequest::Listen,
+            (libc::PTRACE_EVENT_SECCOMP, _) => match read_registers(thread_id) {
+                Ok(registers) if find_status_call(&registers).is_some() => {
+                    TraceRequest::ContinueToSyscallExit
+                }
+                registers => {
+                    // After an error, such as for an invalid descriptor, the kernel answers the call.
+                    let _ = registers
+                        .and_then(|registers| answer_listing_call(thread_id, registers, &mut listings));
+                    TraceRequest::Continue { signal: 0 }
+                }
+            },
             _ => TraceRequest::Continue { signal: 0 },
         };
         // This fails only if the thread has been killed.
@@ -149,21 +179,48 @@ fn trace_until_exit(root_pid: pid_t, mut listings: SortedListings) -> Option<i32
     }
 }
 
-/// Writes the result of the `getdents64` call in which `thread_id` is stopped, and makes the kernel skip it.
-fn answer_listing_call(thread_id: pid_t, listings: &mut SortedListings) -> io::Result<()> {
+fn read_registers(thread_id: pid_t) -> io::Result<[u64; REGISTER_COUNT]> {
     let mut registers = [0; REGISTER_COUNT];
     send_request(thread_id, TraceRequest::GetRegisters(&mut registers))?;
+    Ok(registers)
+}
+
+fn find_status_call(registers: &[u64; REGISTER_COUNT]) -> Option<&'static StatusCall> {
+    STATUS_CALLS.iter().find(|call| call.number as u64 == registers[NUMBER_REGISTER])
+}
+
+/// Normalizes the result of the call at whose exit `thread_id` is stopped.
+fn rewrite_status_result(thread_id: pid_t, mounted_files: &MountedFiles) -> io::Result<()> {
+    let registers = read_registers(thread_id)?;
+    let Some(call) = find_status_call(&registers).filter(|_| registers[RESULT_REGISTER] == 0) else {
+        return Ok(());
+    };
+    let address = registers[ARGUMENT_REGISTERS[call.buffer_argument]];
+    let mut status = read_memory(thread_id, address, call.layout.byte_count)?;
+    if mounted_files.normalize_status(call.layout, &mut status) {
+        write_memory(thread_id, address, &status)?;
+    }
+    Ok(())
+}
+
+/// Writes the result of the `getdents64` call in which `thread_id` is stopped, and makes the kernel skip it.
+fn answer_listing_call(
+    thread_id: pid_t,
+    registers: [u64; REGISTER_COUNT],
+    listings: &mut SortedListings,
+) -> io::Result<()> {
+    let number = registers[NUMBER_REGISTER] as c_long;
     // A task can install a filter of its own that stops it in other calls.
-    if registers[NUMBER_REGISTER] != libc::SYS_getdents64 as u64 {
+    if !LISTING_CALLS.contains(&number) {
         return Ok(());
     }
-    let [descriptor, address, capacity] = ARGUMENT_REGISTERS.map(|index| registers[index]);
+    let [descriptor, address, capacity, ..] = ARGUMENT_REGISTERS.map(|index| registers[index]);
     let pidfd = open_pidfd(thread_id).or_else(|_| open_pidfd(read_process_id(thread_id)?))?;
     let directory = File::from(duplicate_descriptor(&pidfd, descriptor as c_int)?);
     if !directory.metadata()?.is_dir() {
         return Ok(());
     }
-    let records = listings.read_records(&directory, capacity as u32 as usize);
+    let records = listings.read_records(&directory, capacity as u32 as usize, number != libc::SYS_getdents64);
     let result = records.and_then(|records| write_memory(thread_id, address, &records));
     let result = result.unwrap_or_else(|error| -c_long::from(error.raw_os_error().unwrap_or(libc::EIO)));
     skip_call(thread_id, registers, result)
@@ -199,6 +256,7 @@ fn send_request(thread_id: pid_t, request: TraceRequest) -> io::Result<()> {
     let (code, address, data) = match request {
         TraceRequest::Seize => (libc::PTRACE_SEIZE, 0, TRACE_OPTIONS as usize),
         TraceRequest::Continue { signal } => (libc::PTRACE_CONT, 0, signal as usize),
+        TraceRequest::ContinueToSyscallExit => (libc::PTRACE_SYSCALL, 0, 0),
         TraceRequest::Listen => (libc::PTRACE_LISTEN, 0, 0),
         TraceRequest::GetRegisters(values) => {
             vector = libc::iovec { iov_len: size_of_val(values), iov_base: values.as_mut_ptr().cast() };
@@ -212,6 +270,18 @@ fn send_request(thread_id: pid_t, request: TraceRequest) -> io::Result<()> {
     };
     // SAFETY: `data` is a number or points to `vector`, whose slice outlives the call and is mutable if it is written.
     check_result(unsafe { libc::ptrace(code, thread_id, address as usize, data) }).map(drop)
+}
+
+fn read_memory(thread_id: pid_t, address: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0u8; length];
+    let source = libc::iovec { iov_base: address as *mut _, iov_len: length };
+    let destination = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
+    // SAFETY: `bytes` is valid for writes of `length` bytes. `thread_id` is an unreaped tracee.
+    let byte_count = unsafe { libc::process_vm_readv(thread_id, &destination, 1, &source, 1, 0) } as c_long;
+    match check_result(byte_count)? as usize == length {
+        true => Ok(bytes),
+        false => Err(io::Error::from_raw_os_error(libc::EFAULT)),
+    }
 }
 
 /// Returns the length of `bytes`.

@@ -28,7 +28,7 @@ use crate::{
     archive::{ENTRY_OVERHEAD_BYTES, unpack_archive},
     error::is_out_of_space,
     run_blocking,
-    sandbox::FIXED_FILE_TIME_SECONDS,
+    sandbox::{FIXED_FILE_TIME_SECONDS, MountIndex},
     spec::validate_paths,
 };
 
@@ -58,6 +58,7 @@ type Entries = HashMap<Hash, (Arc<Mount>, Instant)>;
 /// A cached directory. It is not removed while a task holds it.
 pub(super) struct Mount {
     directory: OnceCell<TempDir>,
+    index: OnceCell<Arc<MountIndex>>,
     byte_count: u64,
     /// The space of the directories that an archive does not list. It grows while the archive is unpacked.
     implicit_bytes: AtomicU64,
@@ -118,8 +119,12 @@ impl MountCache {
         {
             return Err(JobError::Unavailable(describe_excess(byte_count, self.max_bytes)));
         }
-        let mount =
-            Arc::new(Mount { directory: OnceCell::new(), byte_count, implicit_bytes: AtomicU64::new(0) });
+        let mount = Arc::new(Mount {
+            directory: OnceCell::new(),
+            index: OnceCell::new(),
+            byte_count,
+            implicit_bytes: AtomicU64::new(0),
+        });
         entries.insert(cache_key, (mount.clone(), new_expiry));
         Ok(mount)
     }
@@ -229,6 +234,14 @@ fn normalize_metadata(directory: &Path, keeps_file_times: bool) -> io::Result<()
         }
     }
     Ok(())
+}
+
+impl Mount {
+    /// `path` is this mount's directory.
+    pub async fn load_index(&self, path: PathBuf) -> io::Result<Arc<MountIndex>> {
+        let scan = || run_blocking(move || MountIndex::scan_directory(&path).map(Arc::new));
+        self.index.get_or_try_init(scan).await.cloned()
+    }
 }
 
 impl Drop for Mount {

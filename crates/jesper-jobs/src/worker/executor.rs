@@ -92,9 +92,9 @@ impl Executor {
         let mut invocation = Invocation {
             arguments: program.arguments.clone(),
             variables,
-            mounts: Vec::new(),
             stdin,
             limits: *limits,
+            ..Invocation::default()
         };
         let mut contents = Vec::new();
         for (guest_path, files) in
@@ -109,6 +109,9 @@ impl Executor {
             if matches!(content, Content::Archive(_)) && program.runtime == Runtime::Native {
                 let (host_path, variables) = (host_path.clone(), invocation.variables.clone());
                 run_blocking(move || check_linked_programs(&host_path, &variables)).await?;
+            }
+            if program.runtime == Runtime::Native {
+                invocation.mounted_files.0.push(mount.load_index(host_path.clone()).await?);
             }
             invocation.mounts.push((host_path, guest_path));
             held_mounts.push(mount);

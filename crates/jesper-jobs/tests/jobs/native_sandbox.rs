@@ -2,7 +2,9 @@
 
 use std::{fs, net::TcpListener, time::Duration};
 
-use jesper_jobs::sandbox::{Execution, Invocation, MAX_LOG_BYTES, NativeSandbox, TaskError, TaskLimits};
+use jesper_jobs::sandbox::{
+    Execution, Invocation, MAX_LOG_BYTES, MountIndex, NativeSandbox, TaskError, TaskLimits,
+};
 
 async fn run_script(script: &str, customize: impl FnOnce(&mut Invocation)) -> Execution {
     let limits = TaskLimits { time_ms: 30_000, memory_bytes: 64 << 20, ..TaskLimits::default() };
@@ -225,4 +227,49 @@ print(names == expected)";
     })
     .await;
     assert_eq!(execution.output, Ok("True\n".into()), "{:?}", execution.log);
+}
+
+#[tokio::test]
+async fn status_of_mounted_files_does_not_depend_on_the_host() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir_all(directory.path().join("b/c")).unwrap();
+    fs::write(directory.path().join("a"), "12345").unwrap();
+    let script = "cd /input; stat -c '%n %Hd %Ld %i %h %s %b %o %X %W %Z' . a b; python3";
+    let program = "
+import os
+for entry in os.scandir():
+    status = os.fstat(os.open(entry, os.O_RDONLY))
+    assert status == os.stat(entry) == os.lstat(entry) and status.st_dev == os.makedev(4095, 0)
+    print(entry.inode(), status.st_ino, status.st_nlink, status.st_size, status.st_blocks, status.st_ctime_ns)";
+    let execution = run_script(script, |invocation| {
+        invocation.mounts.push((directory.path().into(), "/input"));
+        invocation.mounted_files.0.push(MountIndex::scan_directory(directory.path()).unwrap().into());
+        invocation.stdin = program.into();
+    })
+    .await;
+    let expected = "\
+. 4095 0 1 1 0 0 4096 946684800 946684800 946684800
+a 4095 0 2 1 5 8 4096 946684800 946684800 946684800
+b 4095 0 3 1 0 0 4096 946684800 946684800 946684800
+2 2 1 5 8 946684800000000000
+3 3 1 0 0 946684800000000000
+";
+    assert_eq!(execution.output, Ok(expected.into()), "{:?}", execution.log);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[tokio::test]
+async fn legacy_listing_call_is_sorted_too() {
+    let program = "
+import ctypes, os
+for name in 'b', 'cccc', 'aaaaa':
+    os.mkdir(name)
+buffer = ctypes.create_string_buffer(4096)
+length = ctypes.CDLL(None).syscall(78, os.open('.', os.O_RDONLY), buffer, 4096)
+records = buffer.raw[:length]
+while records:
+    record, records = records[:records[16]], records[records[16]:]
+    print(record[18:].split(bytes(1))[0].decode(), record[-1], end=' ')";
+    let execution = run_script("python3", |invocation| invocation.stdin = program.into()).await;
+    assert_eq!(execution.output, Ok(". 4 .. 4 aaaaa 4 b 4 cccc 4 ".into()), "{:?}", execution.log);
 }
