@@ -157,6 +157,41 @@ fn worker_declines_oversized_jobs_and_a_requester_that_never_countersigns() {
     assert!(start_lease(32, 99).is_err());
 }
 
+/// An open bug: a worker cannot check that a lease's program belongs to its task id.
+#[test]
+#[should_panic(expected = "one receipt has settled")]
+fn one_receipt_settles_unlimited_work() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
+    let (requester, worker) = (&pool.node_configs[0], pool.node_configs[1].get_node_id());
+    let client =
+        RecordClient::new(requester.load_membership().unwrap(), requester.lab, &requester.secret_key);
+    let run_lease = |lease_id: u64| {
+        let job = JobHeader { array: TaskArray::from_last_index(0), secret: [0; 32] };
+        let mut definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
+        definition.variables.push(("INPUT".into(), lease_id.to_string()));
+        let request = ServiceRequest::StartLease(Box::new(Lease {
+            lease_id,
+            job,
+            index: 0,
+            definition,
+            task_input: None,
+        }));
+        match pool.runtime.block_on(call_node::<LeaseReply>(&client, worker, &request)).ok()?.state {
+            LeaseState::Succeeded { result, .. } => Some(*result),
+            _ => None,
+        }
+    };
+    let receipt =
+        WorkReceipt::countersign(run_lease(0).unwrap(), false, &requester.secret_key, pool.get_pool_id());
+    let (key, operation) =
+        (receipt.result().task.get_receipt_key(), receipt.create_put(&client.get_membership()));
+    pool.runtime.block_on(client.write(key, operation, Default::default())).unwrap();
+    for lease_id in 1..100 {
+        wait_until("the worker runs another lease", || run_lease(lease_id).is_some());
+    }
+    panic!("one receipt has settled 100 different runs, although max_unaccepted_results is 32");
+}
+
 /// Answers every lease of `requester` at once with a wrong output, signed with `signing_key`.
 #[derive(Clone)]
 struct GarbageWorker {
