@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     JobError, Result, TaskArray, TaskDefinition,
     backoff::compute_backoff,
-    dispatch::{DeliveredResult, LeaseError, LeaseOptions, run_lease},
+    dispatch::{CallTimeout, DeliveredResult, LeaseError, LeaseOptions, run_lease},
     failover::call_with_failover,
     protocol::{Lease, ServiceRequest, call_any_node},
     scheduler::Scheduler,
@@ -165,7 +165,12 @@ async fn run_on_lab(
     lease: &Lease,
     spool: &OutputSpool,
 ) -> Result<DeliveredResult, LeaseError> {
-    let options = LeaseOptions { cancels_on_silence: false, lost_lease_count: 0, needs_output: &|_| true };
+    let options = LeaseOptions {
+        cancels_on_silence: false,
+        lost_lease_count: 0,
+        call_timeout: &CallTimeout::default(),
+        needs_output: &|_| true,
+    };
     let start_lease = |node| run_lease(client, node, lease, spool, options, |_| {});
     let is_final = |error: &LeaseError| matches!(error, LeaseError::TaskFailed { .. });
     let result = call_with_failover(client, select_nodes(client, lab), start_lease, is_final).await;

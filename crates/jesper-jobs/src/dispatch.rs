@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Cursor},
+    sync::atomic::{AtomicU32, Ordering},
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use jesper_types::{NodeId, Signed, WorkResult};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::{
-    Runtime,
+    JobError, Runtime,
     backoff::compute_backoff,
     protocol::{LEASE_DURATION, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES, ServiceRequest, call_node},
     sandbox::{MAX_LOG_BYTES, TaskError},
@@ -22,8 +23,18 @@ use crate::{
 /// A run lasts at most this much longer than its time limits and the transfer of its inputs.
 const LEASE_OVERHEAD: Duration = Duration::from_secs(60);
 const MAX_RENEWAL_RETRIES: u32 = 2;
+const EXTENSION_INTERVAL: Duration = Duration::from_secs(LEASE_DURATION.as_secs() / 3);
 /// The rate at which a task's first lease must load its inputs. Each lost lease halves it.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 1 << 20;
+/// Bounds the time for which a worker can delay one page.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+
+/// The timeout of one task's calls to workers. A reply can carry a page of output over a slow link, so each lease in
+/// which a call times out doubles the timeout of the next lease.
+#[derive(Default)]
+pub(crate) struct CallTimeout {
+    doubling_count: AtomicU32,
+}
 
 /// A worker's result for the leased task, with an output that matches it. The signature is unverified.
 pub(crate) struct DeliveredResult {
@@ -49,6 +60,7 @@ pub(crate) struct LeaseOptions<'a> {
     pub cancels_on_silence: bool,
     /// The number of the task's lost leases since its last run.
     pub lost_lease_count: u32,
+    pub call_timeout: &'a CallTimeout,
     /// Returns whether a result can be accepted without a further run. Others get no space in the spool, because
     /// they could take the space that their reruns need.
     pub needs_output: &'a (dyn Fn(&WorkResult) -> bool + Sync),
@@ -81,19 +93,43 @@ pub(crate) async fn run_lease(
     options: LeaseOptions<'_>,
     on_first_reply: impl FnOnce(&LeaseReply),
 ) -> Result<DeliveredResult, LeaseError> {
-    let mut session =
-        LeaseSession { client, worker, lease, spool, options, started_at: Instant::now(), is_open: true };
-    let request = ServiceRequest::StartLease(Box::new(lease.clone()));
-    let reply = tokio::select! {
-        reply = call_node::<LeaseReply>(client, worker, &request) => reply,
-        () = client.wait_for_service_silence(worker), if options.cancels_on_silence => {
-            return Err(LeaseError::NotStarted("the node does not answer probes".into()));
+    let doubling_count = options.call_timeout.doubling_count.load(Ordering::Relaxed);
+    let mut session = LeaseSession {
+        client,
+        worker,
+        lease,
+        spool,
+        options,
+        doubling_count,
+        started_at: Instant::now(),
+        is_open: true,
+    };
+    let run = async {
+        let request = ServiceRequest::StartLease(Box::new(lease.clone()));
+        let reply = tokio::select! {
+            reply = session.call_once::<LeaseReply>(&request) => reply,
+            () = client.wait_for_service_silence(worker), if options.cancels_on_silence => {
+                return Err(LeaseError::NotStarted("the node does not answer probes".into()));
+            }
+        };
+        session.is_open = reply.is_ok() || session.started_at.elapsed() >= client.timeout();
+        let reply = reply.map_err(|error| LeaseError::NotStarted(error.to_string()))?;
+        on_first_reply(&reply);
+        session.wait_for_result(reply.state).await
+    };
+    // With a doubled timeout, one call can outlast the lease. These replies wait behind its page, so none is awaited.
+    let extend_lease = async {
+        let request = ServiceRequest::ExtendLease { lease_id: lease.lease_id };
+        let mut interval = tokio::time::interval(EXTENSION_INTERVAL);
+        loop {
+            interval.tick().await;
+            let _ = tokio::time::timeout(EXTENSION_INTERVAL, call_node::<()>(client, worker, &request)).await;
         }
     };
-    session.is_open = reply.is_ok();
-    let reply = reply.map_err(|error| LeaseError::NotStarted(error.to_string()))?;
-    on_first_reply(&reply);
-    session.wait_for_result(reply.state).await
+    tokio::select! {
+        result = run => result,
+        result = extend_lease, if doubling_count > 0 => result,
+    }
 }
 
 impl DeliveredResult {
@@ -104,8 +140,12 @@ impl DeliveredResult {
 }
 
 impl VerifiedResult {
-    pub fn discard_output(self) -> Self {
-        Self(DeliveredResult { output: Output::Discarded, ..self.0 })
+    pub fn copy_without_output(&self) -> Self {
+        Self(DeliveredResult {
+            result: self.result.clone(),
+            output: Output::Discarded,
+            log: self.log.clone(),
+        })
     }
 
     /// Takes the output of `confirmation`, which has the same digest.
@@ -126,7 +166,7 @@ impl Output {
     pub async fn open_reader(&self) -> io::Result<Box<dyn AsyncRead + Send + Unpin>> {
         Ok(match self {
             Self::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
-            Self::File(entry) => Box::new(tokio::fs::File::open(&entry.path).await?),
+            Self::File(entry) => Box::new(tokio::fs::File::open(entry.get_path()).await?),
             Self::Discarded => {
                 return Err(io::Error::other("the output of an unconfirmed result is not kept"));
             }
@@ -140,6 +180,8 @@ struct LeaseSession<'a> {
     lease: &'a Lease,
     spool: &'a OutputSpool,
     options: LeaseOptions<'a>,
+    /// That of `options.call_timeout` at the start of the lease.
+    doubling_count: u32,
     started_at: Instant,
     /// Whether the worker may still hold the lease.
     is_open: bool,
@@ -177,18 +219,29 @@ impl LeaseSession<'_> {
 
     async fn renew_until_lost(&self) -> LeaseError {
         loop {
-            tokio::time::sleep(LEASE_DURATION / 3).await;
+            tokio::time::sleep(EXTENSION_INTERVAL).await;
             if let Err(error) = self.renew_lease().await {
                 return error;
             }
         }
     }
 
+    async fn call_once<T: BorshDeserialize>(&self, request: &ServiceRequest) -> Result<T, JobError> {
+        let timeout = self.client.timeout() * (1 << self.doubling_count);
+        // The client's own timeout must not expire first, because its error does not tell a timeout from a refusal.
+        let client = self.client.clone().with_timeout(timeout * 2);
+        tokio::time::timeout(timeout, call_node(&client, self.worker, request)).await.unwrap_or_else(|_| {
+            let doubling_count = MAX_TIMEOUT_DOUBLINGS.min(self.doubling_count + 1);
+            self.options.call_timeout.doubling_count.store(doubling_count, Ordering::Relaxed);
+            Err(JobError::Unavailable(format!("the worker sent no reply within {timeout:?}")))
+        })
+    }
+
     /// One broken connection must not end a long task.
     async fn call_worker<T: BorshDeserialize>(&self, request: ServiceRequest) -> Result<T, LeaseError> {
         let mut failure_count = 0;
         loop {
-            match call_node(self.client, self.worker, &request).await {
+            match self.call_once(&request).await {
                 Err(_) if failure_count < MAX_RENEWAL_RETRIES => failure_count += 1,
                 result => return result.map_err(describe_loss),
             }

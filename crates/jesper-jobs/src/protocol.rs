@@ -37,7 +37,7 @@ pub enum ServiceRequest {
     CancelLease {
         lease_id: u64,
     },
-    /// This request and the following ones are only for the node's own lab.
+    /// This request and the next five are only for the node's own lab.
     RunAttempt(Attempt),
     /// Tells a directory node that the job queue has changed.
     ReloadQueue,
@@ -49,6 +49,10 @@ pub enum ServiceRequest {
     },
     GetTiers,
     ListPenalizedLabs,
+    /// From the node that holds the lease. Unlike `RenewLease` it returns nothing, so it repeats no page of output.
+    ExtendLease {
+        lease_id: u64,
+    },
 }
 
 /// A requester's request to run one task. It is soft state on both sides.

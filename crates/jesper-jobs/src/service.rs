@@ -161,6 +161,9 @@ impl JobService {
             ServiceRequest::ReadOutput { lease_id, offset } => {
                 encode(&self.worker.read_output((require_node()?, lease_id), offset)?)
             }
+            ServiceRequest::ExtendLease { lease_id } => {
+                encode(&self.worker.handle_extension((require_node()?, lease_id))?)
+            }
             ServiceRequest::CancelLease { lease_id } => {
                 self.worker.cancel_lease((require_node()?, lease_id));
                 Vec::new()

@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.jobs import wait_for_job
 from regressions.harness.pool import Pool
 from regressions.harness.support import MIB, require_within
@@ -26,7 +24,6 @@ def check_scenario(is_control):
             return f"expected a completed job after 80 s; got {status}"
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_oversized_outputs_stall_queue(is_control):
     violation = check_scenario(is_control)
     assert not violation, violation

@@ -3,11 +3,8 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::{Duration, Instant},
+    sync::Arc,
+    time::Duration,
 };
 
 use futures::TryStreamExt;
@@ -15,11 +12,11 @@ use jesper_types::{JobId, LabId, Signed, WorkResult, wire::Condition};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use super::{Scheduler, workers::WorkerPool};
+use super::{Scheduler, activity::JobActivity, workers::WorkerPool};
 use crate::{
     JobError, JobProgress, Result,
     backoff::compute_backoff,
-    spec::JobSpec,
+    spec::{AcceptancePolicy, JobSpec},
     store::{JobOutcome, JobRecord, JobSummary},
 };
 
@@ -38,20 +35,7 @@ pub(super) struct JobRun {
     /// The tasks on which labs disagreed under an earlier scheduler or submission.
     pub disputed_indexes: HashSet<u32>,
     pub progress: Arc<Mutex<JobProgress>>,
-    is_runnable: AtomicBool,
-}
-
-impl JobRun {
-    /// Records whether a worker admitted a lease. Until one does, the job is blocked and lets other jobs start.
-    /// It is never blocked again, because its unconfirmed results use credit that later jobs would exhaust.
-    pub fn record_admission(&self, is_admitted: bool) {
-        let mut blocked_jobs = self.scheduler.blocked_jobs.lock();
-        if self.is_runnable.fetch_or(is_admitted, Ordering::Relaxed) || is_admitted {
-            blocked_jobs.remove(&self.id);
-        } else {
-            blocked_jobs.entry(self.id).or_insert_with(Instant::now);
-        }
-    }
+    pub activity: Arc<JobActivity>,
 }
 
 /// Stops the whole job, with the given reason.
@@ -63,6 +47,7 @@ pub(super) async fn run_job(
     id: JobId,
     queue_version: u64,
     progress: Arc<Mutex<JobProgress>>,
+    activity: Arc<JobActivity>,
 ) {
     let require_open_summary = || async {
         let summary = read_open_summary(&scheduler, id).await?;
@@ -70,7 +55,7 @@ pub(super) async fn run_job(
     };
     let _ = tokio::time::timeout(SUMMARY_TIMEOUT, retry_until_success(&progress, require_open_summary)).await;
     retry_until_success(&progress, || async {
-        complete_job(&scheduler, id, &progress).await?;
+        complete_job(&scheduler, id, &progress, &activity).await?;
         Ok(scheduler
             .store
             .client
@@ -107,12 +92,14 @@ async fn complete_job(
     scheduler: &Arc<Scheduler>,
     id: JobId,
     progress: &Arc<Mutex<JobProgress>>,
+    activity: &Arc<JobActivity>,
 ) -> Result<()> {
+    let loading = activity.start_operation();
     let store = &scheduler.store;
     let Some((summary, summary_version)) = read_open_summary(scheduler, id).await? else {
         return Ok(());
     };
-    let Some((spec, _)) = store.read_record(JobRecord::Spec(id)).await? else { return Ok(()) };
+    let Some((spec, _)) = store.read_record::<JobSpec>(JobRecord::Spec(id)).await? else { return Ok(()) };
     let mut finished: HashSet<u32> =
         store.list_receipts(id).map_ok(|receipt| receipt.result().task.index).try_collect().await?;
     let accepted_count = finished.len() as u64;
@@ -127,10 +114,15 @@ async fn complete_job(
         ..Default::default()
     };
 
+    scheduler.candidates.remove_tasks(|task| {
+        task.job == id && (task.submitted_at != summary.submitted_at || finished.contains(&task.index))
+    });
+    let has_reruns = matches!(spec.policy, AcceptancePolicy::Rerun { percent: 1.. });
     let workers = WorkerPool::new(
         store.client.records().clone(),
         summary.options.max_parallel,
         store.list_excluded_labs(id).await?,
+        has_reruns.then(|| scheduler.candidates.clone()),
     );
     let disputed_indexes = HashSet::from_iter(store.list_indexes(JobRecord::Dispute(id, 0)).await?);
     let run = Arc::new(JobRun {
@@ -142,9 +134,11 @@ async fn complete_job(
         unsaved_exclusions: Mutex::default(),
         disputed_indexes,
         progress: progress.clone(),
-        is_runnable: AtomicBool::new(false),
+        activity: activity.clone(),
     });
+    drop(loading);
     let error = run_tasks(&run, finished).await.err().map(|abort| abort.0);
+    let _saving = activity.start_operation();
     // An abort stops the tasks that were saving them.
     run.save_exclusions().await;
     let final_progress = JobProgress { running_count: 0, waiting_reason: None, ..*progress.lock() };

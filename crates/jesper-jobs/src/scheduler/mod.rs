@@ -2,6 +2,8 @@
 //! runs. If two run a job, the one that ranks lower for it stops. Until then they waste work but are
 //! safe, because a task has one receipt key.
 
+mod activity;
+mod candidates;
 mod job;
 mod task;
 mod workers;
@@ -25,6 +27,7 @@ use jesper_types::{JobId, NodeId, hash_object};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+use self::{activity::JobActivity, candidates::CandidateTable};
 use crate::{
     JobProgress, Result,
     acceptor::Acceptor,
@@ -41,7 +44,7 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Later jobs wait in the queue. Blocked jobs do not count.
 const MAX_RUNNING_JOBS: usize = 32;
-/// Includes blocked jobs, which hold no results but keep offering their tasks.
+/// Includes blocked jobs, which keep offering their tasks.
 const MAX_SCHEDULED_JOBS: usize = 256;
 /// A waiting job can replace one that has been blocked for this long.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -55,8 +58,7 @@ pub(crate) struct Scheduler {
     executor: Arc<Executor>,
     validator_slots: Semaphore,
     running_jobs: Mutex<HashMap<JobId, RunningJob>>,
-    /// The running jobs whose leases have all failed to start, with the time of the first failure.
-    blocked_jobs: Mutex<HashMap<JobId, Instant>>,
+    candidates: Arc<CandidateTable>,
     /// The time at which each queued job was last replaced by another one.
     suspension_times: Mutex<HashMap<JobId, Instant>>,
     queue_changed: Notify,
@@ -66,6 +68,7 @@ pub(crate) struct Scheduler {
 struct RunningJob {
     queue_version: u64,
     progress: Arc<Mutex<JobProgress>>,
+    activity: Arc<JobActivity>,
     /// Dropping it stops the job and cancels its leases.
     _task: RemoteHandle<()>,
 }
@@ -98,7 +101,7 @@ impl Scheduler {
             executor,
             validator_slots: Semaphore::new(MAX_CONCURRENT_VALIDATORS),
             running_jobs: Mutex::default(),
-            blocked_jobs: Mutex::default(),
+            candidates: Arc::default(),
             suspension_times: Mutex::default(),
             queue_changed: Notify::new(),
             has_queue_read_failed: AtomicBool::new(false),
@@ -153,6 +156,8 @@ impl Scheduler {
         };
         let previous = std::mem::replace(queue, current.clone());
         self.running_jobs.lock().retain(|&job, running| current.contains(&(job, running.queue_version)));
+        self.candidates
+            .remove_tasks(|task| current.binary_search_by_key(&task.job, |entry| entry.0).is_err());
         {
             let mut suspension_times = self.suspension_times.lock();
             suspension_times.retain(|job, _| current.binary_search_by_key(job, |entry| entry.0).is_ok());
@@ -183,29 +188,36 @@ impl Scheduler {
             return;
         }
         let mut running_jobs = self.running_jobs.lock();
-        let mut blocked_jobs = self.blocked_jobs.lock();
-        blocked_jobs.retain(|job, _| running_jobs.contains_key(job));
-        if (MAX_SCHEDULED_JOBS..MAX_RUNNING_JOBS + blocked_jobs.len()).contains(&running_jobs.len())
-            && !running_jobs.contains_key(&job)
+        if running_jobs.contains_key(&job) {
+            return;
+        }
+        let blocked_jobs = Vec::from_iter(
+            running_jobs
+                .iter()
+                .filter_map(|(&job, running)| Some((running.activity.get_blocked_duration()?, job))),
+        );
+        if running_jobs.len() - blocked_jobs.len() >= MAX_RUNNING_JOBS {
+            return;
+        }
+        if running_jobs.len() >= MAX_SCHEDULED_JOBS
             && self.suspension_times.lock().get(&job).is_none_or(|time| time.elapsed() > ADMISSION_TIMEOUT)
-            && let Some((&oldest_job, blocked_at)) = blocked_jobs.iter().min_by_key(|(_, time)| **time)
-            && blocked_at.elapsed() > ADMISSION_TIMEOUT
+            && let Some(&(blocked_duration, oldest_job)) = blocked_jobs.iter().max()
+            && blocked_duration > ADMISSION_TIMEOUT
         {
             running_jobs.remove(&oldest_job);
-            blocked_jobs.remove(&oldest_job);
             self.suspension_times.lock().insert(oldest_job, Instant::now());
         }
-        let max_job_count = MAX_SCHEDULED_JOBS.min(MAX_RUNNING_JOBS + blocked_jobs.len());
-        if running_jobs.len() < max_job_count && !running_jobs.contains_key(&job) {
-            let progress = Arc::<Mutex<JobProgress>>::default();
+        if running_jobs.len() < MAX_SCHEDULED_JOBS {
+            let (progress, activity) = (Arc::<Mutex<JobProgress>>::default(), Arc::<JobActivity>::default());
             let (task, handle) =
-                job::run_job(self.clone(), job, queue_version, progress.clone()).remote_handle();
+                job::run_job(self.clone(), job, queue_version, progress.clone(), activity.clone())
+                    .remote_handle();
             let store = self.store.clone();
             tokio::spawn(async move {
                 task.await;
                 store.purge_late_results(job).await;
             });
-            running_jobs.insert(job, RunningJob { queue_version, progress, _task: handle });
+            running_jobs.insert(job, RunningJob { queue_version, progress, activity, _task: handle });
         }
     }
 }

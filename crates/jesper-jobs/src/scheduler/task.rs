@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 
 use super::{
+    candidates::SubmittedTask,
     job::{JobAbort, JobRun, retry_until_success},
     workers::{Health, Placement},
 };
 use crate::{
     JobProgress, Program, TaskFailure,
     backoff::compute_backoff,
-    dispatch::{LeaseError, LeaseOptions, Output, VerifiedResult, run_lease},
+    dispatch::{CallTimeout, LeaseError, LeaseOptions, Output, VerifiedResult, run_lease},
     protocol::{Lease, LeaseReply, LeaseState},
     spec::AcceptancePolicy,
     store::JobRecord,
@@ -91,9 +92,18 @@ impl Drop for RunningTask<'_> {
 
 impl JobRun {
     pub(super) async fn run_task(self: Arc<Self>, index: u32) -> Result<(), JobAbort> {
+        let task = SubmittedTask { job: self.id, submitted_at: self.summary.submitted_at, index };
+        let result = self.run_attempts(task).await;
+        self.scheduler.candidates.set_candidates(task, &[]);
+        result
+    }
+
+    async fn run_attempts(&self, task: SubmittedTask) -> Result<(), JobAbort> {
+        let index = task.index;
         // An earlier scheduler or submission may have exceeded the limit.
         self.check_exclusion_limit()?;
         let (mut unconfirmed, mut failed_labs) = (UnconfirmedResults::default(), Vec::new());
+        unconfirmed.candidates = self.scheduler.candidates.get_candidates(task);
         unconfirmed.is_sampled = matches!(self.spec.policy, AcceptancePolicy::Rerun { percent } if rand::random_range(0..100) < percent);
         if self.disputed_indexes.contains(&index) {
             let read_dispute = || self.scheduler.store.read_record(JobRecord::Dispute(self.id, index));
@@ -119,6 +129,7 @@ impl JobRun {
                         .any(|other| other.result.output_digest == result.output_digest)
             };
             let (run, start) = self.lease_task(index, placement, &needs_output).await;
+            let _operation = self.activity.start_operation();
             let verdict = match (run, &self.spec.policy) {
                 (Run::AlreadyAccepted, _) => break,
                 (Run::Failed(failure), _) => {
@@ -132,6 +143,7 @@ impl JobRun {
                     self.validate_output(run, validator).await?
                 }
             };
+            self.scheduler.candidates.set_candidates(task, &unconfirmed.candidates);
             match verdict {
                 Verdict::NeedsAnotherLab => {}
                 Verdict::Accept { run, is_confirmed } => {
@@ -200,16 +212,20 @@ impl JobRun {
     ) -> (Run, RunStart) {
         let client = self.scheduler.store.client.records();
         let (mut lost_lease_count, mut was_refused) = (0, false);
+        let call_timeout = CallTimeout::default();
         loop {
             let slot = self.workers.acquire_slot(placement).await;
             let start = RunStart { time: Instant::now(), worker_health: slot.health };
             let (worker, lease) = (slot.node, self.create_lease(index));
             // After a refusal, the task counts as running only once a worker says so.
             let mut running = (!was_refused).then(|| RunningTask::register(&self.progress));
+            let mut admission = None;
             let on_first_reply = |reply: &LeaseReply| {
                 slot.set_slot_count(reply.slot_count);
-                if matches!(reply.state, LeaseState::Running) {
-                    self.record_admission(true);
+                if !matches!(reply.state, LeaseState::Declined(_)) {
+                    admission = Some(self.activity.record_admission());
+                }
+                if matches!(reply.state, LeaseState::Running | LeaseState::Succeeded { .. }) {
                     running.get_or_insert_with(|| RunningTask::register(&self.progress));
                 }
             };
@@ -219,12 +235,19 @@ impl JobRun {
                 worker,
                 &lease,
                 &self.scheduler.spool,
-                LeaseOptions { cancels_on_silence: !slot.follows_failure, lost_lease_count, needs_output },
+                LeaseOptions {
+                    cancels_on_silence: !slot.follows_failure,
+                    lost_lease_count,
+                    call_timeout: &call_timeout,
+                    needs_output,
+                },
                 on_first_reply,
             );
             let result = acceptor.load_receipt_during(task, run).await;
             drop(running);
-            self.record_admission(!matches!(result, Err(LeaseError::NotStarted(_))));
+            if admission.is_none() {
+                self.activity.record_refusal();
+            }
             slot.release(result.as_ref().err());
             if acceptor.find_recent_receipt(task).await.is_some() {
                 return (Run::AlreadyAccepted, start);
@@ -293,7 +316,7 @@ impl JobRun {
                 .await;
             }
             if candidates.len() + 1 < MAX_DISAGREEING_LABS {
-                candidates.push(run.discard_output());
+                candidates.push(run.copy_without_output());
                 return Ok(Verdict::NeedsAnotherLab);
             }
             candidates.clear();

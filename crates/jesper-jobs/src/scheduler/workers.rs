@@ -5,7 +5,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Instant,
 };
 
@@ -15,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 
+use super::candidates::CandidateTable;
 use crate::{backoff::compute_backoff, dispatch::LeaseError};
 
 /// One lab holds at most `max_parallel / LAB_SHARE_DIVISOR` of a job's leases.
@@ -87,6 +91,8 @@ struct PoolState {
     nodes: HashMap<NodeId, NodeState>,
     lease_counts: HashMap<LabId, u32>,
     excluded_labs: HashSet<LabId>,
+    /// Present if a result of this job can need a rerun.
+    candidate_table: Option<Arc<CandidateTable>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,9 +114,15 @@ struct NodeState {
 }
 
 impl WorkerPool {
-    pub fn new(client: RecordClient, max_parallel: u32, excluded_labs: Vec<LabId>) -> Self {
+    pub fn new(
+        client: RecordClient,
+        max_parallel: u32,
+        excluded_labs: Vec<LabId>,
+        candidate_table: Option<Arc<CandidateTable>>,
+    ) -> Self {
         let state = Mutex::new(PoolState {
             excluded_labs: excluded_labs.into_iter().collect(),
+            candidate_table,
             ..Default::default()
         });
         Self {
@@ -207,7 +219,10 @@ impl PoolState {
     }
 
     fn is_allowed(&self, node: NodeId, placement: Placement) -> bool {
-        !placement.forbidden_labs.contains(&node.lab) && !self.excluded_labs.contains(&node.lab)
+        let is_rerun = !placement.forbidden_labs.is_empty();
+        !placement.forbidden_labs.contains(&node.lab)
+            && !self.excluded_labs.contains(&node.lab)
+            && (is_rerun || !self.candidate_table.as_ref().is_some_and(|table| table.is_at_limit(node)))
     }
 
     /// Returns the best health that is worth waiting for, or `None` if only avoided labs have available nodes.

@@ -135,6 +135,10 @@ impl Worker {
         Ok(page)
     }
 
+    pub fn handle_extension(&self, lease_key: LeaseKey) -> Result<()> {
+        self.extend_lease(lease_key).map(drop)
+    }
+
     pub fn cancel_lease(&self, lease_key: LeaseKey) {
         self.leases.lock().remove(&lease_key);
     }
