@@ -133,7 +133,7 @@ impl LocalShard {
             |known: &LogState| !self.covers_log(context, known) && known.last_counter < state.last_counter;
         if self.rejoin.is_log_unverified
             && state.request_id == self.opened_at
-            && self.list_compared_members(context).any(|member| member.node == from)
+            && self.list_compared_nodes(context).contains(&from)
             && !self.rejoin.log_states.get(&from).is_some_and(is_awaited)
         {
             if state.promised_terms.iter().any(|(writer, _)| !context.membership.is_known_node(&writer.node))
@@ -149,13 +149,13 @@ impl LocalShard {
     }
 
     /// Lists the other remaining replicas and the possible writers. No other node of the owner need hold a saved write.
-    fn list_compared_members(&self, context: &Context) -> impl Iterator<Item = Member> {
+    fn list_compared_nodes(&self, context: &Context) -> BTreeSet<NodeId> {
         let replicas = self.descriptor().replicas.into_iter();
         let last_writer = self.find_last_writer(context);
         let mut writers = self.list_possible_writers(context);
         // A liar can name any node, and the probe of one that does not exist would never end.
         writers.retain(|writer| Some(*writer) == last_writer || self.is_known_writer(context, writer));
-        replicas.chain(writers).filter(|member| member.node != context.me.node)
+        replicas.chain(writers).map(|member| member.node).filter(|node| *node != context.me.node).collect()
     }
 
     /// Before a lab's first commit, that is the candidate with the highest promise.
@@ -202,10 +202,10 @@ impl LocalShard {
     }
 
     fn request_log_states(&self, context: &mut Context) {
-        for member in Vec::from_iter(self.list_compared_members(context)) {
-            context.probe_node(member.node);
-            if !context.is_down(&member.node) {
-                self.send_message(context, member.node, ShardMessage::RequestLogState(self.opened_at));
+        for node in self.list_compared_nodes(context) {
+            context.probe_node(node);
+            if !context.is_down(&node) {
+                self.send_message(context, node, ShardMessage::RequestLogState(self.opened_at));
             }
         }
     }

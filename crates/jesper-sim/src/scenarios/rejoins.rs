@@ -2,7 +2,7 @@
 
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
-    KeyRange, NodeState, ShardId, Term,
+    KeyRange, Member, NodeState, ShardId, Term,
     wire::{Request, Response},
 };
 use rand::{Rng, seq::SliceRandom};
@@ -81,7 +81,7 @@ pub fn restore_two_replicas_beside_former_writer(
 
 /// Four replicas promise a term, and two of them return from backups. They must save no write in an earlier term.
 pub fn restore_two_replicas_without_promise(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    restore_two_promisers(simulation, roles, 100, 0, &roles.replicas)
+    restore_two_promisers(simulation, roles, 100, 0, roles.replicas[4])
 }
 
 /// The same, if the restored replicas do not know the candidate's incarnation.
@@ -89,15 +89,15 @@ pub fn restore_two_replicas_without_promise_to_new_incarnation(
     simulation: &mut Simulation,
     roles: Roles,
 ) -> CheckResult {
-    restore_two_promisers(simulation, roles, 100, 1, &roles.replicas)
+    restore_two_promisers(simulation, roles, 100, 1, roles.replicas[4])
 }
 
-/// The same, if only one compared member reports the term, whose number is far above all others.
+/// The fourth promise is the last writer's, so only one replica reports the term. Its number is far above all others.
 pub fn restore_two_replicas_without_distant_promise(
     simulation: &mut Simulation,
     roles: Roles,
 ) -> CheckResult {
-    restore_two_promisers(simulation, roles, 5000, 0, &[&roles.replicas[..4], &roles.writers[..1]].concat())
+    restore_two_promisers(simulation, roles, 5000, 0, roles.writers[0])
 }
 
 fn restore_two_promisers(
@@ -105,9 +105,10 @@ fn restore_two_promisers(
     Roles { writers, replicas }: Roles,
     term_number: u64,
     incarnation: u64,
-    compared_nodes: &[usize],
+    fourth_promiser: usize,
 ) -> CheckResult {
-    let promisers = [replicas[0], replicas[1], replicas[3], replicas[4]];
+    let promisers = [replicas[0], replicas[1], replicas[3], fourth_promiser];
+    let writer = if fourth_promiser == writers[0] { writers[2] } else { writers[0] };
     let (shard, term) = (get_first_shard(simulation), Term { number: term_number, nonce: 0 });
     simulation.connect_only(&[&promisers[..], &writers[1..2]].concat());
     replicas[..2].iter().for_each(|&index| simulation.restore_or_create_backup(index));
@@ -117,12 +118,13 @@ fn restore_two_promisers(
     }
     simulation.run_for(100 * MILLISECOND)?;
     restart_from_backups(simulation, &replicas[..2])?;
-    simulation.connect_only(compared_nodes);
-    simulation.block_links(&[Endpoint::Node(replicas[3])], &[Endpoint::Node(writers[0])]);
+    simulation.connect_only(&replicas);
     simulation.run_for(3 * SECOND)?;
-    simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);
+    let mut nodes = [&replicas[..], &[writer]].concat();
+    nodes.retain(|index| !promisers[2..].contains(index));
+    simulation.connect_only(&nodes);
     simulation.try_put()?;
-    let shards = simulation.get_core(writers[0]).expect("the node runs").get_status().shards;
+    let shards = simulation.get_core(writer).expect("the node runs").get_status().shards;
     let counter = shards.iter().find(|status| status.id == shard).and_then(|status| status.certified_counter);
     let is_saved = simulation.history.last().is_some_and(|call| call.get_saved_write().is_some());
     ensure!(
@@ -226,6 +228,35 @@ pub fn restore_replica_before_last_receipt(
     simulation.run_for(5 * SECOND)?;
     simulation.try_get()?;
     simulation.try_put()?;
+    simulation.finish_run()
+}
+
+/// A liar reports promises to many incarnations of one node. An unverified replica must not ask that node once for each.
+pub fn report_promises_to_invented_incarnations(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    const INCARNATION_COUNT: usize = 1000;
+    let node = simulation.nodes[writers[1]].id;
+    simulation.connect_only(&[writers[1], replicas[0], replicas[1]]);
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload
+            && packet.source == Endpoint::Node(replicas[1])
+        {
+            let create_promise = |incarnation| (Member { node, incarnation }, Term { number: 100, nonce: 0 });
+            state.promised_terms = (0..).take(INCARNATION_COUNT).map(create_promise).collect();
+        }
+    }));
+    let request_count = simulation.count_shard_messages(move |link, message| {
+        link == [replicas[0], writers[1]] && matches!(message, ShardMessage::RequestLogState(_))
+    });
+    simulation.crash_node(replicas[0], false);
+    mark_unverified(simulation, replicas[0]);
+    simulation.start_node(replicas[0])?;
+    simulation.run_for(2 * SECOND)?;
+    let request_count = request_count.get();
+    ensure!((1..INCARNATION_COUNT).contains(&request_count), Isolation, "request_count is {request_count}");
+    simulation.network.rewrite = None;
     simulation.finish_run()
 }
 
