@@ -42,6 +42,10 @@ impl OwnerLoads {
         self.excesses.contains_key(owner)
     }
 
+    pub fn list_owners_past_limit(&self) -> Vec<LabId> {
+        self.excesses.keys().copied().collect()
+    }
+
     pub fn has_reserve(&self, owner: &LabId) -> bool {
         self.excesses.get(owner).is_none_or(|excess| !excess.is_reserve_used)
     }

@@ -12,6 +12,8 @@ pub struct NodeStatus {
     pub wall_time: Timestamp,
     pub disk_bytes: u64,
     pub is_disk_full: bool,
+    /// The labs whose writes this node refuses because they are past their load limit on it.
+    pub labs_past_limit: Vec<LabId>,
     pub quarantine: Vec<QuarantinedData>,
     /// Whether another process with this node's key has recently run or tried to start.
     pub has_clone: bool,

@@ -316,6 +316,7 @@ impl Core {
             disk_bytes: context.ledger.disk_bytes(),
             is_disk_full: !context.ledger.has_space(1)
                 || self.shards.values().any(|local| local.is_blocked_by_disk(context)),
+            labs_past_limit: context.owner_loads.list_owners_past_limit(),
             quarantine: context.ledger.list_quarantined_data(),
             has_clone: self.has_clone,
             shards: self

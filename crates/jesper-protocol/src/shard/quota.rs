@@ -58,8 +58,10 @@ impl LocalShard {
         }
         self.check_replica_space(context)?;
         // A lab at its quota is cleaning up, and some of its removals find nothing left to remove.
-        let is_put = matches!(mutation.operation, Operation::Put { .. });
-        let tolerance = if is_put { 0 } else { self.get_tolerance(context) / 2 };
+        // It must also be able to set a retention period, or to extend one before that removes versions.
+        let is_data_put = matches!(mutation.operation, Operation::Put { .. })
+            && !mutation.key.is_in_namespace(NAMESPACES_NAMESPACE);
+        let tolerance = if is_data_put { 0 } else { self.get_tolerance(context) / 2 };
         if !self.exceeds_quota(context, gossip, mutation, tolerance) {
             return Ok(());
         }

@@ -306,7 +306,7 @@ impl ProblemFinder<'_> {
                     format!("is not reachable: {}", describe_cause(error)),
                 ),
                 Ok(status) => {
-                    for (kind, description) in list_reported_problems(status) {
+                    for (kind, description) in list_reported_problems(status, &survey.membership) {
                         self.add_node_problem(kind, node, description);
                     }
                 }
