@@ -6,7 +6,5 @@
 - **Fix:** A header's checksum covers its position, so a scan finds the next one. That yields the payload, and the header is computed from it.
   The result must have the stored header checksum, or differ in at most 8 bits. The nearest one wins, because a value can imitate frames.
 - **Cost:** None for an intact log.
-- **Open:** The rebuild needs an intact payload, so it fails for a corrupt sector. Skipping to the next header was considered, and not built:
-  the lost event's shard is unknown, and without an `EvictHeadBlock` or `ReplaceShard` event the later ones would build a wrong state.
-  Keeping only the log before the damage loses the same writes. A fix needs parity in the log, or a counter per shard in each event.
-- **Tests:** `test_flipped_frame_header_quarantines_node`, the tests of `flipped_bits.rs`, and the expected failure `test_corrupt_sector_quarantines_node`.
+- **Limit:** The rebuild needs an intact payload, so [a corrupt sector](corrupt-sector-quarantines-node.md) needed a further fix.
+- **Tests:** `test_flipped_frame_header_quarantines_node`, and the tests of `flipped_bits.rs`.

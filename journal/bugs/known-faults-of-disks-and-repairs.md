@@ -12,7 +12,7 @@ A model listed these faults of release 0.2.0 from the documents and the journal.
 | K6 | A node cannot detect its old disk | **Fixed** for copied files: `test_two_rollbacks_lose_write` and `tests/regressions/old_disks/`. [**Impossible** for disk images](block-snapshots-lose-write.md). [**Fixed** for a deleted last segment](deleted-last-segments-lose-write.md) |
 | K7 | A replica that misses a seal drops uncertified commits | [**Fixed**](survivor-discards-saved-writes.md): `test_survivor_discards_saved_writes`. [**Fixed**](fork-discards-last-copy.md) for a fork in that term: scenario `fork_term_of_last_copy` |
 | K8 | No command imports `records.tar` | **Needs a new feature.** The loss is reported, and the archive keeps the bytes. No automatic import is possible: only the owner can sign its records, and later writes have reused those version numbers. An import is a new command by which the owner writes them again |
-| K9 | Damage quarantines the whole directory | **Fixed** for [a record](two-flipped-bits-quarantine-node.md), [a frame header](flipped-frame-header-quarantines-node.md) and [transient errors](read-error-burst-aborts-node.md). **Open** for an event, a sector of the replayed log, the checkpoint, a head block or an extent map: `test_corrupt_sector_quarantines_node` |
+| K9 | Damage quarantines the whole directory | **Fixed** for [a record](two-flipped-bits-quarantine-node.md), [a frame header](flipped-frame-header-quarantines-node.md) and [transient errors](read-error-burst-aborts-node.md). [**Fixed**](corrupt-sector-quarantines-node.md) for a sector of any file: `test_corrupt_sector_quarantines_node`. **Open** beyond the parity: `test_damage_beyond_parity_quarantines_node` |
 | K10 | Unwritten space that is not zero causes needless incarnations | **Impossible** for recovery; not reproduced on such a file system. Stale bytes after the last marker equal a damaged synced batch whose marker was lost, which needs the incarnation: `other_damage_in_a_synced_batch_whose_marker_was_lost_changes_the_incarnation_once`. Only a second sync per batch would separate them. Marking the store as unverified would avoid the incarnation, but that tolerates no liar beside it |
 | K12 | Retired replicas serve their old state | [**Fixed**](retired-replicas-serve-stale-value.md) if they restart. [**Impossible**](running-retired-replicas-serve-stale-value.md) if they keep running, and likewise for the minority of K5 |
 | K16 | A lineage of release 0.1.0 hides a forced seal before a term start | **Impossible** for a client. The succession holds only the first seal and the certified term start, as after two failovers. Refusing all of those would refuse intact ranges. Later releases repeat the forced seal: `restart_while_forced_seal_certifies_split` |

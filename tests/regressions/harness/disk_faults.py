@@ -91,14 +91,18 @@ def flip_bit(pool, node, marker):
     """Flips one bit in the first byte of the only occurrence of `marker` in the segments of `node`."""
     paths = [path for path in pool.get_data_directory(node).iterdir() if path.suffix in (".segment", ".packed")]
     (path,) = [path for path in paths if marker in path.read_bytes()]
-    with open(path, "r+b") as file:
+    with pause_process(pool.processes[node]), open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), file.read().index(marker))
+        remove_parity_files(path.parent)
 
 
 def count_occurrences(pool, node, marker):
     """Returns how often the bytes `marker` occur in the files of the data directory of `node`."""
     count = 0
     for path in pool.get_data_directory(node).rglob("*"):
+        # A parity file can repeat the bytes of its file.
+        if path.suffix == ".parity" and path.with_suffix("").exists():
+            continue
         try:
             count += path.read_bytes().count(marker) if path.is_file() else 0
         except FileNotFoundError:

@@ -13,7 +13,7 @@ ADDRESS, VALUE = "lab-00:data/intact", "the intact value"
 CORRUPT_KEY, CORRUPT_VALUE = "the-corrupt-key", "the corrupt value"
 
 
-def check_repair(survivor_count, marker):
+def check_repair(survivor_count, marker, has_parity=False):
     """Overwrites the first occurrence of `marker` in each survivor's log, unless it is None."""
     with Pool() as pool:
         pool.start_all()
@@ -28,7 +28,7 @@ def check_repair(survivor_count, marker):
         )
         pool.stop_nodes(destroyed)
         for node in survivors if marker else []:
-            overwrite_marker(pool, node, marker.encode())
+            overwrite_marker(pool, node, marker.encode(), has_parity)
         for node in destroyed:
             pool.erase_disk(node)
         pool.start_nodes(destroyed)
@@ -40,8 +40,12 @@ def check_repair(survivor_count, marker):
         assert wait_until(is_readable_after_acceptance, 60, 1), pool.describe_problems()
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_corrupt_header_blocks_last_copy(is_control):
+    check_repair(1, None if is_control else CORRUPT_KEY, has_parity=True)
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_header_beyond_parity_blocks_last_copy(is_control):
     check_repair(1, None if is_control else CORRUPT_KEY)
 
 

@@ -1,12 +1,14 @@
 """Two bits flip in the header of an old frame on each of three replicas, which then restart. No saved write may be lost.
 
 The frame holds another lab's record. The second test overwrites 512 bytes from there on. `--control` flips one bit.
+The third test also deletes the parity files, except with `--control`.
 """
 
 import signal
 
 import pytest
 
+from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 from regressions.multiple_faults.test_two_rollbacks_lose_write import FRAME_HEADER_BYTES, SECTOR_BYTES
@@ -28,7 +30,7 @@ def damage_frame_header(directory, marker, bit_masks):
     path.write_bytes(contents)
 
 
-def check_saved_write(bit_masks):
+def check_saved_write(bit_masks, has_parity=False):
     with Pool() as pool:
         pool.start_all()
         for lab in ("lab-00", "lab-01"):
@@ -42,6 +44,8 @@ def check_saved_write(bit_masks):
         pool.stop_nodes(damaged, signal.SIGTERM)
         for node in damaged:
             damage_frame_header(pool.get_data_directory(node), b"unrelated-key", bit_masks)
+            if not has_parity:
+                remove_parity_files(pool.get_data_directory(node))
         pool.start_nodes(damaged + lagging)
         answers = []
 
@@ -58,6 +62,10 @@ def test_flipped_frame_header_quarantines_node(is_control):
     check_saved_write([1 if is_control else 3])
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_corrupt_sector_quarantines_node(is_control):
-    check_saved_write([1] if is_control else [0xFF] * SECTOR_BYTES)
+    check_saved_write([1] if is_control else [0xFF] * SECTOR_BYTES, has_parity=True)
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_damage_beyond_parity_quarantines_node(is_control):
+    check_saved_write([0xFF] * SECTOR_BYTES, has_parity=is_control)

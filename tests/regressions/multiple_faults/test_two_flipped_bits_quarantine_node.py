@@ -3,6 +3,7 @@
 import signal
 import time
 
+from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
 from regressions.harness.support import wait_until
 
@@ -27,6 +28,7 @@ def check_flipped_bits(is_control):
             contents = bytearray(path.read_bytes())
             contents[contents.index(b"unrelated-key")] ^= 1 if is_control else 3
             path.write_bytes(contents)
+            remove_parity_files(path.parent)
         pool.start_nodes(damaged + lagging)
         wait_until(
             lambda: (

@@ -7,6 +7,7 @@ marker and one sector of the write's batch.
 import shutil
 import time
 
+from regressions.harness.disk_faults import remove_parity_files
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:data/key"
@@ -25,6 +26,7 @@ def damage_last_batch(directory):
     sector_offset = (value_offset // SECTOR_BYTES + 1) * SECTOR_BYTES
     contents[sector_offset : sector_offset + SECTOR_BYTES] = bytes(SECTOR_BYTES)
     path.write_bytes(contents)
+    remove_parity_files(directory)
 
 
 def check_rollbacks(is_control, has_zeroed_sector=False):

@@ -23,7 +23,7 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
 }
 
 /// As [`DiskFile::read_at`], but fails with a media error only if that recurs after another block of `file` was read.
-pub(crate) fn read_confirming_errors(file: &dyn DiskFile, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+fn read_confirming_errors(file: &dyn DiskFile, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     match file.read_at(buffer, offset) {
         Err(error) if is_media_error(&error) => match can_read_other_block(file, offset / BLOCK_BYTES) {
             true => file.read_at(buffer, offset),

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::bad_blocks::BLOCK_BYTES;
 use super::memory_file::{Inode, MemoryFile, SharedInode};
 use super::{Disk, DiskFile, FileInfo};
+use crate::log::parity::PARITY_SUFFIX;
 
 /// Clones are handles to the same disk; [`MemoryDisk::copy_disk`] makes an independent one.
 #[derive(Clone)]
@@ -28,6 +29,7 @@ impl MemoryDisk {
             remaining_operations: None,
             fails_next_sync: false,
             fails_reads: false,
+            allows_parity_files: false,
         })))
     }
 
@@ -62,6 +64,7 @@ impl MemoryDisk {
             (name.clone(), Inode::new_shared(inode.bytes.clone(), inode.bad_blocks.clone()))
         });
         copy.0.lock().replace_files(files.collect());
+        copy.0.lock().allows_parity_files = state.allows_parity_files;
         copy
     }
 
@@ -93,6 +96,12 @@ impl MemoryDisk {
         let Some((inode, offset)) = self.find_bytes(pattern) else { return false };
         inode.lock().bytes[offset..].iter_mut().take(byte_count).for_each(|byte| *byte = 0x55);
         true
+    }
+
+    /// Until this call, the creation of a parity file fails as on a full disk. All damage then needs another replica, and
+    /// the simulator's small segments do not double in size.
+    pub fn allow_parity_files(&self) {
+        self.0.lock().allows_parity_files = true;
     }
 
     /// Makes the block around `offset` of the file `name` fail with `EIO` until it is overwritten whole.
@@ -190,6 +199,9 @@ impl Disk for MemoryDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if name.ends_with(PARITY_SUFFIX) && !self.0.lock().allows_parity_files {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let added = Some((name.into(), Inode::new_shared(Vec::new(), BTreeSet::new())));
         self.0.lock().change_directory(DirectoryChange { removed: None, added })?;
         self.open_file(name)
@@ -245,6 +257,7 @@ struct DiskState {
     remaining_operations: Option<u64>,
     fails_next_sync: bool,
     fails_reads: bool,
+    allows_parity_files: bool,
 }
 
 impl DiskState {

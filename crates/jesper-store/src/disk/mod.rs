@@ -15,9 +15,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use bad_blocks::{
-    BLOCK_BYTES, is_media_error, read_confirming_errors, read_with_filler, replace_bad_block,
-};
+pub(crate) use bad_blocks::{BLOCK_BYTES, is_media_error, read_with_filler, replace_bad_block};
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 pub use ownership::open_lock_file;

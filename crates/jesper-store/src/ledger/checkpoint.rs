@@ -151,21 +151,27 @@ pub(super) fn load_checkpoint(
         result => result?,
     };
     let mut offset = 0;
-    let (position, mut state): (u64, DurableState) = read_file_part(&*file, CHECKPOINT_FILE, &mut offset)?;
+    let (position, mut state): (u64, DurableState) =
+        read_file_part(disk, &*file, CHECKPOINT_FILE, &mut offset)?;
     let garbage = std::iter::from_fn(|| {
-        read_file_part::<Option<Garbage>>(&*file, CHECKPOINT_FILE, &mut offset).transpose()
+        read_file_part::<Option<Garbage>>(disk, &*file, CHECKPOINT_FILE, &mut offset).transpose()
     });
     let garbage = garbage.collect::<Result<_, _>>()?;
     for root in state.list_roots() {
-        *root = load_tree(&*file, &mut offset, forest)?;
+        *root = load_tree(disk, &*file, &mut offset, forest)?;
     }
     Ok(Some((CheckpointInfo { position, byte_count: offset }, state, garbage)))
 }
 
-fn load_tree(file: &dyn DiskFile, offset: &mut u64, forest: &mut Forest) -> Result<Root, StoreError> {
+fn load_tree(
+    disk: &dyn Disk,
+    file: &dyn DiskFile,
+    offset: &mut u64,
+    forest: &mut Forest,
+) -> Result<Root, StoreError> {
     let mut root = Root::EMPTY;
     loop {
-        let leaves: Vec<(Vec<u8>, LeafFields)> = read_file_part(file, CHECKPOINT_FILE, offset)?;
+        let leaves: Vec<(Vec<u8>, LeafFields)> = read_file_part(disk, file, CHECKPOINT_FILE, offset)?;
         if leaves.is_empty() {
             return Ok(root);
         }

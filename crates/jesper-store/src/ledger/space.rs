@@ -5,6 +5,7 @@
 use jesper_tree::LeafTotals;
 
 use super::{Ledger, TransferItem, TransferPage};
+use crate::log::parity::count_charged_parity_bytes;
 
 /// A tombstone's record, its mutation in the commit's event and its entry in the head log, without their keys.
 const TOMBSTONE_BYTES: u64 = 256;
@@ -79,7 +80,8 @@ impl Ledger {
 
     /// The size of the data directory, without the space that is allocated ahead.
     pub fn disk_bytes(&self) -> u64 {
-        self.log.get_used_bytes() + self.background.last_checkpoint.byte_count
+        let checkpoint_bytes = self.background.last_checkpoint.byte_count;
+        self.log.get_used_bytes() + checkpoint_bytes + count_charged_parity_bytes(checkpoint_bytes)
     }
 
     fn is_within_reserve_limit(&self, byte_count: u64) -> bool {
@@ -94,7 +96,9 @@ impl Ledger {
             [false, true].map(|is_live| count_tombstone_bytes(self.forest.get_leaf_totals(is_live), is_live));
         let growth_bytes = self.estimate_checkpoint_bytes() - self.background.last_checkpoint.byte_count;
         let limit_bytes = tombstone_bytes.iter().sum::<u64>() + growth_bytes;
-        (limit_bytes, limit_bytes + growth_bytes)
+        [limit_bytes, limit_bytes + growth_bytes]
+            .map(|bytes| bytes + count_charged_parity_bytes(bytes))
+            .into()
     }
 
     /// A checkpoint is written beside the previous one.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
 use super::last_segment::{record_durable_position, record_last_segment};
+use super::parity::append_parity;
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
@@ -26,7 +27,7 @@ const ZERO_PAGE: [u8; 4096] = [0; 4096];
 /// The file of a segment that is not sealed.
 #[derive(Clone)]
 pub(super) struct ActiveFile {
-    file: Arc<dyn DiskFile>,
+    pub file: Arc<dyn DiskFile>,
     pub length: u64,
     zeros_end: u64,
     /// The file `last-segment-START`, once it names this segment.
@@ -156,12 +157,10 @@ impl SegmentAppend {
 
     fn write_entries(&self, disk: &dyn Disk) -> io::Result<ActiveFile> {
         let is_new_segment = self.active_file.is_none();
+        let name = SegmentName::Plain { start: self.segment_start }.to_string();
         let mut active = match self.active_file.clone() {
             Some(active) => active,
-            None => {
-                let name = SegmentName::Plain { start: self.segment_start };
-                ActiveFile::new(disk.create_file(&name.to_string())?, 0)
-            }
+            None => ActiveFile::new(disk.create_file(&name)?, 0),
         };
         let file = &*active.file;
         if let Some(length) = self.allocated_length {
@@ -187,6 +186,7 @@ impl SegmentAppend {
         if let Some(marker) = &active.marker {
             let _ = record_durable_position(&**marker, self.segment_start + end_offset);
         }
+        append_parity(disk, &name, file, self.offset, &self.bytes);
         Ok(active)
     }
 }

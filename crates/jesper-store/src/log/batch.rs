@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::append::{ActiveFile, AppendResult, SegmentAppend};
 use super::frame::SYNC_MARKER_BYTES;
 use super::operation::OperationError;
+use super::parity::count_charged_parity_bytes;
 use super::segment::Segment;
 use super::space::{ReserveState, create_reserve_file};
 use super::{FileOperation, OperationStatus, SegmentLog};
@@ -171,6 +172,9 @@ impl SegmentLog {
         self.segment_file_bytes += file_length - active.file_length;
         active.file_length = file_length;
         active.end = self.durable_position;
+        let parity_bytes = count_charged_parity_bytes(active.get_stored_length());
+        self.segment_file_bytes += parity_bytes;
+        self.segment_file_bytes -= std::mem::replace(&mut active.parity_bytes, parity_bytes);
         // A segment that has taken the reserve uses it up first.
         let max_bytes = self.config.segment_bytes.max(file_length.saturating_sub(SYNC_MARKER_BYTES as u64));
         if self.is_seal_requested || active.end - active.name.get_start() >= max_bytes {

@@ -121,10 +121,10 @@ impl SegmentLog {
     }
 
     fn replace_sources(&mut self, compaction: Compaction) {
-        self.segment_file_bytes += compaction.output.file_length;
+        self.segment_file_bytes += compaction.output.file_length + compaction.output.parity_bytes;
         let mut names = Vec::new();
         for source in self.segments.splice(compaction.source_indexes, [compaction.output]) {
-            self.segment_file_bytes -= source.file_length - source.hole_bytes;
+            self.segment_file_bytes -= source.file_length + source.parity_bytes - source.hole_bytes;
             // Closing before the unlink leaves the slow release of the blocks to the background thread.
             self.open_files.get_mut().close_file(source.name);
             names.push(source.name.to_string());

@@ -1,9 +1,11 @@
-//! Corrects one flipped bit of an entry from its checksums, and a corrupt frame header from its payload. Recovery must
-//! not write, so a correction first applies to reads only, and a later tick stores it.
+//! Corrects an entry from its parity file, one flipped bit from its checksums, and a corrupt frame header from its
+//! payload. Recovery must not write, so a correction first applies to reads only, and a later tick stores it.
 
-use super::frame::{
-    EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind, repair_flipped_bit,
-};
+use crc_fast::{CrcAlgorithm, Digest};
+
+use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, has_unknown_kind, repair_flipped_bit};
+use super::parity::repair_bytes;
+use super::read::describe_read_error;
 use super::{Extent, SegmentLog};
 use crate::StoreError;
 
@@ -20,24 +22,76 @@ impl SegmentLog {
     /// Returns `error` unless it concerns the entry at `location` and that entry is now intact.
     #[cold]
     pub(super) fn correct_entry(&self, location: u64, error: StoreError) -> Result<(), StoreError> {
-        let mut frame = Vec::new();
-        self.read_bytes(location, FRAME_HEADER_BYTES, &mut frame)?;
-        let length =
-            FrameHeader::decode(&frame, location).map_or(MAX_FRAME_BYTES, |header| header.get_frame_length());
-        self.read_bytes(location, length, &mut frame)?;
-        let indexes = match repair_flipped_bit(&mut frame, location) {
-            Some(index) => index..index + 1,
-            None if rebuild_frame_header(&mut frame, location) => 0..FRAME_HEADER_BYTES,
-            None => return Err(error),
+        self.correct_frame(location, MAX_FRAME_BYTES, error, |frame| {
+            repair_flipped_bit(frame, location).is_some() || rebuild_frame_header(frame, location)
+        })
+    }
+
+    /// As [`Self::correct_entry`], but only from parity. Another replica is cheaper than a search for a flipped bit.
+    #[cold]
+    pub(super) fn correct_value(
+        &self,
+        location: u64,
+        value_size: usize,
+        error: StoreError,
+    ) -> Result<(), StoreError> {
+        self.correct_frame(location, FRAME_HEADER_BYTES + value_size, error, |_| false)
+    }
+
+    fn correct_frame(
+        &self,
+        location: u64,
+        max_length: usize,
+        error: StoreError,
+        repair_from_checksums: impl FnOnce(&mut [u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        if !matches!(error, StoreError::Damaged(_))
+            || self.uncorrectable_locations.borrow().contains(&location)
+        {
+            return Err(error);
+        }
+        let mut stored = Vec::new();
+        self.read_bytes(location, FRAME_HEADER_BYTES, &mut stored)?;
+        let header = match FrameHeader::decode(&stored, location) {
+            None => FrameHeader::decode(&self.repair_from_parity(location, &stored)?, location),
+            header => header,
         };
+        self.read_bytes(
+            location,
+            header.map_or(max_length, |header| header.get_frame_length()),
+            &mut stored,
+        )?;
+        let mut frame =
+            if header.is_some() { self.repair_from_parity(location, &stored)? } else { Vec::new() };
+        if FrameHeader::decode_intact(&frame, location).is_none() {
+            frame.clone_from(&stored);
+            if !repair_from_checksums(&mut frame) {
+                self.uncorrectable_locations.borrow_mut().insert(location);
+                return Err(error);
+            }
+        }
         let mut corrections = self.corrected_bytes.borrow_mut();
         let previous_count = corrections.len();
-        corrections.extend(indexes.map(|index| (location + index as u64, frame[index])));
+        let changes = (location..).zip(frame).zip(stored).filter(|((_, new), old)| new != old);
+        corrections.extend(changes.map(|(correction, _)| correction));
         if corrections.len() == previous_count {
             return Err(error);
         }
         self.read_error_count.update(|count| count + 1);
         Ok(())
+    }
+
+    /// Returns the `stored` bytes from `position` on, with their damaged blocks rebuilt where possible.
+    fn repair_from_parity(&self, position: u64, stored: &[u8]) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = stored.to_vec();
+        if let Some(segment) = self.segments.get(self.find_segment_index(position))
+            && let Some((_, offset)) = segment.locate_position(position)
+        {
+            let name = segment.name.to_string();
+            repair_bytes(&*self.disk, &name, offset, &mut bytes)
+                .map_err(|error| describe_read_error(&name, error))?;
+        }
+        Ok(bytes)
     }
 
     /// `bytes` are those of `extent`.
@@ -49,9 +103,19 @@ impl SegmentLog {
 
     /// If a write fails or is lost, the next read corrects the entry again.
     pub(crate) fn store_corrections(&mut self) {
-        for (position, byte) in self.corrected_bytes.take() {
-            let _ = self.overwrite_bytes(position, &[byte]);
+        self.uncorrectable_locations.take();
+        let corrections = Vec::from_iter(self.corrected_bytes.take());
+        let is_adjacent = |(first, _): &(u64, u8), (second, _): &(u64, u8)| {
+            first + 1 == *second
+                && self.find_stored_extent(*first).is_some_and(|extent| extent.contains(second))
+        };
+        for run in corrections.chunk_by(is_adjacent) {
+            let _ = self.overwrite_bytes(run[0].0, &Vec::from_iter(run.iter().map(|(_, byte)| *byte)));
         }
+    }
+
+    fn find_stored_extent(&self, position: u64) -> Option<Extent> {
+        Some(self.segments.get(self.find_segment_index(position))?.locate_position(position)?.0)
     }
 }
 
@@ -69,11 +133,12 @@ fn rebuild_frame_header(bytes: &mut [u8], position: u64) -> bool {
                 && FrameHeader::decode(&bytes[offset..], position + offset as u64).is_some()
     };
     let mut candidates = Vec::new();
+    let (mut digest, mut hashed_end) = (Digest::new(CrcAlgorithm::Crc64Nvme), FRAME_HEADER_BYTES);
     for end in (FRAME_HEADER_BYTES..=bytes.len()).filter(is_frame_end).take(MAX_FRAME_END_COUNT) {
+        digest.update(&bytes[std::mem::replace(&mut hashed_end, end)..end]);
+        let (payload_length, payload_checksum) = ((end - FRAME_HEADER_BYTES) as u32, digest.finalize());
         for kind in kinds.into_iter().flatten() {
-            let mut frame = Vec::new();
-            append_frame(&mut frame, position, kind, |buffer| buffer.extend(&bytes[FRAME_HEADER_BYTES..end]));
-            let header = frame[..FRAME_HEADER_BYTES].to_vec();
+            let header = FrameHeader { payload_length, kind, payload_checksum }.encode(position);
             let distance: u32 = header.iter().zip(&*bytes).map(|(new, old)| (new ^ old).count_ones()).sum();
             if distance <= MAX_FLIPPED_HEADER_BITS
                 || bytes[HEADER_CHECKSUM_OFFSET..].starts_with(&header[HEADER_CHECKSUM_OFFSET..])
@@ -90,6 +155,7 @@ fn rebuild_frame_header(bytes: &mut [u8], position: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::frame::append_frame;
 
     const POSITION: u64 = 1000;
 

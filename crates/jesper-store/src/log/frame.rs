@@ -8,8 +8,9 @@ use std::io::{self, Cursor, ErrorKind, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::{crc32_iscsi, crc64_nvme};
 
-use crate::disk::{is_media_error, read_confirming_errors};
-use crate::{DiskFile, StoreError};
+use super::parity::repair_bytes;
+use crate::disk::{is_media_error, read_with_filler};
+use crate::{Disk, DiskFile, StoreError};
 
 pub const FRAME_HEADER_BYTES: usize = 17;
 pub(crate) const SYNC_MARKER_BYTES: usize = FRAME_HEADER_BYTES + size_of::<u64>();
@@ -52,7 +53,7 @@ impl EntryKind {
 pub(crate) struct FrameHeader {
     pub payload_length: u32,
     pub kind: EntryKind,
-    payload_checksum: u64,
+    pub payload_checksum: u64,
 }
 
 impl FrameHeader {
@@ -60,6 +61,14 @@ impl FrameHeader {
     pub fn decode(bytes: &[u8], position: u64) -> Option<Self> {
         let (fields, checksum) = bytes.get(..FRAME_HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
         (checksum == compute_header_checksum(fields, position)).then(|| borsh::from_slice(fields).ok())?
+    }
+
+    pub fn encode(&self, position: u64) -> [u8; FRAME_HEADER_BYTES] {
+        let mut bytes = [0; FRAME_HEADER_BYTES];
+        let (fields, checksum) = bytes.split_at_mut(CHECKED_HEADER_BYTES);
+        self.serialize(&mut &mut *fields).expect("the fields fit in the frame header");
+        checksum.copy_from_slice(&compute_header_checksum(fields, position));
+        bytes
     }
 
     /// Like `decode`, but the payload must be complete and intact too.
@@ -107,9 +116,7 @@ pub(crate) fn append_frame(
     let (header_bytes, payload) = buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
     let payload_length = u32::try_from(payload.len()).expect("an entry is shorter than 4 GiB");
     let header = FrameHeader { payload_length, kind, payload_checksum: crc64_nvme(payload) };
-    let (fields, checksum) = header_bytes.split_at_mut(CHECKED_HEADER_BYTES);
-    header.serialize(&mut &mut *fields).expect("the fields fit in the frame header");
-    checksum.copy_from_slice(&compute_header_checksum(fields, position));
+    header_bytes.copy_from_slice(&header.encode(position));
 }
 
 /// Makes the invalid frame at the start of `bytes` intact, if flipping one bit does that. Returns the
@@ -165,15 +172,45 @@ pub(crate) fn encode_file_part(value: &impl BorshSerialize, offset: u64) -> Vec<
     frame
 }
 
-/// Decodes the part at `offset` of the file `name`, and advances `offset` past it.
+/// Fills a buffer from an offset of a file.
+type ReadBytes<'a> = &'a dyn Fn(&mut [u8], u64) -> io::Result<()>;
+
+/// Decodes the part at `offset` of the file `name`, if necessary with its parity, and advances `offset` past it.
 pub(crate) fn read_file_part<T: BorshDeserialize>(
+    disk: &dyn Disk,
     file: &dyn DiskFile,
     name: &str,
     offset: &mut u64,
 ) -> Result<T, StoreError> {
     let start = *offset;
-    let payload = Cursor::new(read_part_frame(file, name, offset)?);
-    let mut reader = PartReader { file, name, offset, payload, error: None };
+    match read_intact_file_part(file, name, offset) {
+        Err(StoreError::Damaged(_)) => *offset = start,
+        result => return result,
+    }
+    let read_repaired_bytes = |bytes: &mut [u8], offset| {
+        read_with_filler(file, bytes, offset)?;
+        repair_bytes(disk, name, offset, bytes)
+    };
+    decode_file_part(&read_repaired_bytes, name, offset)
+}
+
+/// As [`read_file_part`], without parity.
+pub(crate) fn read_intact_file_part<T: BorshDeserialize>(
+    file: &dyn DiskFile,
+    name: &str,
+    offset: &mut u64,
+) -> Result<T, StoreError> {
+    decode_file_part(&|bytes, offset| read_with_filler(file, bytes, offset).map(drop), name, offset)
+}
+
+fn decode_file_part<T: BorshDeserialize>(
+    read_bytes: ReadBytes,
+    name: &str,
+    offset: &mut u64,
+) -> Result<T, StoreError> {
+    let start = *offset;
+    let payload = Cursor::new(read_part_frame(read_bytes, name, offset)?);
+    let mut reader = PartReader { read_bytes, name, offset, payload, error: None };
     match T::deserialize_reader(&mut reader) {
         Ok(value) if reader.is_frame_consumed() => Ok(value),
         _ => Err(reader.error.unwrap_or_else(|| describe_undecodable_part(name, start))),
@@ -182,7 +219,7 @@ pub(crate) fn read_file_part<T: BorshDeserialize>(
 
 /// The concatenated payloads of one file part.
 struct PartReader<'a> {
-    file: &'a dyn DiskFile,
+    read_bytes: ReadBytes<'a>,
     name: &'a str,
     offset: &'a mut u64,
     payload: Cursor<Vec<u8>>,
@@ -198,7 +235,7 @@ impl PartReader<'_> {
 impl Read for PartReader<'_> {
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
         if self.is_frame_consumed() && self.payload.get_ref().len() == MAX_PART_FRAME_BYTES {
-            match read_part_frame(self.file, self.name, self.offset) {
+            match read_part_frame(self.read_bytes, self.name, self.offset) {
                 Ok(payload) => self.payload = Cursor::new(payload),
                 Err(error) => self.error = Some(error),
             }
@@ -212,16 +249,16 @@ fn describe_undecodable_part(name: &str, offset: u64) -> StoreError {
 }
 
 /// Returns the payload of the frame at `offset` of the file `name`, and advances `offset` past it.
-fn read_part_frame(file: &dyn DiskFile, name: &str, offset: &mut u64) -> Result<Vec<u8>, StoreError> {
-    let header = read_part_header(file, name, *offset)?;
-    let frame = read_part_bytes(file, name, *offset, header.get_frame_length())?;
+fn read_part_frame(read_bytes: ReadBytes, name: &str, offset: &mut u64) -> Result<Vec<u8>, StoreError> {
+    let header = read_part_header(read_bytes, name, *offset)?;
+    let frame = read_part_bytes(read_bytes, name, *offset, header.get_frame_length())?;
     let payload = header.check_payload(&frame).ok_or_else(|| describe_corrupt_part(name, *offset))?;
     *offset += frame.len() as u64;
     Ok(payload.to_vec())
 }
 
-fn read_part_header(file: &dyn DiskFile, name: &str, offset: u64) -> Result<FrameHeader, StoreError> {
-    let bytes = read_part_bytes(file, name, offset, FRAME_HEADER_BYTES)?;
+fn read_part_header(read_bytes: ReadBytes, name: &str, offset: u64) -> Result<FrameHeader, StoreError> {
+    let bytes = read_part_bytes(read_bytes, name, offset, FRAME_HEADER_BYTES)?;
     if has_unknown_kind(&bytes, offset) {
         return Err(describe_undecodable_part(name, offset));
     }
@@ -229,13 +266,13 @@ fn read_part_header(file: &dyn DiskFile, name: &str, offset: u64) -> Result<Fram
 }
 
 fn read_part_bytes(
-    file: &dyn DiskFile,
+    read_bytes: ReadBytes,
     name: &str,
     offset: u64,
     length: usize,
 ) -> Result<Vec<u8>, StoreError> {
     let mut bytes = vec![0; length];
-    match read_confirming_errors(file, &mut bytes, offset) {
+    match read_bytes(&mut bytes, offset) {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
             Err(describe_corrupt_part(name, offset))
         }
@@ -273,7 +310,10 @@ mod tests {
         bytes.extend(encode_file_part(&9_u8, bytes.len() as u64));
         let (file, mut offset) = (MemoryDisk::new(0).create_file("parts")?, 0);
         file.write_at(&bytes, 0)?;
-        Ok((read_file_part(&*file, "parts", &mut offset)?, read_file_part(&*file, "parts", &mut offset)?))
+        Ok((
+            read_intact_file_part(&*file, "parts", &mut offset)?,
+            read_intact_file_part(&*file, "parts", &mut offset)?,
+        ))
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::frame::{encode_file_part, read_file_part};
+use super::frame::{encode_file_part, read_file_part, read_intact_file_part};
 use super::operation::FileOperation;
 use super::quarantine::quarantine_store;
 use crate::{Disk, DiskFile, StoreError};
@@ -48,7 +48,7 @@ pub(super) fn write_identity(disk: &dyn Disk, identity: &Identity) -> Result<(),
 }
 
 pub(crate) fn has_format_version(file: &dyn DiskFile) -> bool {
-    read_file_part::<u32>(file, IDENTITY_FILE, &mut 0).is_ok()
+    read_intact_file_part::<u32>(file, IDENTITY_FILE, &mut 0).is_ok()
 }
 
 pub(crate) fn read_identity(disk: &dyn Disk) -> Result<Identity, StoreError> {
@@ -57,11 +57,11 @@ pub(crate) fn read_identity(disk: &dyn Disk) -> Result<Identity, StoreError> {
         result => result?,
     };
     let mut offset = 0;
-    let found = read_file_part(&*file, IDENTITY_FILE, &mut offset)?;
+    let found = read_file_part(disk, &*file, IDENTITY_FILE, &mut offset)?;
     if !(1..=FORMAT_VERSION).contains(&found) {
         return Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION });
     }
-    Ok(Identity { version: found, ..read_file_part(&*file, IDENTITY_FILE, &mut offset)? })
+    Ok(Identity { version: found, ..read_file_part(disk, &*file, IDENTITY_FILE, &mut offset)? })
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ mod holes;
 pub(crate) mod identity;
 mod last_segment;
 mod operation;
+pub(crate) mod parity;
 pub(crate) mod quarantine;
 mod read;
 mod recovery;
@@ -50,6 +51,7 @@ pub struct SegmentLog {
     identity: identity::Identity,
     /// Contiguous from position 0 to `durable_position`.
     segments: Vec<segment::Segment>,
+    /// Includes their parity files.
     segment_file_bytes: u64,
     /// The last segment's file, unless that segment is sealed.
     active_file: Option<append::ActiveFile>,
@@ -64,6 +66,8 @@ pub struct SegmentLog {
     read_error_count: Cell<u64>,
     /// By position.
     corrected_bytes: RefCell<BTreeMap<u64, u8>>,
+    /// The entries whose correction has failed since the last tick.
+    uncorrectable_locations: RefCell<BTreeSet<u64>>,
     pub(crate) misses: cache_misses::CacheMisses,
     quarantine: quarantine::Quarantine,
     durable_position: u64,

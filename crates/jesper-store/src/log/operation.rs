@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
+use super::parity::{append_parity, clear_parity, get_parity_name, remove_parity};
 use super::quarantine::{create_entry, write_cause};
 use super::read::describe_read_error;
 use crate::disk::{make_fatal, read_with_filler};
@@ -68,6 +69,7 @@ impl FileOperation {
     pub(super) fn execute(self, disk: &dyn Disk) -> Result<(), OperationError> {
         self.change_files(disk).inspect_err(|_| {
             // Returns the partial file's space. If this fails too, the next start-up removes it.
+            let _ = remove_parity(disk, TEMPORARY_FILE);
             let _ = disk.remove_file(TEMPORARY_FILE);
         })
     }
@@ -85,31 +87,57 @@ impl FileOperation {
                 return Ok(());
             }
             Self::PunchHoles { name, holes } => {
-                let punch_holes =
-                    |file: Arc<dyn DiskFile>| holes.into_iter().try_for_each(|hole| file.punch_hole(hole));
+                let punch_holes = |file: Arc<dyn DiskFile>| {
+                    holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()))?;
+                    clear_parity(disk, &name, &*file, &holes);
+                    Ok(())
+                };
                 return disk.open_file(&name).and_then(punch_holes).map_err(OperationError::HolePunch);
             }
             Self::PublishTemporary(name) => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
-                disk.rename_file(TEMPORARY_FILE, &name)?;
+                return Ok(publish_temporary(disk, &name)?);
             }
             Self::QuarantineTemporary { name, cause } => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;
+                remove_parity(disk, TEMPORARY_FILE)?;
                 let directory = create_entry(disk, &cause)?;
                 disk.rename_file(TEMPORARY_FILE, &format!("{directory}/{name}"))?;
                 return Ok(disk.sync_subdirectory(&directory).map_err(make_fatal)?);
             }
             Self::MarkDamaged(cause) => write_cause(disk, DAMAGE_FILE, &cause)?,
             Self::NotifyDriver => return Ok(()),
-            Self::Remove(names) => names.iter().try_for_each(|name| disk.remove_file(name))?,
+            Self::Remove(names) => {
+                for name in names {
+                    remove_parity(disk, &name)?;
+                    disk.remove_file(&name)?;
+                }
+            }
         }
         Ok(disk.sync_directory().map_err(make_fatal)?)
+    }
+}
+
+/// No crash may leave a file with the parity of another one, which would rebuild that file's frames.
+fn publish_temporary(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let parity_name = get_parity_name(TEMPORARY_FILE);
+    let _ = disk.open_file(&parity_name).and_then(|file| file.sync());
+    if remove_parity(disk, name)? {
+        disk.sync_directory().map_err(make_fatal)?;
+    }
+    disk.rename_file(TEMPORARY_FILE, name)?;
+    disk.sync_directory().map_err(make_fatal)?;
+    // The file is published, so a full directory must not fail the operation.
+    match disk.rename_file(&parity_name, &get_parity_name(name)) {
+        Ok(()) => disk.sync_directory().map_err(make_fatal),
+        Err(_) => remove_parity(disk, TEMPORARY_FILE).map(drop).map_err(make_fatal),
     }
 }
 
 fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<Arc<dyn DiskFile>> {
     let file = if offset == 0 { disk.create_file(TEMPORARY_FILE)? } else { disk.open_file(TEMPORARY_FILE)? };
     file.write_at(bytes, offset)?;
+    append_parity(disk, TEMPORARY_FILE, &*file, offset, bytes);
     // The log's syncs then queue behind at most one step.
     file.write_back().map(|()| file)
 }

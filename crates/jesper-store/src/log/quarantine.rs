@@ -7,6 +7,7 @@ use jesper_types::status::QuarantinedData;
 use super::SegmentLog;
 use super::identity::{CHECKPOINT_FILE, DAMAGE_FILE, IDENTITY_FILE, ROLLBACK_FILE};
 use super::last_segment::MARKER_PREFIX;
+use super::parity::PARITY_SUFFIX;
 use super::segment::SegmentName;
 use super::space::RESERVE_FILE;
 use crate::{Disk, DiskFile, FileInfo, StoreError};
@@ -77,7 +78,8 @@ pub fn quarantine_store(disk: &dyn Disk, cause: &str) -> io::Result<()> {
     let files = disk.list_files()?;
     let find_file = |name| files.iter().find(|file| file.name == name);
     let names = Vec::from_iter(files.iter().map(|file| file.name.as_str()).filter(|name| {
-        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(name)
+        let name = name.strip_suffix(PARITY_SUFFIX).unwrap_or(name);
+        [CHECKPOINT_FILE, ROLLBACK_FILE].contains(&name)
             || SegmentName::parse(name).is_some()
             || name.starts_with(MARKER_PREFIX)
     }));

@@ -27,9 +27,11 @@ impl SegmentLog {
         length_hint: usize,
     ) -> Result<Bytes, StoreError> {
         match self.read_intact_entry(location, kind, length_hint) {
-            // Another replica supplies a corrupt value.
-            Err(error @ StoreError::Damaged(_)) if kind != EntryKind::Value => {
-                self.correct_entry(location, error)?;
+            Err(error @ StoreError::Damaged(_)) => {
+                match kind {
+                    EntryKind::Value => self.correct_value(location, length_hint, error)?,
+                    _ => self.correct_entry(location, error)?,
+                }
                 self.read_intact_entry(location, kind, length_hint)
             }
             result => result,
@@ -116,13 +118,8 @@ impl SegmentLog {
         let Some((_, offset)) = segment.locate_position(position) else { return Ok(false) };
         let mut open_files = self.open_files.borrow_mut();
         let file = open_files.open_file(segment.name, |name| self.disk.open_file(name))?;
-        // A batch may be writing past the end of a plain segment.
-        let stored_length = match segment.name {
-            SegmentName::Plain { start } => segment.end - start,
-            SegmentName::Packed { .. } => segment.file_length,
-        };
         for edge_offset in [offset, offset + bytes.len() as u64 - 1] {
-            replace_bad_block(file, edge_offset, stored_length)?;
+            replace_bad_block(file, edge_offset, segment.get_stored_length())?;
         }
         file.write_at(bytes, offset)?;
         Ok(true)

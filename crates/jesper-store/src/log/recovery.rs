@@ -3,15 +3,20 @@
 //! `load` only reads, so that a store which fails to replay stays as it is. `finish_recovery` then writes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::append::{ActiveFile, write_sync_marker};
 use super::frame::has_unknown_kind;
 use super::identity::{
-    DAMAGE_FILE, FORMAT_VERSION, ROLLBACK_FILE, UNVERIFIED_FILE, read_identity, write_identity,
+    CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, ROLLBACK_FILE, UNVERIFIED_FILE,
+    read_identity, write_identity,
 };
 use super::last_segment::lacks_synced_entries;
 use super::operation::TEMPORARY_FILE;
+use super::parity::{
+    PARITY_SUFFIX, complete_parity, count_charged_parity_bytes, get_parity_name, repair_bytes,
+};
 use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
 use super::segment::{Extent, Segment, SegmentName};
@@ -25,6 +30,7 @@ use crate::{Disk, FileInfo, StoreConfig, StoreError};
 pub(crate) struct PendingRecovery {
     obsolete_files: Vec<String>,
     invalid_tail: Option<InvalidTail>,
+    synced_position: u64,
 }
 
 /// The bytes after the end of the log, unless they are zeros.
@@ -64,6 +70,7 @@ impl SegmentLog {
             open_files: Default::default(),
             misses: Default::default(),
             corrected_bytes: Default::default(),
+            uncorrectable_locations: Default::default(),
             read_error_count: Default::default(),
             quarantine: Default::default(),
             durable_position: 0,
@@ -88,7 +95,7 @@ impl SegmentLog {
         }
         let invalid_tail = log.load_tail(synced_position)?;
         log.durable_position = log.segments.last().map_or(0, |segment| segment.end);
-        Ok((log, PendingRecovery { obsolete_files, invalid_tail }))
+        Ok((log, PendingRecovery { obsolete_files, invalid_tail, synced_position }))
     }
 
     /// Raises the format version, cuts off the invalid tail and makes all loaded entries durable.
@@ -115,13 +122,40 @@ impl SegmentLog {
             write_with_reserve(disk, || quarantine_tail(self, end, &bytes))?;
         }
         self.rewrite_tail()?;
-        self.segment_file_bytes = self.segments.iter().map(|segment| segment.file_length).sum();
+        self.load_parity(recovery.synced_position)?;
+        self.segment_file_bytes =
+            self.segments.iter().map(|segment| segment.file_length + segment.parity_bytes).sum();
         self.available_bytes = disk.get_available_bytes()?;
         let reserve = FileInfo { name: RESERVE_FILE.into(), length: self.config.reserve_bytes };
         if disk.list_files()?.contains(&reserve) {
             self.reserve = ReserveState::Allocated;
         }
         Ok(self.load_quarantine()?)
+    }
+
+    /// Completes the parity of the files that a restart from `synced_position` reads whole, and measures all parity.
+    fn load_parity(&mut self, synced_position: u64) -> std::io::Result<()> {
+        if !self.corrected_bytes.borrow().is_empty() {
+            self.store_corrections();
+            // The last sync marker is not durable, and damage without it would cause a new incarnation.
+            self.active_file.iter().try_for_each(|active| active.file.sync().map_err(make_fatal))?;
+        }
+        let disk = &*self.disk;
+        for file in disk.list_files()? {
+            if [IDENTITY_FILE, CHECKPOINT_FILE].contains(&file.name.as_str()) {
+                complete_parity(disk, &file.name, file.length);
+            }
+        }
+        for segment in self.segments.iter().filter(|segment| segment.end >= synced_position) {
+            complete_parity(disk, &segment.name.to_string(), segment.get_stored_length());
+        }
+        let names = BTreeSet::from_iter(disk.list_files()?.into_iter().map(|file| file.name));
+        for segment in &mut self.segments {
+            let has_parity = names.contains(&get_parity_name(&segment.name.to_string()));
+            segment.parity_bytes =
+                if has_parity { count_charged_parity_bytes(segment.get_stored_length()) } else { 0 };
+        }
+        Ok(())
     }
 
     /// Creates or removes the file that keeps `is_unverified` across restarts.
@@ -148,14 +182,22 @@ impl SegmentLog {
             return Err(describe_undecodable_entry(invalid_position));
         }
         segment.end = scan_start + scan.synced_offset as u64;
-        self.writing = Arc::new(bytes[scan.synced_offset..scan.end_offset].to_vec());
+        // Parity can restore synced entries whose marker is damaged too. It cannot show that no later batch existed.
+        let (mut repaired, offset) = (bytes[scan.synced_offset..].to_vec(), segment.end - start);
+        let intact_length = scan.invalid_offset - scan.synced_offset;
+        repair_bytes(&*self.disk, &name, invalid_position - start, &mut repaired[intact_length..])
+            .map_err(|error| describe_read_error(&name, error))?;
+        let repaired_length = scan_tail(&mut repaired, segment.end, offset, self.identity.salt).end_offset;
+        repaired.truncate(repaired_length);
+        self.writing = Arc::new(repaired);
         let is_damaged = scan.is_damaged || bad_blocks.iter().any(|block| block.end > scan.invalid_offset);
         let rest = &bytes[scan.end_offset..];
         let length = rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
         if is_damaged {
             return Ok(Some(InvalidTail::Damaged(rest[..length].to_vec())));
         }
-        Ok((scan.end_offset + length > scan.invalid_offset).then_some(InvalidTail::Torn))
+        Ok((scan.end_offset + length > scan.invalid_offset || repaired_length > intact_length)
+            .then_some(InvalidTail::Torn))
     }
 
     /// After a failed fsync, Linux keeps the unwritten pages in its cache as clean ones. They read as intact, and a
@@ -168,6 +210,7 @@ impl SegmentLog {
         let end_offset = offset + bytes.len() as u64;
         // A copy-on-write file system needs space even for an overwrite.
         write_with_reserve(&*self.disk, || {
+            replace_bad_block(&*file, offset, segment.file_length)?;
             replace_bad_block(&*file, end_offset, segment.file_length)?;
             // Intact entries after a torn one must not reappear behind entries that are appended later.
             file.truncate(end_offset)?;
@@ -190,12 +233,21 @@ fn create_unverified_file(disk: &dyn Disk) -> std::io::Result<()> {
 fn load_segments(disk: &dyn Disk) -> Result<(Vec<Segment>, Vec<String>), StoreError> {
     let mut obsolete_files = Vec::new();
     let mut files = Vec::new();
-    for file in disk.list_files()? {
+    let listed_files = disk.list_files()?;
+    let names = BTreeSet::from_iter(listed_files.iter().map(|file| file.name.clone()));
+    let is_removed = |name: &str| {
+        !names.contains(name)
+            && ([TEMPORARY_FILE, CHECKPOINT_FILE].contains(&name) || SegmentName::parse(name).is_some())
+    };
+    for file in listed_files {
         match file.name.as_str() {
             DAMAGE_FILE => {
                 return Err(StoreError::Damaged(read_cause(disk, Some(&file))));
             }
             TEMPORARY_FILE => obsolete_files.push(file.name),
+            name if name.strip_suffix(PARITY_SUFFIX).is_some_and(is_removed) => {
+                obsolete_files.push(file.name);
+            }
             _ => files.extend(SegmentName::parse(&file.name).map(|name| (name, file))),
         }
     }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::ops::Range;
 
 use super::frame::read_file_part;
+use super::parity::count_charged_parity_bytes;
 use crate::{Disk, FileInfo, StoreError};
 
 /// A range of log positions.
@@ -57,6 +58,8 @@ pub(super) struct Segment {
     pub name: SegmentName,
     pub end: u64,
     pub file_length: u64,
+    /// The charged part of its parity file. An old segment of format version 3 or earlier has none.
+    pub parity_bytes: u64,
     /// The first position and the file offset of each extent of a packed segment.
     extent_map: Vec<(u64, u64)>,
     /// Stored extents that the durable checkpoint does not need, sorted and disjoint.
@@ -74,6 +77,7 @@ impl Segment {
             name: SegmentName::Plain { start },
             end: start + file_length,
             file_length,
+            parity_bytes: 0,
             extent_map: Vec::new(),
             garbage: Vec::new(),
             garbage_bytes: 0,
@@ -92,7 +96,12 @@ impl Segment {
         }
         let live_bytes = segment.file_length - data_offset;
         let name = SegmentName::Packed { start: range.start, end: range.end, live_bytes };
-        Self { name, end: range.end, ..segment }
+        Self {
+            name,
+            end: range.end,
+            parity_bytes: count_charged_parity_bytes(segment.file_length),
+            ..segment
+        }
     }
 
     pub fn load(disk: &dyn Disk, name: SegmentName, file: &FileInfo) -> Result<Self, StoreError> {
@@ -101,7 +110,7 @@ impl Segment {
         };
         let mut data_offset = 0;
         let extents: Vec<Extent> =
-            read_file_part(&*disk.open_file(&file.name)?, &file.name, &mut data_offset)?;
+            read_file_part(disk, &*disk.open_file(&file.name)?, &file.name, &mut data_offset)?;
         let segment = Self::new_packed(start..end, &extents, data_offset);
         if segment.name != name || segment.file_length != file.length {
             return Err(StoreError::Damaged(format!("segment {name} does not match its extent map")));
@@ -122,6 +131,14 @@ impl Segment {
         };
         let offset = offset + (position - extent.start);
         extent.contains(&position).then_some((extent, offset))
+    }
+
+    /// Returns the length of the file without the space that is allocated ahead, where a batch may be writing.
+    pub fn get_stored_length(&self) -> u64 {
+        match self.name {
+            SegmentName::Plain { start } => self.end - start,
+            SegmentName::Packed { .. } => self.file_length,
+        }
     }
 
     pub fn list_live_extents(&self) -> Vec<Extent> {

@@ -17,12 +17,21 @@ const VALUE_BYTES: usize = 300;
 
 #[test]
 fn recovery_yields_a_prefix_that_includes_everything_durable() {
+    check_recovery(TestNode::new);
+}
+
+#[test]
+fn recovery_with_parity_files_yields_such_a_prefix_too() {
+    check_recovery(TestNode::with_parity);
+}
+
+fn check_recovery(create_node: fn(u64) -> TestNode) {
     let seed_count = std::env::var("JESPER_STORE_SEEDS").map_or(40, |text| text.parse().unwrap());
     let mut compaction_count = 0;
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut node = TestNode::new(seed);
+        let mut node = create_node(seed);
         for _ in 0..10 {
             node.disk.fail_after(random.random_range(0..150));
             let candidates = run_until_failure(&mut node, &mut random);
@@ -80,8 +89,11 @@ fn assert_nothing_leaks(mut node: TestNode) {
     node.run_for_seconds(2);
     assert_eq!(node.ledger.get_statistics().index_bytes, 0);
     let files = node.disk.list_files().unwrap();
-    let mut segments = files.iter().filter(|file| file.name.contains('.'));
-    assert!(segments.all(|file| file.name.ends_with("-0.packed")), "live bytes remain in {files:?}");
+    let mut segments = files.iter().filter(|file| file.name.trim_end_matches(".parity").contains('.'));
+    assert!(
+        segments.all(|file| file.name.trim_end_matches(".parity").ends_with("-0.packed")),
+        "live bytes remain in {files:?}"
+    );
 }
 
 fn run_driver(node: &mut TestNode, random: &mut ChaCha8Rng) -> Result<(), StoreError> {

@@ -37,7 +37,16 @@ pub struct ShardContents {
 
 impl TestNode {
     pub fn new(seed: u64) -> Self {
+        Self::format(MemoryDisk::new(seed))
+    }
+
+    pub fn with_parity(seed: u64) -> Self {
         let disk = MemoryDisk::new(seed);
+        disk.allow_parity_files();
+        Self::format(disk)
+    }
+
+    fn format(disk: MemoryDisk) -> Self {
         Ledger::format(Arc::new(disk.clone()), StoreConfig::for_simulation(), 0).unwrap();
         Self::open(disk).unwrap()
     }

@@ -80,7 +80,9 @@ fn an_operator_sees_the_failed_audits_of_their_own_node() {
     wait_until("the node logs its failed audit", || {
         for path in std::fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path()) {
             let bytes = std::fs::read(&path).unwrap_or_default();
-            if let Some(index) = bytes.chunks(2048).position(|chunk| chunk == [1; 2048]) {
+            if path.extension().is_some_and(|extension| extension == "parity") {
+                let _ = std::fs::remove_file(path);
+            } else if let Some(index) = bytes.chunks(2048).position(|chunk| chunk == [1; 2048]) {
                 std::fs::File::options()
                     .write(true)
                     .open(path)

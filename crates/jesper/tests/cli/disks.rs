@@ -62,6 +62,7 @@ fn a_damaged_store_stays_quarantined_and_reported_until_the_operator_deletes_it(
     let mut segment = fs::read(node.data_directory.join(segment_name)).unwrap();
     segment[30..40].fill(0x55);
     fs::write(node.data_directory.join(segment_name), &segment).unwrap();
+    fs::remove_file(node.data_directory.join(format!("{segment_name}.parity"))).unwrap();
     pool.start_nodes([node]).unwrap();
 
     wait_until("the shard has five copies", || get_status(&pool)["copy_counts"]["5"] == 1);
@@ -91,6 +92,7 @@ fn a_corrupt_record_header_is_fetched_again_without_a_quarantine() {
     node.stop().unwrap();
     let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
     file.write_all_at(&[0x55; 20], find_header().unwrap() as u64).unwrap();
+    fs::remove_file(path.with_extension("segment.parity")).unwrap();
     pool.start_nodes([node]).unwrap();
 
     pool.run_with_stdin(0, &["put", "-", ADDRESS], b"second").assert_success();

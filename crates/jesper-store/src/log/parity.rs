@@ -1,0 +1,308 @@
+//! Parity files, from which a node rebuilds the damaged blocks of its own files.
+//!
+//! `NAME.parity` holds one frame per stripe of the file `NAME`. Parity is written after the bytes that it covers, and no
+//! write waits for it or fails with it. It can therefore be missing or outdated, and a rebuilt frame counts only if its
+//! own checksums are valid.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::crc32_iscsi;
+
+use super::frame::{FRAME_HEADER_BYTES, encode_file_part, read_intact_file_part};
+use crate::disk::{self, read_with_filler};
+use crate::{Disk, DiskFile};
+
+pub(crate) const PARITY_SUFFIX: &str = ".parity";
+const BLOCK_BYTES: usize = disk::BLOCK_BYTES as usize;
+const STRIPE_BYTES: u64 = 1 << 20;
+/// Block `i` of a stripe belongs to column `i % COLUMN_COUNT`. One block per column can be rebuilt.
+const COLUMN_COUNT: usize = 2;
+/// The CRC-32C of [`BLOCK_BYTES`] zeros.
+const ZERO_BLOCK_CRC: u32 = 0x98f9_4189;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Stripe {
+    /// The covered bytes, from the start of the stripe.
+    length: u32,
+    /// The [`compute_checksum`] of each block.
+    checksums: Vec<u32>,
+    /// The XOR of the blocks of each column.
+    parity: Vec<u8>,
+}
+
+impl Stripe {
+    /// A missing or corrupt frame covers nothing.
+    fn load(parity_file: &dyn DiskFile, start: u64) -> Self {
+        read_intact_file_part(parity_file, PARITY_SUFFIX, &mut count_parity_bytes(start)).unwrap_or_default()
+    }
+
+    fn store(&self, parity_file: &dyn DiskFile, start: u64) -> io::Result<()> {
+        let offset = count_parity_bytes(start);
+        parity_file.write_at(&encode_file_part(self, offset), offset)
+    }
+
+    fn append_bytes(&mut self, mut bytes: &[u8]) {
+        let end = self.length as usize + bytes.len();
+        self.checksums.resize(end.div_ceil(BLOCK_BYTES), 0);
+        self.parity.resize(end.min(COLUMN_COUNT * BLOCK_BYTES), 0);
+        while !bytes.is_empty() {
+            let offset = end - bytes.len();
+            let (part, rest) = bytes.split_at(bytes.len().min(BLOCK_BYTES - offset % BLOCK_BYTES));
+            self.checksums[offset / BLOCK_BYTES] ^= compute_checksum(part, offset % BLOCK_BYTES);
+            xor_bytes(&mut self.parity[offset % (COLUMN_COUNT * BLOCK_BYTES)..], part);
+            bytes = rest;
+        }
+        self.length = end as u32;
+    }
+
+    /// Makes the stripe that starts at `offsets.start` of `file` cover exactly `offsets`.
+    fn cover_offsets(&mut self, file: &dyn DiskFile, offsets: Range<u64>) -> io::Result<()> {
+        if offsets.start + u64::from(self.length) > offsets.end {
+            *self = Self::default();
+        }
+        let covered_end = offsets.start + u64::from(self.length);
+        if covered_end < offsets.end {
+            let mut bytes = vec![0; (offsets.end - covered_end) as usize];
+            read_with_filler(file, &mut bytes, covered_end)?;
+            self.append_bytes(&bytes);
+        }
+        Ok(())
+    }
+
+    /// Rebuilds each block of the covered `bytes` that is the only corrupt one of its column.
+    fn repair_blocks(&self, bytes: &mut [u8]) {
+        for (column_index, parity) in self.parity.chunks(BLOCK_BYTES).enumerate() {
+            let (mut rebuilt, mut corrupt_blocks) = (parity.to_vec(), Vec::new());
+            let blocks = bytes.chunks_mut(BLOCK_BYTES).zip(&self.checksums);
+            for (block, checksum) in blocks.skip(column_index).step_by(COLUMN_COUNT) {
+                if compute_checksum(block, 0) == *checksum {
+                    xor_bytes(&mut rebuilt, block);
+                } else {
+                    corrupt_blocks.push(block);
+                }
+            }
+            if let [block] = &mut corrupt_blocks[..] {
+                block.iter_mut().zip(rebuilt).for_each(|(byte, original)| *byte = original);
+            }
+        }
+    }
+}
+
+pub(crate) fn get_parity_name(name: &str) -> String {
+    format!("{name}{PARITY_SUFFIX}")
+}
+
+/// Returns the parity of the whole stripes of `file_length` bytes, which counts towards the disk limit.
+pub(crate) fn count_charged_parity_bytes(file_length: u64) -> u64 {
+    count_parity_bytes(file_length - file_length % STRIPE_BYTES)
+}
+
+/// Returns the length of the parity file for `file_length` bytes.
+fn count_parity_bytes(file_length: u64) -> u64 {
+    let count_frame_bytes = |length: u64| {
+        let field_bytes = (3 + (length as usize).div_ceil(BLOCK_BYTES)) * size_of::<u32>();
+        (FRAME_HEADER_BYTES + field_bytes + (length as usize).min(COLUMN_COUNT * BLOCK_BYTES)) as u64
+    };
+    let last_length = file_length % STRIPE_BYTES;
+    file_length / STRIPE_BYTES * count_frame_bytes(STRIPE_BYTES)
+        + if last_length > 0 { count_frame_bytes(last_length) } else { 0 }
+}
+
+/// Covers `bytes`, which were appended at `offset` of `file`, whose name is `name`.
+pub(super) fn append_parity(
+    disk: &dyn Disk,
+    name: &str,
+    file: &dyn DiskFile,
+    mut offset: u64,
+    mut bytes: &[u8],
+) {
+    update_parity_file(disk, name, offset == 0, |parity_file| {
+        while !bytes.is_empty() {
+            let start = offset - offset % STRIPE_BYTES;
+            let (part, rest) = bytes.split_at(bytes.len().min((start + STRIPE_BYTES - offset) as usize));
+            let mut stripe =
+                if offset == start { Stripe::default() } else { Stripe::load(parity_file, start) };
+            stripe.cover_offsets(file, start..offset)?;
+            stripe.append_bytes(part);
+            stripe.store(parity_file, start)?;
+            (offset, bytes) = (offset + part.len() as u64, rest);
+        }
+        Ok(())
+    });
+}
+
+/// Covers exactly the first `length` bytes of the file `name`, after a crash, a truncation or an upgrade.
+pub(crate) fn complete_parity(disk: &dyn Disk, name: &str, length: u64) {
+    let Ok(file) = disk.open_file(name) else { return };
+    update_parity_file(disk, name, false, |parity_file| {
+        let mut is_truncated = parity_file.read_at(&mut [0], count_parity_bytes(length)).is_ok();
+        if is_truncated {
+            parity_file.truncate(count_parity_bytes(length))?;
+        }
+        for start in list_stripe_starts(0..length) {
+            let (mut stripe, end) = (Stripe::load(parity_file, start), length.min(start + STRIPE_BYTES));
+            let covered_end = start + u64::from(stripe.length);
+            if covered_end != end {
+                is_truncated |= covered_end > end;
+                stripe.cover_offsets(&*file, start..end)?;
+                stripe.store(parity_file, start)?;
+            }
+        }
+        // Otherwise an entry that was cut off could replace a later one at its position.
+        if is_truncated { parity_file.sync() } else { Ok(()) }
+    });
+}
+
+/// Removes the former contents of `holes` from the parity of the file `name`.
+pub(super) fn clear_parity(disk: &dyn Disk, name: &str, file: &dyn DiskFile, holes: &[Range<u64>]) {
+    if disk.open_file(&get_parity_name(name)).is_err() {
+        return;
+    }
+    update_parity_file(disk, name, false, |parity_file| {
+        for hole in holes {
+            for start in list_stripe_starts(hole.clone()) {
+                let stripe = Stripe::load(parity_file, start);
+                let mut blocks = (start..).step_by(BLOCK_BYTES).zip(&stripe.checksums);
+                let is_in_hole =
+                    |offset: u64| hole.start <= offset && offset + BLOCK_BYTES as u64 <= hole.end;
+                if blocks.any(|(offset, checksum)| is_in_hole(offset) && *checksum != 0) {
+                    let mut cleared = Stripe::default();
+                    cleared.cover_offsets(file, start..start + u64::from(stripe.length))?;
+                    cleared.store(parity_file, start)?;
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+/// Rebuilds what it can of `bytes`, which were read from `offset` of the file `name`.
+#[cold]
+pub(super) fn repair_bytes(disk: &dyn Disk, name: &str, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    let parity_file = match disk.open_file(&get_parity_name(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let file = disk.open_file(name)?;
+    for start in list_stripe_starts(offset..offset + bytes.len() as u64) {
+        let stripe = Stripe::load(&*parity_file, start);
+        let mut covered = vec![0; stripe.length as usize];
+        match read_with_filler(&*file, &mut covered, start) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => continue,
+            result => result?,
+        };
+        stripe.repair_blocks(&mut covered);
+        let repaired = covered.into_iter().skip(offset.saturating_sub(start) as usize);
+        let requested = bytes.iter_mut().skip(start.saturating_sub(offset) as usize);
+        requested.zip(repaired).for_each(|(byte, original)| *byte = original);
+    }
+    Ok(())
+}
+
+/// Returns whether the file `name` had a parity file.
+pub(super) fn remove_parity(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    match disk.remove_file(&get_parity_name(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+/// After a failure, such as on a full disk, the next update or start covers the missing bytes.
+fn update_parity_file(
+    disk: &dyn Disk,
+    name: &str,
+    is_new: bool,
+    write_stripes: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
+) {
+    let name = get_parity_name(name);
+    let file = match if is_new { Err(ErrorKind::NotFound.into()) } else { disk.open_file(&name) } {
+        Err(error) if error.kind() == ErrorKind::NotFound => disk.create_file(&name),
+        result => result,
+    };
+    let _ = file.and_then(|file| write_stripes(&*file));
+}
+
+fn list_stripe_starts(offsets: Range<u64>) -> impl Iterator<Item = u64> {
+    (offsets.start - offsets.start % STRIPE_BYTES..offsets.end).step_by(STRIPE_BYTES as usize)
+}
+
+/// Returns the checksum of a block with `bytes` at `offset` and zeros elsewhere. It is 0 for zeros and linear, so a
+/// block's checksum is the XOR of those of its parts.
+fn compute_checksum(bytes: &[u8], offset: usize) -> u32 {
+    if bytes.len() == BLOCK_BYTES {
+        return crc32_iscsi(bytes) ^ ZERO_BLOCK_CRC;
+    }
+    let mut block = [0; BLOCK_BYTES];
+    block[offset..offset + bytes.len()].copy_from_slice(bytes);
+    compute_checksum(&block, 0)
+}
+
+fn xor_bytes(target: &mut [u8], source: &[u8]) {
+    target.iter_mut().zip(source).for_each(|(byte, other)| *byte ^= other);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, RngCore, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::MemoryDisk;
+
+    const LENGTH: usize = 2 * STRIPE_BYTES as usize + 10_000;
+
+    /// Returns a disk with the file `data`, which was appended in parts of random sizes, and its contents.
+    fn create_disk(random: &mut ChaCha8Rng) -> (MemoryDisk, Vec<u8>) {
+        let (disk, mut contents, mut offset) = (MemoryDisk::new(0), vec![0; LENGTH], 0);
+        random.fill_bytes(&mut contents);
+        disk.allow_parity_files();
+        let file = disk.create_file("data").unwrap();
+        while offset < LENGTH {
+            let part = &contents[offset..LENGTH.min(offset + random.random_range(1..20_000))];
+            file.write_at(part, offset as u64).unwrap();
+            // A start covers the bytes whose update a crash has skipped.
+            if random.random_bool(0.9) {
+                append_parity(&disk, "data", &*file, offset as u64, part);
+            } else {
+                complete_parity(&disk, "data", (offset + part.len()) as u64);
+            }
+            offset += part.len();
+        }
+        (disk, contents)
+    }
+
+    fn read_after_damage(disk: &MemoryDisk, offsets: &[usize]) -> Vec<u8> {
+        let (disk, mut bytes) = (disk.copy_disk(), vec![0; LENGTH]);
+        let file = disk.open_file("data").unwrap();
+        offsets.iter().for_each(|offset| file.write_at(&[7; BLOCK_BYTES], *offset as u64).unwrap());
+        file.read_at(&mut bytes, 0).unwrap();
+        let (first, second) = bytes.split_at_mut(offsets[0] + 100);
+        repair_bytes(&disk, "data", first.len() as u64, second).unwrap();
+        repair_bytes(&disk, "data", 0, first).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn one_block_per_column_is_rebuilt_at_any_offset() {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let (disk, expected) = create_disk(&mut random);
+        assert_eq!(disk.get_used_bytes(), LENGTH as u64 + count_parity_bytes(LENGTH as u64));
+        let offsets = Vec::from_iter((0..20).map(|_| random.random_range(0..LENGTH - BLOCK_BYTES)));
+        for offset in offsets.into_iter().chain([0, STRIPE_BYTES as usize - 1, LENGTH - BLOCK_BYTES]) {
+            assert!(read_after_damage(&disk, &[offset]) == expected, "offset {offset}");
+        }
+        assert!(read_after_damage(&disk, &[0, 2 * BLOCK_BYTES]).starts_with(&[7; BLOCK_BYTES]));
+    }
+
+    #[test]
+    fn a_stripe_with_a_hole_stays_repairable() {
+        let (disk, mut expected) = create_disk(&mut ChaCha8Rng::seed_from_u64(1));
+        let (file, hole) = (disk.open_file("data").unwrap(), 65_536..STRIPE_BYTES + 65_536);
+        file.punch_hole(hole.clone()).unwrap();
+        expected[hole.start as usize..hole.end as usize].fill(0);
+        clear_parity(&disk, "data", &*file, &[hole]);
+        assert!(read_after_damage(&disk, &[100, LENGTH - 100_000]) == expected);
+    }
+}

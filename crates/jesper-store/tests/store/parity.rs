@@ -1,0 +1,91 @@
+//! A store with parity files loses nothing to a damaged block in any of its files.
+
+use jesper_store::{Disk, MemoryDisk};
+use jesper_types::{Operation, ShardId};
+
+use crate::harness::*;
+
+const BLOCK_BYTES: u64 = 4096;
+const VALUE_BYTES: usize = 700;
+
+/// Writes a checkpoint, packed and plain segments, a head block, an archive entry and events to replay.
+fn populate_store(node: &mut TestNode) -> ShardId {
+    let shard_id = node.create_shard(0, true);
+    node.ledger.append_to_archive(b"first");
+    for index in 0..270 {
+        node.commit(&shard_id, vec![create_put(&index.to_string(), "value")]);
+        node.flush();
+    }
+    node.run_for_seconds(3);
+    for index in 0..5 {
+        node.commit(&shard_id, vec![create_put("key", generate_value(index, VALUE_BYTES))]);
+        node.ledger.put_metadata(b"promise", vec![index as u8]);
+        node.flush();
+    }
+    let statistics = node.ledger.get_statistics();
+    assert!(statistics.compaction_count > 0 && statistics.replay_bytes > BLOCK_BYTES);
+    shard_id
+}
+
+fn overwrite_block(disk: &MemoryDisk, name: &str, offsets: std::ops::Range<u64>, byte: u8) {
+    let (file, length) = (disk.open_file(name).unwrap(), BLOCK_BYTES.min(offsets.end - offsets.start));
+    file.write_at(&vec![byte; length as usize], offsets.start).and_then(|()| file.sync()).unwrap();
+}
+
+#[test]
+fn a_corrupt_zeroed_or_unreadable_block_loses_nothing() {
+    let mut original = TestNode::with_parity(1);
+    populate_store(&mut original);
+    let (expected, files) = (original.verify_contents(), original.disk.list_files().unwrap());
+    let last_name = &files.iter().rfind(|file| file.name.ends_with(".segment")).unwrap().name;
+    let end_offset = original.ledger.durable_position() - u64::from_str_radix(&last_name[..16], 16).unwrap();
+    for file in &files {
+        for offset in (0..file.length).step_by(1500) {
+            for byte in [Some(0x55), Some(0), None] {
+                println!("{byte:?} at offset {offset} of {file:?}; {last_name} ends at {end_offset}");
+                let disk = original.disk.copy_disk();
+                match byte {
+                    Some(byte) => overwrite_block(&disk, &file.name, offset..file.length, byte),
+                    None => disk.add_bad_block(&file.name, offset).unwrap(),
+                }
+                let mut node = TestNode::open(disk).unwrap();
+                for _ in 0..2 {
+                    assert!(node.verify_contents() == expected);
+                    assert_eq!(node.ledger.get_metadata(b"promise"), Some(&[4][..]));
+                    node.ledger.run_background_step(0);
+                    node.restart_after_power_loss();
+                }
+                // A later batch may have followed the last sync marker.
+                let reaches_end = file.name == *last_name && offset + BLOCK_BYTES > end_offset;
+                assert!(node.ledger.incarnation() == 0 || reaches_end);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_start_adds_the_missing_parity_of_the_checkpoint_and_the_replayed_log() {
+    let mut node = TestNode::new(1);
+    populate_store(&mut node);
+    let expected = node.verify_contents();
+    node.disk.allow_parity_files();
+    node.restart_after_power_loss();
+    overwrite_block(&node.disk, "checkpoint", 100..612, 0x55);
+    assert!(node.disk.overwrite_bytes(&generate_value(1, VALUE_BYTES), 2 * VALUE_BYTES));
+    let mut node = TestNode::open(node.disk).unwrap();
+    assert!(node.verify_contents() == expected && node.ledger.incarnation() == 0);
+}
+
+#[test]
+fn a_purge_removes_the_value_from_the_parity_files() {
+    let (mut node, value) = (TestNode::with_parity(1), generate_value(0, VALUE_BYTES));
+    let shard_id = node.create_shard(0, true);
+    node.commit(&shard_id, vec![create_put("key", value.clone())]);
+    node.flush();
+    let parity_only = node.disk.copy_disk();
+    parity_only.remove_file("0000000000000000.segment").unwrap();
+    assert!(parity_only.contains_bytes(&value));
+    node.commit(&shard_id, vec![create_mutation("key", Operation::Purge)]);
+    node.run_for_seconds(3);
+    assert!(!node.disk.contains_bytes(&value));
+}

@@ -1,0 +1,20 @@
+# One corrupt sector cost a node all its shards
+
+- **Found by:** A model, as the remainder of [a flipped frame header](flipped-frame-header-quarantines-node.md) and of [a corrupt last copy](corrupt-value-blocks-last-copy.md).
+- **Symptom:** After 512 corrupt bytes in one lab's commit on three nodes, another lab lost a saved write. The loss was reported. Two corrupt bytes in a
+  record header of a last copy kept its whole range without a quorum.
+- **Cause:** A node's events and checkpoint exist only on that node, and a last copy's headers too. The store could detect their damage, but not repair it.
+- **Fix:** Each segment, the checkpoint and `identity` have a parity file, which rebuilds any 4 KiB per MiB. The node keeps its shards and its incarnation.
+- **Also fixed:** One unreadable block inside a checkpoint's frame could pass for a failed device, so the node did not start. `rebuild_frame_header` copied and hashed
+  up to 5 MiB for each of 144 candidates, on every failed read. It now hashes them once, and a failed correction is repeated at most once a second.
+- **Rejected:** Skipping the damage or cutting the log there needs a new incarnation, so three such nodes still report a loss, and the lost event's shard is unknown.
+  A second copy of each event and record would double the log of small records. Repairs during compaction would apply parity without a frame's checksum, so an
+  outdated parity file could corrupt intact data.
+- **Cost:** Format version 4, 0.9% of the disk, and one more inode per file. Each batch also opens the parity file, and reads and writes 9 KB of it in the page cache.
+  Publishing a file takes up to three more syncs, and punching holes reads their stripes once. The first start after an upgrade reads the checkpoint and the replayed log twice.
+  The effect on throughput was not measured.
+- **Open:** Damage beyond the parity has the old results: `test_damage_beyond_parity_quarantines_node` and `test_header_beyond_parity_blocks_last_copy`, both expected to fail.
+  They delete the parity files. The second needs a new feature: no receiver can verify a chain without that header, so the owner would have to sign a tree without the key.
+  Damage to the last sync marker loses no covered entry, but still costs the incarnation.
+- **Tests:** `test_corrupt_sector_quarantines_node`, `test_corrupt_header_blocks_last_copy`, and the store's tests in `parity.rs`, which damage every block of every file.
+  Tests of the other repairs now delete the parity files with their damage.
