@@ -17,5 +17,5 @@ stopped the requester's receipt shard, and a node that was draining in only one 
 
 ## What remains
 
-A forced seal without a quorum still depends on the verifier's lists: its witnesses and new replicas must be known, and its gone
-replicas retired. The proof of a worker exceeds the metadata limit after about 35 root key rotations of its lab.
+A forced seal without a quorum still depends on the verifier's lists: they must retire its gone replicas
+([open bug](bugs/conflicting-lists-block-forced-seal.md)). The proof of a worker exceeds the metadata limit after about 35 root key rotations of its lab.

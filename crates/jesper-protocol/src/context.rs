@@ -96,6 +96,8 @@ pub(crate) struct Context {
     tiers: BTreeMap<LabId, usize>,
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: std::collections::BTreeSet<LabId>,
+    /// The labs whose root key has signed two successors.
+    pub root_conflict_labs: std::collections::BTreeSet<LabId>,
     pub owner_loads: OwnerLoads,
     /// Per owner that is far above its quota, the growth that this replica has accepted nevertheless.
     pub excess_growth: BTreeMap<LabId, u64>,
@@ -157,6 +159,7 @@ impl Context {
             withheld_transfers: BTreeMap::new(),
             move_request_times: BTreeMap::new(),
             penalized_labs: Default::default(),
+            root_conflict_labs: Default::default(),
             owner_loads: OwnerLoads::default(),
             excess_growth: BTreeMap::new(),
             transfer_budget: TransferBudget::default(),

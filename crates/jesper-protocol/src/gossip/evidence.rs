@@ -51,6 +51,7 @@ impl Gossip {
             return Ok(());
         }
         self.penalties.record_fork(context, &evidence, context.now);
+        record_root_conflict(context, &evidence);
         let is_excess = self.evidence.is_excess(&evidence);
         let group = if is_excess { Group::Directory } else { Group::Pool };
         self.forward_items(context, group, from, std::slice::from_ref(&evidence), GossipMessage::Evidence);
@@ -95,5 +96,11 @@ impl Gossip {
         if let Some(node) = nodes.into_iter().choose(&mut context.rng) {
             send_message(context, node, GossipMessage::ExcessEvidence(evidence, first_held_at));
         }
+    }
+}
+
+pub(super) fn record_root_conflict(context: &mut Context, evidence: &Evidence) {
+    if matches!(evidence, Evidence::RootConflict(_)) {
+        context.root_conflict_labs.insert(evidence.offender());
     }
 }

@@ -80,6 +80,7 @@ impl Gossip {
         };
         gossip.restore_membership(context);
         gossip.penalties = penalties::Penalties::load(context, gossip.evidence.iter());
+        gossip.evidence.iter().for_each(|(evidence, _)| evidence::record_root_conflict(context, evidence));
         gossip.restore_usage(context);
         gossip
     }

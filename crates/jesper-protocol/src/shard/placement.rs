@@ -295,7 +295,9 @@ impl LocalShard {
     fn list_substitutes(&self, context: &Context) -> Vec<Member> {
         let [preferred, suspected] =
             [self.list_exclusions(), &[]].map(|excluded| self.place_members(context, excluded, &[]));
-        [preferred, suspected, self.descriptor().replicas.to_vec()].concat()
+        let mut substitutes = [preferred, suspected, self.descriptor().replicas.to_vec()].concat();
+        substitutes.sort_by_key(|member| may_be_unknown_to_peers(context, &member.node));
+        substitutes
     }
 }
 
@@ -303,4 +305,12 @@ impl LocalShard {
 pub(super) fn is_permanently_removed(context: &Context, member: &Member) -> bool {
     context.membership.is_retired(&member.node)
         || context.membership.get_member(&member.node).incarnation > member.incarnation
+}
+
+/// Returns whether only one of two conflicting node lists may have `node`. A verifier with the other list rejects a
+/// forced seal that names it as a witness or a new replica.
+pub(super) fn may_be_unknown_to_peers(context: &Context, node: &NodeId) -> bool {
+    let is_in_first_list = |lab: &Lab| lab.get_first_list().nodes.iter().any(|entry| entry.key == node.key);
+    context.root_conflict_labs.contains(&node.lab)
+        && !context.membership.get_lab(&node.lab).is_some_and(is_in_first_list)
 }

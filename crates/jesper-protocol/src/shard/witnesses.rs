@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jesper_types::*;
 
-use super::{LocalShard, election::Election, placement::is_permanently_removed};
+use super::{
+    LocalShard,
+    election::Election,
+    placement::{is_permanently_removed, may_be_unknown_to_peers},
+};
 use crate::{SECOND, context::Context, message::ShardMessage};
 
 const WITNESS_TIMEOUT: u64 = 3 * SECOND;
@@ -77,7 +81,10 @@ impl LocalShard {
             .witnesses()
             .values()
             .filter(|witness| self.is_usable_witness(context, witness, median_time));
+        let mut usable = Vec::from_iter(usable);
+        usable.sort_by_key(|witness| may_be_unknown_to_peers(context, &witness.node));
         usable
+            .into_iter()
             .filter(|witness| labs.insert(witness.node.lab))
             .take(context.membership.count_required_witnesses())
             .cloned()
