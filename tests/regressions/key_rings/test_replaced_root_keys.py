@@ -1,0 +1,56 @@
+"""What a backup of a lab directory can still sign after a root key rotation. `--control` leaves the backups unused."""
+
+import shutil
+import tomllib
+
+import pytest
+
+from regressions.harness.founded_pool import FoundedPool
+from regressions.harness.support import describe_result, wait_until
+
+
+def rotate_after_backup(pool, lab):
+    shutil.copytree(pool.root / lab, pool.root / f"{lab}-backup")
+    pool.run_admin(lab, "lab", "rotate-key")
+    return f"{lab}-backup"
+
+
+@pytest.mark.xfail(reason="nothing shows whether a sponsor has signed before or after its rotation")
+def test_replaced_root_keys_remove_lab(is_control):
+    with FoundedPool() as pool:
+        pool.found_pool(7, 1, "--sponsor-count=2")
+        backups = [rotate_after_backup(pool, lab) for lab in ("lab0", "lab1")]
+        pool.run_admin(
+            "lab0" if is_control else backups[0], "pool", "remove", "lab6", "-o", "removal.toml", "--offline"
+        )
+        if not is_control:
+            pool.run_admin(backups[1], "pool", "sign", "removal.toml", "--offline")
+        result = pool.run_client("lab2", "pool", "publish", "removal.toml", "--force")
+        assert result.returncode != 0, f"expected a refusal; got {describe_result(result)}"
+
+
+@pytest.mark.xfail(reason="nothing shows which of two successors of a root key came first")
+def test_replaced_root_key_splits_membership(is_control):
+    """Two nodes miss a rotation. One of them starts with a second successor, and is the first peer of the other."""
+    with FoundedPool() as pool:
+        pool.found_pool(8, 1)
+        absent_nodes = ["lab6.n0", "lab7.n0"]
+        pool.stop_nodes(absent_nodes)
+        backup, other_nodes = rotate_after_backup(pool, "lab1"), list(pool.processes)
+        has_rotation = lambda node: root_key in (pool.get_node_directory(node) / "pool.updates").read_bytes()
+        root_key = read_root_key(pool.root / "lab1")
+        if not is_control:
+            pool.run_admin(backup, "lab", "rotate-key", "--offline")
+            pool.add_node("lab1", "extra", "--offline", lab_directory=backup)
+            shutil.copy(pool.root / backup / "nodes/extra/pool.updates", pool.get_node_directory("lab7.n0"))
+        pool.stop_nodes(other_nodes)
+        pool.start_nodes(absent_nodes)
+        wait_until(
+            lambda: is_control or b"extra" in (pool.get_node_directory("lab6.n0") / "pool.updates").read_bytes(), 60
+        )
+        pool.start_nodes(other_nodes)
+        assert wait_until(lambda: has_rotation("lab6.n0"), 30), "lab6.n0 keeps the successor that the backup has signed"
+
+
+def read_root_key(directory):
+    return bytes.fromhex(tomllib.loads((directory / "lab.toml").read_text())["lab"]["rotations"][-1]["root_key"])
