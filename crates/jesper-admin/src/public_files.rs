@@ -101,18 +101,33 @@ impl LabFile {
     /// Returns whether the signer of this file did not know a change in `published`, which the file would undo.
     pub fn is_outdated(&self, published: &Lab) -> bool {
         let list = published.get_current_list();
-        let oldest_version = self.ancestors.first().map_or(self.lab.version, |(version, _)| *version);
         let is_ancestor = list.get_precedence() < self.lab.get_precedence()
             && self.lab.continues_root_keys(list)
-            && (list.version < oldest_version
+            && (list.version < self.get_oldest_version()
                 || self.ancestors.contains(&(list.version, compute_list_hash(list))));
         let has_ring =
             |ring: &Arc<Signed<KeyRing>>| self.key_ring.as_ref().is_some_and(|own| own.supersedes(ring));
         !((*list == self.lab || is_ancestor) && published.key_rings.iter().all(has_ring))
     }
 
+    /// Returns the users that this file adds to `published`, and that release 0.1.0 can have revoked: it wrote neither
+    /// key rings nor ancestors, so an old copy with unpublished changes resembles a successor of the published list.
+    pub fn list_possibly_revoked_users(&self, published: &Lab) -> Vec<&str> {
+        let list = published.get_current_list();
+        let has_unknown_ancestry = list.version < self.get_oldest_version()
+            && list != published.get_first_list()
+            && published.key_rings.iter().next().is_none()
+            && !self.is_outdated(published);
+        let users = self.lab.users.iter().filter(|user| has_unknown_ancestry && !list.users.contains(user));
+        users.map(|user| user.name.as_str()).collect()
+    }
+
     pub fn to_signed_list(&self) -> Signed<NodeList> {
         Signed { payload: self.lab.clone(), signature: self.signature.clone() }
+    }
+
+    fn get_oldest_version(&self) -> u64 {
+        self.ancestors.first().map_or(self.lab.version, |(version, _)| *version)
     }
 
     fn verify_signatures(&self) -> Result<(), MembershipError> {

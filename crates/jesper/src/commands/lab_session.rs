@@ -10,7 +10,7 @@ use jesper_types::{DataKeys, Lab, Membership, NodeList};
 use serde_json::Value;
 
 use super::membership_lock::MembershipLock;
-use super::publication::{Publication, require_lab_count, require_own_nodes};
+use super::publication::{Publication, check_unrecorded_revocations, require_lab_count, require_own_nodes};
 use crate::context::Context;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,6 +66,11 @@ impl LabArguments {
             }
         }
         session.lab.require_list()?;
+        if session.is_online
+            && let (Some(file), Some(published)) = (session.lab.file(), session.lab.find_published_lab())
+        {
+            check_unrecorded_revocations(file, published)?;
+        }
         if session.lab.has_outdated_file() {
             eprintln!(
                 "warning: lab.toml lacks a published change, so the published node list replaces it; repeat any unpublished change other than a revocation or retirement"
@@ -220,6 +225,7 @@ impl LabSession<'_> {
                 self.apply_survey(survey)?;
                 return Ok(false);
             }
+            survey.get_lab().map_or(Ok(()), |lab| check_unrecorded_revocations(&file, lab))?;
             let publication = Publication { publisher: &publisher, file: &file, known: &known };
             required_count = publication.count_required_labs()?.max(required_count);
             if publication.is_rotation()? {

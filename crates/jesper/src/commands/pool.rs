@@ -79,7 +79,7 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
-        /// Remove a lab even if that can lose other labs' saved writes, admit one without a quorum of labs, or ignore a lock after 60 s
+        /// Remove a lab even if that can lose other labs' saved writes, admit one without a quorum of labs, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
         #[arg(long)]
         force: bool,
     },

@@ -111,6 +111,9 @@ pub async fn publish_lab_file(
         "the pool has a newer node list of lab {name} than the one that version {} was derived from; {next_step}",
         file.lab.version
     );
+    if let Some(lab) = survey.get_lab().filter(|_| !is_forced) {
+        check_unrecorded_revocations(file, lab)?;
+    }
     let publication = Publication { publisher: &publisher, file, known: &survey.membership };
     let required_count = publication.count_required_labs()?;
     require_lab_count(survey.count_responding_labs(), required_count, "respond")
@@ -144,6 +147,16 @@ pub async fn publish_lab_file(
                 .get_lab()
                 .is_some_and(|lab| lab.needs_new_key_ring() || lab.list_tied_lists().count() > 1),
         "another change of lab {name} was published at the same time; {merge_step}"
+    );
+    Ok(())
+}
+
+pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<()> {
+    let names = file.list_possibly_revoked_users(published);
+    ensure!(
+        names.is_empty(),
+        "lab.toml lists users that the pool does not, and release 0.1.0 can have revoked them: {}; remove each revoked one with `jesper user revoke NAME --offline`, then confirm the others with `jesper pool publish lab.toml --force`",
+        names.join(", ")
     );
     Ok(())
 }

@@ -347,3 +347,30 @@ fn an_offline_revocation_fails_for_a_user_who_can_have_been_added_again() {
     pool.run_line(0, "user revoke eve --lab-dir backup").assert_success();
     assert!(!pool.run_line(0, "user list --lab-dir pool/lab-00").into_text().contains("eve"));
 }
+
+#[tokio::test]
+async fn a_lab_file_of_version_1_reinstates_no_revoked_user() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    copy_lab_directory(&pool, "backup");
+    // Release 0.1.0 published no key ring, and saved no ancestors.
+    pool.run_line(0, "user revoke eve --offline --lab-dir pool/lab-00").assert_success();
+    let revocation = LabFile::load(&pool.get_lab_directory(0).join("lab.toml")).unwrap();
+    publish_unchecked(&pool, revocation.list_updates()[..1].to_vec()).await;
+    for name in ["alice", "bob"] {
+        pool.run_line(0, &format!("user add {name} --offline --lab-dir backup")).assert_success();
+    }
+    let path = pool.get_path("backup/lab.toml");
+    LabFile { format_version: None, ancestors: Vec::new(), ..LabFile::load(&path).unwrap() }
+        .save(&path)
+        .unwrap();
+
+    for command in ["pool publish backup/lab.toml", "lab publish --lab-dir backup"] {
+        pool.run_line(0, command).assert_failure(1, "revoked them: eve, alice, bob;");
+    }
+    pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
+    pool.run_line(0, "user revoke eve --offline --lab-dir backup").assert_success();
+    pool.run_line(0, "pool publish backup/lab.toml --force").assert_success();
+    pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    assert_eq!(pool.list_field("user list --lab-dir backup", "name"), json!(["admin", "alice", "bob"]));
+}
