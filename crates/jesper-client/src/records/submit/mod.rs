@@ -184,6 +184,8 @@ impl<'a, E: Environment> Submission<'a, E> {
     /// Sends the next attempt if it is due. Returns when to check again.
     fn send_attempt(&mut self) -> Timestamp {
         let now = self.exchange.now;
+        // A retired node can still run, and be the last writer or the target of a redirect.
+        self.target.take_if(|node| self.exchange.membership.is_retired(node));
         if self.target.is_none_or(|node| self.get_failover_time(node).is_some_and(|time| time <= now)) {
             self.exchange.start_discovery();
             self.select_next_target();
