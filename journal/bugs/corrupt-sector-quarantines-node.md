@@ -12,7 +12,8 @@
   outdated parity file could corrupt intact data.
 - **Cost:** Format version 4, 0.9% of the disk, and one more inode per file. Each batch also opens the parity file, and reads and writes 9 KB of it in the page cache.
   Publishing a file takes up to three more syncs, and punching holes reads their stripes once. The first start after an upgrade reads the checkpoint and the replayed log twice.
-  The effect on throughput was not measured.
+  `measure_store --record-count 300000`, in the test profile on a busy machine, three runs each without and with the parity of batches: the median CPU time per update rose from
+  9.1 to 10.3 µs at 1,000 updates per sync, and from 132 to 213 µs at one. The runs varied by up to 60%, and no whole pool was measured.
 - **Open:** Damage beyond the parity has the old results: `test_damage_beyond_parity_quarantines_node` and `test_header_beyond_parity_blocks_last_copy`, both expected to fail.
   They delete the parity files. The second needs a new feature: no receiver can verify a chain without that header, so the owner would have to sign a tree without the key.
   Damage to the last sync marker loses no covered entry, but still costs the incarnation.
