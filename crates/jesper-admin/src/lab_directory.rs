@@ -50,6 +50,8 @@ pub struct LabDirectory {
     adopted_list: Option<NodeList>,
     /// The user keys of every list that this value has held. Those that `list` omits are revoked.
     pub(crate) issued_user_keys: BTreeMap<PublicKey, String>,
+    /// The users whom `file` has revoked while `pool.updates` listed them. An adopted list omits them under any key.
+    revoked_user_names: Vec<String>,
     pub(crate) recovered_generations: Vec<Generation>,
     /// The nodes whose directories have no pool files yet.
     pub(crate) added_node_names: Vec<String>,
@@ -112,6 +114,13 @@ impl LabDirectory {
         let create_placeholder = || NodeList::new(secrets.lab.to_string(), PublicKey::default());
         let list = file.as_ref().map_or_else(create_placeholder, |file| file.lab.clone());
         let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
+        let users = lab.find_published_lab().into_iter().flat_map(|lab| &lab.get_current_list().users);
+        let ring = lab.file.as_ref().and_then(|file| file.key_ring.as_ref());
+        let revoked_users = users.filter(|user| {
+            ring.is_some_and(|ring| ring.revoked_keys.contains_key(&user.key))
+                && lab.has_revoked_user(&user.name)
+        });
+        lab.revoked_user_names = revoked_users.map(|user| user.name.clone()).collect();
         lab.adopt_published_list();
         Ok(lab)
     }
@@ -281,6 +290,7 @@ impl LabDirectory {
             file,
             adopted_list,
             issued_user_keys,
+            revoked_user_names: Vec::new(),
             recovered_generations,
             added_node_names,
             _lock: lock,
@@ -295,6 +305,12 @@ impl LabDirectory {
             self.list = published.get_current_list().clone();
             self.issued_user_keys.extend(list_user_keys(&self.list));
             self.adopted_list = Some(self.list.clone());
+            // After the publication of a revocation, another copy can add a user of that name.
+            if let Some(ring) = self.file.as_ref().and_then(|file| file.key_ring.as_ref())
+                && !published.key_rings.iter().any(|other| other.supersedes(ring))
+            {
+                self.list.users.retain(|user| !self.revoked_user_names.contains(&user.name));
+            }
         }
     }
 
@@ -334,6 +350,7 @@ impl LabDirectory {
         };
         file.save(&self.get_lab_file_path())?;
         (self.file, self.adopted_list) = (Some(file), None);
+        self.revoked_user_names.clear();
         Ok(())
     }
 

@@ -374,3 +374,18 @@ async fn a_lab_file_of_version_1_reinstates_no_revoked_user() {
     pool.run_line(0, "lab publish --lab-dir backup").assert_success();
     assert_eq!(pool.list_field("user list --lab-dir backup", "name"), json!(["admin", "alice", "bob"]));
 }
+
+#[test]
+fn an_offline_revocation_in_an_old_copy_covers_a_rotated_key() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    copy_lab_directory(&pool, "backup");
+    for command in [
+        "user rotate eve --lab-dir pool/lab-00",
+        "user revoke eve --offline --lab-dir backup",
+        "lab publish --lab-dir backup",
+    ] {
+        pool.run_line(0, command).assert_success();
+    }
+    pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
+}
