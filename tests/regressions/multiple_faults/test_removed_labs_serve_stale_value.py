@@ -32,8 +32,9 @@ def check_scenario(is_control):
             else:
                 require_lab_success(pool, pool.get_lab_directory(), "pool", "remove", lab, "-o", f"{lab}.toml")
                 require_lab_success(
-                    pool, pool.get_lab_directory(others[1].split(".")[0]), "pool", "sign", f"{lab}.toml"
+                    pool, pool.get_lab_directory(others[1].split(".")[0]), "pool", "sign", f"{lab}.toml", "--offline"
                 )
+                pool.run_checked("pool", "publish", f"{lab}.toml", "--force")
 
         def has_repaired_shard():
             pool.run_command("accept-loss")

@@ -36,7 +36,7 @@ pub async fn list_dependent_shards(client: &RecordClient, node: &NodeId) -> Resu
     Ok(shards)
 }
 
-/// Counts the shards of which `lab` reports a copy, while fewer than three replicas in other labs do.
+/// Counts the shards of which `lab` reports a copy or has a silent replica, while fewer than three replicas in other labs do.
 pub async fn count_shards_dependent_on_lab(client: &RecordClient, lab: LabId) -> Result<usize> {
     client.refresh_membership().await?;
     let status_client = client.clone().with_timeout(client.timeout().min(STATUS_TIMEOUT));
@@ -48,7 +48,13 @@ pub async fn count_shards_dependent_on_lab(client: &RecordClient, lab: LabId) ->
         let copies = own_copies.iter().flatten();
         copies.filter_map(|copies| find_overlapping_copy(copies, &shard.descriptor)?.certified_counter).max()
     };
-    shards.retain(|shard| find_own_counter(shard).is_some());
+    let has_silent_replica = |shard: &Shard| {
+        nodes
+            .iter()
+            .zip(&own_copies)
+            .any(|(node, copies)| copies.is_none() && shard.descriptor.has_replica_node(node))
+    };
+    shards.retain(|shard| find_own_counter(shard).is_some() || has_silent_replica(shard));
     let replicas = shards.iter().flat_map(|shard| shard.descriptor.replicas.map(|replica| replica.node));
     let holders = replicas.filter(|node| node.lab != lab && !membership.is_retired(node));
     let copies = fetch_shard_copies(&status_client, holders.collect()).await;

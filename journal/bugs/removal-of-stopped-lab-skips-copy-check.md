@@ -1,0 +1,9 @@
+# The removal of a stopped lab skipped the copy check
+
+- **Found by** a model acting as tester.
+- **Symptom:** three stopped labs with intact disks were removed without `--force`, and a saved write was lost.
+- **Cause:** the check covered only shards of which the departing lab reported a copy.
+- **Fix:** it also covers each shard whose replica in that lab does not respond.
+- **Cost:** the removal of a destroyed lab needs `--force` if fewer than three other replicas of one of its shards respond.
+- **Remaining, by reading:** a silent node that is only a former replica is not counted.
+- **Test:** `test_removal_of_stopped_lab_skips_copy_check`.
