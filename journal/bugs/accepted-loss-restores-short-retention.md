@@ -11,7 +11,7 @@ period removed versions in shards without any loss. A lost snapshot released its
   takes one more round trip.
 - **Other collectors, by reading:** upload collection and purge completion spare the chunks of every retained version, so a
   reverted marker or purge removes nothing readable.
-- **Remaining, by reading:** a lost resubmission makes a job read as deleted, so its stopping scheduler purges its new results.
+- **Jobs:** see `lost-deletion-purges-resubmission.md`.
 - **Tests:** `a_lost_extension_suspends_retention_until_the_period_is_set_again`,
   `a_lost_snapshot_suspends_retention_until_the_period_is_set_again`. Both use one shard, because the tester's scenario
   depends on a random placement.

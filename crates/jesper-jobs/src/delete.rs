@@ -6,9 +6,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Error, ObjectError, ObjectResult};
-use jesper_types::{JobId, Key, wire::Condition};
+use jesper_types::{JobId, Key, KeyRange, RecordHeader, wire::Condition};
 
 use crate::{
     JobClient, JobError, Result,
@@ -18,6 +18,7 @@ use crate::{
 };
 
 const MAX_CONCURRENT_PURGES: usize = 64;
+const PURGES_PER_MARK_READ: usize = 1024;
 /// The pauses before a stopped scheduler's checks. Its last writes can still be in flight at the first ones.
 const LATE_RESULT_DELAYS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(2), Duration::from_secs(60)];
 
@@ -28,12 +29,11 @@ impl JobClient {
         let marking = self.mark_as_deleted(id).await;
         // Far above its quota a lab can only free space, after which a repeated call saves the mark.
         if matches!(marking, Ok(()) | Err(JobError::Pool(ObjectError::Record(Error::QuotaExceeded(_))))) {
-            self.store.purge_results(id).await?;
+            self.store.purge_results(id, marking.is_ok()).await?;
         }
         marking?;
         self.store.purge_unused_files(id).await?;
-        self.client().purge(&JobRecord::Spec(id).to_key()).await?;
-        Ok(())
+        self.store.purge_range(id, KeyRange::prefix(JobRecord::Spec(id).to_key().as_bytes()), true).await
     }
 
     /// Unlike a put, this purge is possible at the quota. Its condition excludes a concurrent resubmission.
@@ -66,7 +66,11 @@ impl JobStore {
     /// Purges what a scheduler, which has just stopped running job `id`, has saved after the job's deletion.
     pub async fn purge_late_results(&self, id: JobId) {
         let purge_if_deleted = || async {
-            if self.read_queue_state(id).await?.is_deleted { self.purge_results(id).await } else { Ok(()) }
+            if self.read_queue_state(id).await?.is_deleted {
+                self.purge_results(id, true).await
+            } else {
+                Ok(())
+            }
         };
         for delay in LATE_RESULT_DELAYS {
             tokio::time::sleep(delay).await;
@@ -78,20 +82,44 @@ impl JobStore {
         }
     }
 
-    async fn purge_results(&self, id: JobId) -> Result<()> {
-        let client = &self.client;
+    async fn purge_results(&self, id: JobId, requires_mark: bool) -> Result<()> {
         for range in list_result_ranges(id) {
-            let headers = client.list_headers(client.lab(), range, u64::MAX, true);
-            headers
-                .try_for_each_concurrent(MAX_CONCURRENT_PURGES, |header| async move {
-                    match header.has_values() {
-                        true => client.purge(&header.key).await.map(drop),
-                        false => client.finish_purge(&header.key).await.map(drop),
-                    }
-                })
-                .await?;
+            self.purge_range(id, range, requires_mark).await?;
         }
         Ok(())
+    }
+
+    /// An accepted loss can remove the deletion mark, and a resubmission then writes the same keys and versions. So
+    /// the mark is read after the headers, and each purge applies only to the header that was listed.
+    async fn purge_range(&self, id: JobId, range: KeyRange, requires_mark: bool) -> Result<()> {
+        let mut has_conflict = true;
+        while std::mem::take(&mut has_conflict) {
+            let headers = self.client.list_headers(self.client.lab(), range.clone(), u64::MAX, true);
+            let mut batches = headers.try_chunks(PURGES_PER_MARK_READ);
+            while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
+                if requires_mark && !self.read_queue_state(id).await?.is_deleted {
+                    return Err(JobError::Unavailable(
+                        "an accepted loss has undone the job's deletion".into(),
+                    ));
+                }
+                let mut purges = stream::iter(batch)
+                    .map(|header| self.purge_header(header))
+                    .buffer_unordered(MAX_CONCURRENT_PURGES);
+                while let Some(result) = purges.next().await {
+                    has_conflict |= ignore_conflict(result)?.is_none();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn purge_header(&self, header: RecordHeader) -> ObjectResult<()> {
+        match header.has_values() {
+            true => {
+                self.client.purge_if(&header.key, Condition::WrittenBy(header.request_id)).await.map(drop)
+            }
+            false => self.client.finish_purge(&header.key).await.map(drop),
+        }
     }
 
     async fn purge_unused_files(&self, id: JobId) -> Result<()> {

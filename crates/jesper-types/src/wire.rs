@@ -156,6 +156,8 @@ pub enum Condition {
     Version(u64),
     Live,
     NotLive,
+    /// This request wrote the key's latest header. Unlike a version, it does not recur after an accepted loss.
+    WrittenBy(RequestId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -298,6 +300,7 @@ impl Condition {
             Self::Version(version) => current.map_or(0, |header| header.version) == *version,
             Self::Live => is_live,
             Self::NotLive => !is_live,
+            Self::WrittenBy(request_id) => current.is_some_and(|header| header.request_id == *request_id),
         }
     }
 }

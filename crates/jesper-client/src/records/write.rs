@@ -196,6 +196,7 @@ impl<E: Environment> RecordClient<E> {
         // Any other failed condition can hold again by the time that an open attempt arrives.
         let never_applies = is_write_once
             || request.condition == Condition::NEVER
+            || (matches!(request.condition, Condition::WrittenBy(_)) && !request.condition.is_met(current))
             || matches!(request.condition, Condition::Version(expected) if expected < version);
         if never_applies || (!has_open_attempt && !request.condition.is_met(current)) {
             return Err(Error::Conflict { version });
