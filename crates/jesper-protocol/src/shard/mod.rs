@@ -14,6 +14,7 @@ mod failover;
 mod fetch;
 mod forced_seal;
 mod forks;
+mod former_writers;
 mod full_disk;
 mod full_learner;
 mod handover;
@@ -222,6 +223,7 @@ impl LocalShard {
         self.tick_resume_requests(context);
         self.tick_candidate(context);
         self.tick_writer(context);
+        self.tick_former_writers(context);
         self.tick_write_load(context);
         self.tick_delegation(context);
         self.tick_takeover(context);

@@ -8,6 +8,7 @@ use jesper_types::{wire::*, *};
 
 use super::{
     LocalShard,
+    former_writers::LatestRemoval,
     handover::DeferredPrepare,
     receipt_confirmation::request_receipt_confirmations,
     receipt_set::{ReceiptKind, ReceiptSet},
@@ -38,6 +39,7 @@ pub(super) struct Writer {
     pub reconfiguration: Reconfiguration,
     /// Updates since this writer started.
     pub update_count: u64,
+    pub latest_removal: LatestRemoval,
     pub deferred_prepare: Option<DeferredPrepare>,
     pipeline: VecDeque<PendingCommit>,
     /// The next commit with its tokens, while its expiries need further steps.
@@ -131,6 +133,7 @@ impl LocalShard {
             ),
             reconfiguration: Reconfiguration::default(),
             update_count: 0,
+            latest_removal: LatestRemoval::new(context.now),
             pipeline: VecDeque::new(),
             unfinished_commit: None,
             unsent_certificate: None,
@@ -451,6 +454,7 @@ impl LocalShard {
         let completed: Vec<_> = writer.pipeline.drain(..count).collect();
         let update_count: u64 = completed.iter().map(|pending| pending.batch.headers.len() as u64).sum();
         writer.update_count += update_count;
+        completed.iter().for_each(|pending| writer.latest_removal.record_certified_commit(&pending.commit));
         context.counters.saved_updates += update_count;
         if let Some(last) = completed.last() {
             let now = context.now;

@@ -8,11 +8,13 @@ use jesper_types::*;
 use super::{Roles, obstruction::has_writer};
 use crate::{
     checkers::{CheckResult, ensure},
+    client::{Action, Write},
     faults::Fault,
     liar::is_fetch_reply,
     network::{Endpoint, Payload},
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
+    workload::create_key,
 };
 
 /// Every fsync takes 3 to 12 s, so a campaign must wait that long for its promises.
@@ -148,6 +150,34 @@ fn wait_for_later_term(
         Ok((get_certified_term(simulation) <= term).then_some("no later term is certified"))
     })?;
     simulation.config.fsync_latency = MILLISECOND;
+    simulation.finish_run()
+}
+
+/// A former writer holds the values that it wrote, so it must apply a purge once it is reachable again.
+pub fn purge_while_former_writer_is_cut_off(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    simulation.crash_node(writers[0], false);
+    simulation.require_put()?;
+    let is_writer = |index: &usize| super::stalled_nodes::is_writer(simulation, *index);
+    let former_writer = writers.iter().copied().find(is_writer).expect("a put was saved");
+    simulation.start_node(writers[0])?;
+    simulation.run_for(60 * SECOND)?;
+    let endpoint = Endpoint::Node(former_writer);
+    simulation.network.filter = Some(Box::new(move |packet| packet.destination == endpoint));
+    let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
+    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
+    simulation.run_for(20 * SECOND)?;
+    simulation.heal_network();
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let [expected, actual] = [writers[0], former_writer].map(|index| {
+            let shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
+            let owned = shards.filter(|shard| shard.owner == simulation.pool.labs[0].id);
+            owned.filter_map(|shard| shard.certified_counter).max()
+        });
+        Ok((actual != expected).then_some("the former writer has not applied the purge"))
+    })?;
     simulation.finish_run()
 }
 

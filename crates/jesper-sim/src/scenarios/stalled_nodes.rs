@@ -259,7 +259,7 @@ fn has_any_replica(simulation: &Simulation, indexes: &[usize]) -> CheckResult<bo
     Ok(indexes.iter().any(|&index| shard.descriptor.has_replica_node(&simulation.nodes[index].id)))
 }
 
-fn is_writer(simulation: &Simulation, index: usize) -> bool {
+pub(super) fn is_writer(simulation: &Simulation, index: usize) -> bool {
     let mut shards = simulation.get_core(index).into_iter().flat_map(|core| core.get_status().shards);
     shards.any(|shard| shard.role == ShardRole::Writer)
 }
