@@ -309,8 +309,7 @@ impl VersionState {
         match header.is_live {
             true if latest.is_removed(header.version) => Self::Purged,
             true => Self::Live,
-            // The tombstone that a purge writes removes its predecessor.
-            false if header.is_removed(header.version.saturating_sub(1)) => Self::Purged,
+            false if header.is_purge() => Self::Purged,
             false => Self::Deleted,
         }
     }

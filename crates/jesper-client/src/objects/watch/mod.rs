@@ -236,8 +236,8 @@ impl Scan {
         let seen_sequence = self.heads.get_mark(latest.key.as_bytes()).map(|head| head.counter.sequence);
         let is_new = |header: &RecordHeader| Some(header.counter.commit.sequence) > seen_sequence;
         let mut header = latest;
-        // Retention amends a header without changing the key, so only the version's first link has its counter.
-        if header.is_amendment && seen_sequence.is_some() && is_new(&header) {
+        // Retention amends a header without changing the key, so only the version's first link describes it.
+        if header.is_amendment && is_new(&header) {
             let records = &self.client.records;
             let read = records.get_history(self.owner, &header.key, header.version, Consistency::Immutable);
             if let Some(link) = Box::pin(read).await?.find_version(header.version) {
