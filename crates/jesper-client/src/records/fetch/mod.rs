@@ -44,8 +44,7 @@ impl<E: Environment> RecordClient<E> {
         let download = request.start_unsized_download(self.environment());
         let result = fetch.run().await;
         if let (Some(download), Ok(Some(page))) = (download, &result) {
-            let byte_count: usize =
-                page.records.iter().flat_map(|record| &record.value).map(|value| value.len()).sum();
+            let byte_count = request.count_unsized_bytes(page);
             // The pages of hedged requests arrive too.
             let hedge_count =
                 fetch.exchange.calls.iter().filter(|call| call.purpose.min_counter.is_some()).count();

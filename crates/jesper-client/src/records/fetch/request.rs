@@ -40,14 +40,23 @@ impl PageRequest<'_> {
         self.query.limit == 1 && self.query.range.start.starts_with(CHUNKS_NAMESPACE.as_bytes())
     }
 
-    /// Returns `None` if the page has no values, or if the caller announces their size.
+    /// Returns `None` for a single header, and for a chunk, whose size the caller announces.
     pub(super) fn start_unsized_download<'a>(
         &self,
         environment: &'a impl Environment,
     ) -> Option<UnsizedDownload<'a>> {
-        let clock =
-            environment.transfer_clock().filter(|_| self.content == Content::Values && !self.is_chunk())?;
+        let is_single_header = self.content == Content::Headers && self.query.limit == 1;
+        let clock = environment.transfer_clock().filter(|_| !is_single_header && !self.is_chunk())?;
         Some(clock.start_unsized_download(UNSIZED_PAGE_BYTES))
+    }
+
+    /// Returns the size of the records of `page`, without the value of a history, which the caller announces.
+    pub(super) fn count_unsized_bytes(&self, page: &ProvedPage) -> usize {
+        let count_bytes = |Record { header, value }: &Record| {
+            let value = value.as_ref().filter(|_| self.content == Content::Values);
+            borsh::object_length(header).unwrap_or(0) + value.map_or(0, |value| value.len())
+        };
+        page.records.iter().map(count_bytes).sum()
     }
 
     /// Returns the estimate of how much longer than a vote this page takes, and a lower limit for it.
