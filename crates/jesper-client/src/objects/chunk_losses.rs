@@ -1,13 +1,55 @@
 //! A possible loss in `_chunks` can leave a value incomplete, although its own record is intact.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, ShardId};
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
-use super::{Client, Object, ObjectError, ObjectResult, UploadId};
+use super::part::SavedChunk;
+use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectResult, Upload, UploadId};
+use crate::{Consistency, Error, ReadOptions};
 
 const MAX_HEADER_READS_PER_VALUE: usize = 32;
 const MAX_VALUES_IN_FLIGHT: usize = 16;
+const MAX_SHARDS_IN_FLIGHT: usize = 16;
+
+impl Upload {
+    /// Fails unless `chunks` are still stored. It reads only those whose shard has since had a possible loss.
+    pub(super) async fn require_saved_chunks(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
+        let mut ranges = BTreeMap::from_iter(chunks.iter().map(|chunk| (chunk.shard, Vec::new())));
+        let records = self.client.records();
+        let mut results = stream::iter(Vec::from_iter(ranges.keys().copied()))
+            .map(|id| async move { (id, records.list_ranges_with_later_loss(id).await) })
+            .buffered(MAX_SHARDS_IN_FLIGHT);
+        while let Some((id, result)) = results.next().await {
+            ranges.insert(id, result?);
+        }
+        let is_affected = |chunk: &&SavedChunk| {
+            let build_key = || self.chunk_keys.build_chunk_key(chunk.reference.name);
+            ranges[&chunk.shard].iter().any(|range| range.contains(build_key().as_bytes()))
+        };
+        let references =
+            Vec::from_iter(chunks.iter().filter(is_affected).map(|chunk| chunk.reference.clone()));
+        // The watermarks of the uploading session can be lost heads.
+        let records = &records.new_session();
+        let check_chunk = |reference: ChunkReference| async move {
+            let key = self.chunk_keys.build_chunk_key(reference.name);
+            let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
+            let _download = records.expect_download(reference.size.min(CHUNK_BYTES as u64));
+            let cause: Option<Error> = match records.get(records.lab(), &key, options).await {
+                Ok(page)
+                    if page.get_live().is_some_and(|chunk| chunk.header.value_hash == reference.hash) =>
+                {
+                    return Ok(());
+                }
+                result => result.err(),
+            };
+            Err(ObjectError::LostChunk { key: self.key().clone(), cause: cause.map(Box::new) })
+        };
+        stream::iter(references).map(Ok).try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, check_chunk).await
+    }
+}
 
 impl Client {
     /// Returns the possible losses in the ranges that hold the chunks of this client's lab.

@@ -59,6 +59,16 @@ pub enum ObjectError {
     UnconfirmedRetention(String),
     #[error("upload {0} is not open: it is unknown, completed, aborted or expired; start a new upload")]
     UploadNotOpen(UploadId),
+    /// A chunk is absent after a possible loss, or `cause` prevents its read.
+    #[error(
+        "a possible loss during the upload of {} can have removed one of its chunks; write the value again",
+        format_key(key)
+    )]
+    LostChunk {
+        key: Key,
+        #[source]
+        cause: Option<Box<Error>>,
+    },
     #[error("{} is in a private namespace whose key this client does not have; use a key of its owner whose scope includes the namespace", format_key(.0))]
     NoDataKey(Key),
     /// The purge has taken effect. [`super::Client::finish_purge`] or another purge removes the remaining chunks.
@@ -119,7 +129,10 @@ impl ObjectError {
             | Self::NoEarlierValue(_)
             | Self::NamespaceNotFound(_)
             | Self::SnapshotNotFound(_) => 3,
-            Self::UploadNotOpen(_) | Self::VersionRemoved { .. } | Self::UnconfirmedRetention(_) => 4,
+            Self::UploadNotOpen(_)
+            | Self::LostChunk { .. }
+            | Self::VersionRemoved { .. }
+            | Self::UnconfirmedRetention(_) => 4,
             Self::VisibilityConflict { .. } | Self::RetentionConflict(_) | Self::SnapshotExists(_) => 5,
             Self::Malformed { .. } | Self::DamagedSnapshot(_) => 6,
             Self::NoDataKey(_) => 8,

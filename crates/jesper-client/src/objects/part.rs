@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use jesper_types::encode;
+use jesper_types::{ShardId, encode};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +28,15 @@ pub struct Part {
     pub metadata: Metadata,
     pub(super) upload_id: UploadId,
     pub(super) references: Vec<ChunkReference>,
+    /// All data and index chunks, also those that `references` lists only through an index chunk.
+    pub(super) chunks: Vec<SavedChunk>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct SavedChunk {
+    pub reference: ChunkReference,
+    /// The shard that has confirmed or listed the chunk.
+    pub shard: ShardId,
 }
 
 /// A part that has been read completely. Its last chunks can still be in flight.
@@ -35,9 +44,9 @@ pub struct Part {
 pub struct StagedPart {
     pub(super) upload: Upload,
     pub(super) part_id: u64,
-    references: Vec<ChunkReference>,
-    /// The chunks that follow `references`.
-    tasks: VecDeque<AbortOnDropHandle<ObjectResult<ChunkReference>>>,
+    chunks: Vec<SavedChunk>,
+    /// The chunks that follow `chunks`.
+    tasks: VecDeque<AbortOnDropHandle<ObjectResult<SavedChunk>>>,
 }
 
 impl Part {
@@ -48,7 +57,7 @@ impl Part {
 
 impl StagedPart {
     pub(super) fn count_chunks(&self) -> usize {
-        self.references.len() + self.tasks.len()
+        self.chunks.len() + self.tasks.len()
     }
 
     /// Waits until at most `max_in_flight` chunks are in flight, and collects the oldest finished ones.
@@ -58,17 +67,18 @@ impl StagedPart {
             let Some(task) = self.tasks.pop_front_if(|task| is_full || task.is_finished()) else {
                 return Ok(());
             };
-            self.references.push(task.await.map_err(io::Error::from)??);
+            self.chunks.push(task.await.map_err(io::Error::from)??);
         }
     }
 
     pub(super) async fn into_part(mut self) -> ObjectResult<Part> {
         self.wait_for_chunks(0).await?;
-        let Self { upload, part_id, mut references, .. } = self;
+        let Self { upload, part_id, mut chunks, .. } = self;
+        let mut references = list_references(&chunks);
         if references.len() > INDEX_CHUNK_REFERENCES {
-            references = upload.save_index_chunks(part_id, &references).await?;
+            references = upload.save_index_chunks(part_id, &references, &mut chunks).await?;
         }
-        Ok(Part { metadata: Metadata::default(), upload_id: upload.id(), references })
+        Ok(Part { metadata: Metadata::default(), upload_id: upload.id(), references, chunks })
     }
 }
 
@@ -101,7 +111,7 @@ impl Upload {
         mut reader: impl AsyncRead + Unpin,
     ) -> ObjectResult<StagedPart> {
         let mut part =
-            StagedPart { upload: self.clone(), part_id, references: Vec::new(), tasks: VecDeque::new() };
+            StagedPart { upload: self.clone(), part_id, chunks: Vec::new(), tasks: VecDeque::new() };
         let mut chunk = first_chunk;
         while !chunk.is_empty() {
             let (upload, index, size) = (self.clone(), part.count_chunks(), chunk.len());
@@ -115,14 +125,16 @@ impl Upload {
         Ok(part)
     }
 
+    /// Appends the index chunks that it saves to `chunks`.
     pub(super) async fn shorten_manifest(
         &self,
         references: Vec<ChunkReference>,
+        chunks: &mut Vec<SavedChunk>,
     ) -> ObjectResult<Vec<ChunkReference>> {
         if references.len() <= MAX_MANIFEST_REFERENCES {
             return Ok(references);
         }
-        self.save_index_chunks(self.client.generate_random(), &references).await
+        self.save_index_chunks(self.client.generate_random(), &references, chunks).await
     }
 
     /// Saves `references` in index chunks, which are numbered after the chunks that they list.
@@ -130,12 +142,15 @@ impl Upload {
         &self,
         part_id: u64,
         references: &[ChunkReference],
+        chunks: &mut Vec<SavedChunk>,
     ) -> ObjectResult<Vec<ChunkReference>> {
         let mut index_references = Vec::new();
         for list in references.chunks(INDEX_CHUNK_REFERENCES) {
             let (index, size) =
                 (references.len() + index_references.len(), list.iter().map(|chunk| chunk.size).sum());
-            index_references.push(self.save_chunk(part_id, index, encode(list).into(), size, true).await?);
+            let chunk = self.save_chunk(part_id, index, encode(list).into(), size, true).await?;
+            index_references.push(chunk.reference.clone());
+            chunks.push(chunk);
         }
         Ok(index_references)
     }
@@ -148,7 +163,7 @@ impl Upload {
         value: Bytes,
         size: u64,
         is_index: bool,
-    ) -> ObjectResult<ChunkReference> {
+    ) -> ObjectResult<SavedChunk> {
         let records = &self.client.upload_records;
         let mut names = (0..STRIPE_COUNT).map(|offset| ChunkName {
             stripe: (part_id as u8).wrapping_add(index as u8).wrapping_add(offset) % STRIPE_COUNT,
@@ -167,7 +182,8 @@ impl Upload {
             let put = Box::pin(records.put(self.chunk_keys.build_chunk_key(name), value.clone()));
             let error = match self.client.chunk_windows.run_transfer(window, value.len(), put).await {
                 Ok(saved) => {
-                    return Ok(ChunkReference { name, hash: saved.header.value_hash, size, is_index });
+                    let reference = ChunkReference { name, hash: saved.header.value_hash, size, is_index };
+                    return Ok(SavedChunk { reference, shard: saved.shard.id });
                 }
                 Err(error @ (Error::Unavailable(_) | Error::OutcomeUnknown(_) | Error::Forked(_))) => error,
                 Err(error) => return Err(error.into()),
@@ -177,6 +193,10 @@ impl Upload {
             name = alternative.filter(|_| failed_shards.len() < MAX_STRIPE_ATTEMPTS).ok_or(error)?;
         }
     }
+}
+
+pub(super) fn list_references(chunks: &[SavedChunk]) -> Vec<ChunkReference> {
+    chunks.iter().map(|chunk| chunk.reference.clone()).collect()
 }
 
 /// Reads [`CHUNK_BYTES`] bytes, or fewer at the end of `reader`.

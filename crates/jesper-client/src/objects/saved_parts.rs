@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jesper_types::wire::Record;
 use jesper_types::{KeyRange, decode, encode};
 
-use super::manifest::ChunkReference;
+use super::manifest::{ChunkReference, STRIPE_COUNT};
+use super::part::{SavedChunk, list_references};
 use super::{Metadata, ObjectError, ObjectResult, Part, StagedPart, Upload};
 use crate::ReadOptions;
 
@@ -29,7 +30,7 @@ struct PartRecord {
 #[derive(Default)]
 struct SavedChunks {
     /// By `part_id` and index.
-    references: HashMap<(u64, u32), ChunkReference>,
+    references: HashMap<(u64, u32), SavedChunk>,
     /// Why a stripe is not listed. It need not matter, because uploads avoid unavailable shards.
     error: Option<ObjectError>,
 }
@@ -68,14 +69,27 @@ impl Upload {
     }
 
     async fn list_saved_chunks(&self) -> SavedChunks {
-        let (mut chunks, mut headers) = (SavedChunks::default(), self.client.list_chunks(&self.chunk_keys));
-        while let Some(result) = headers.next().await {
-            if let Ok(header) = result.map_err(|error| chunks.error = Some(error))
-                && let Some(name) = self.chunk_keys.parse_chunk_key(&header.key)
-                && let Some(size) = self.cipher.get_plaintext_size(header.value_size.into())
-            {
-                let reference = ChunkReference { name, hash: header.value_hash, size, is_index: false };
-                chunks.references.insert((name.part_id, name.index), reference);
+        let scan_stripe = |stripe| {
+            self.client.scan_headers(
+                self.client.lab(),
+                self.chunk_keys.build_stripe_range(stripe),
+                u64::MAX,
+                false,
+            )
+        };
+        let (mut chunks, mut pages) =
+            (SavedChunks::default(), stream::select_all((0..STRIPE_COUNT).map(scan_stripe)));
+        while let Some(result) = pages.next().await {
+            let Ok(page) = result.map_err(|error| chunks.error = Some(error)) else { continue };
+            for Record { header, .. } in &page.records {
+                if let Some(name) = self.chunk_keys.parse_chunk_key(&header.key)
+                    && let Some(size) = self.cipher.get_plaintext_size(header.value_size.into())
+                {
+                    let reference = ChunkReference { name, hash: header.value_hash, size, is_index: false };
+                    chunks
+                        .references
+                        .insert((name.part_id, name.index), SavedChunk { reference, shard: page.shard.id });
+                }
             }
         }
         chunks
@@ -93,9 +107,10 @@ impl Upload {
         while let Record { header, value: Some(value) } = record {
             let PartRecord { number, part_id, chunk_count, metadata } =
                 decode(&value).map_err(|_| create_error())?;
-            if let Some(references) = chunks.find_references(part_id, chunk_count)? {
+            if let Some(chunks) = chunks.find_references(part_id, chunk_count)? {
                 let metadata = Metadata::decrypt(metadata, &self.cipher).ok_or_else(create_error)?;
-                return Ok(Some((number, Part { metadata, upload_id: self.id(), references })));
+                let references = list_references(&chunks);
+                return Ok(Some((number, Part { metadata, upload_id: self.id(), references, chunks })));
             }
             let version @ 1.. = header.version - 1 else { break };
             let history = self
@@ -111,11 +126,7 @@ impl Upload {
 
 impl SavedChunks {
     /// Returns the chunks of a part, or `None` if one is proved to be absent.
-    fn find_references(
-        &mut self,
-        part_id: u64,
-        chunk_count: u32,
-    ) -> ObjectResult<Option<Vec<ChunkReference>>> {
+    fn find_references(&mut self, part_id: u64, chunk_count: u32) -> ObjectResult<Option<Vec<SavedChunk>>> {
         match (0..chunk_count).map(|index| self.references.get(&(part_id, index)).cloned()).collect() {
             None => self.error.take().map_or(Ok(None), Err),
             references => Ok(references),
@@ -132,6 +143,7 @@ mod tests {
     fn an_unlisted_stripe_fails_only_a_part_that_lacks_a_chunk() {
         let name = ChunkName { stripe: 0, part_id: 7, index: 0 };
         let reference = ChunkReference { name, hash: [0; 32], size: 1, is_index: false };
+        let reference = SavedChunk { reference, shard: Default::default() };
         let mut chunks = SavedChunks { references: [((7, 0), reference.clone())].into(), error: None };
         assert_eq!(chunks.find_references(7, 2).unwrap(), None);
         chunks.error = Some(ObjectError::InvalidArgument("failed".into()));

@@ -178,6 +178,12 @@ impl Object {
             return Ok(chunk.into_inner());
         }
         let latest = self.client.get_header(info.owner, info.key()).await?;
+        // A possible loss can undo the purge of a key, but not that of its chunks in other shards.
+        if latest.as_ref().is_some_and(|latest| {
+            (latest.version, latest.value_hash) == (info.header.version, info.header.value_hash)
+        }) {
+            return Err(info.create_malformed_error("a chunk of its current version is purged"));
+        }
         let is_key_live = latest.is_some_and(|latest| latest.is_live);
         Err(ObjectError::from_removed_version(info.key().clone(), info.header.version, is_key_live))
     }

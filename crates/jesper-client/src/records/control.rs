@@ -10,6 +10,7 @@ use futures::{
 };
 use jesper_types::{
     Counter, Evidence, KeyRange, LabId, MembershipUpdate, NodeId, QUORUM_SIZE, Query, Shard, Timestamp,
+    list_possible_losses,
     status::NodeStatus,
     wire::{MAX_ROUTE_SUCCESSIONS, Refusal, Request, Response, ResumePolicy},
 };
@@ -85,8 +86,7 @@ impl<E: Environment> RecordClient<E> {
     /// Returns shards of `owner` that tile `range`, in key order. One may have split since; reads of
     /// its range then follow the split.
     pub async fn list_shards(&self, owner: LabId, range: &KeyRange) -> Result<Vec<Arc<Shard>>> {
-        let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 2);
-        let nodes = [owner_nodes, self.select_pool_nodes(QUORUM_SIZE)].concat();
+        let nodes = self.select_route_nodes(owner);
         let mut remainder = range.clone();
         while let Some(start) = self.fetch_route_page(&nodes, owner, &remainder).await? {
             remainder.start = start;
@@ -95,6 +95,31 @@ impl<E: Environment> RecordClient<E> {
             }
         }
         Ok(self.view().read_directory(|directory| directory.list_shards(&owner, range)))
+    }
+
+    /// Adds the successions of `shard` and of its descendants. Unlike [`Self::list_shards`], it transfers no ancestor.
+    pub(super) async fn fetch_descendants(&self, shard: &Shard) -> Result<()> {
+        let (owner, range) = (shard.descriptor.owner, &shard.descriptor.range);
+        // Another seal can replace a possible loss, and its successors do not descend from `shard`.
+        let first_loss = list_possible_losses(&self.get_lineage(&shard.id)).into_iter().next();
+        let request = Request::Routes {
+            shard: first_loss.map_or(shard.id, |loss| loss.get_id()),
+            range: range.clone(),
+        };
+        for response in self.call_nodes(self.select_route_nodes(owner), request).await? {
+            if let Response::Routes(successions) = response
+                && (self.view().add_successions(&successions).is_err()
+                    || successions.len() >= MAX_ROUTE_SUCCESSIONS)
+            {
+                return self.list_shards(owner, range).await.map(drop);
+            }
+        }
+        Ok(())
+    }
+
+    fn select_route_nodes(&self, owner: LabId) -> Vec<NodeId> {
+        let owner_nodes = self.select_random_nodes(self.get_membership().list_directory_nodes(&owner), 2);
+        [owner_nodes, self.select_pool_nodes(QUORUM_SIZE)].concat()
     }
 
     /// Adds one page of the successions that overlap `range`. Returns the key at which the next page starts.

@@ -24,6 +24,21 @@ impl<E: Environment> RecordClient<E> {
         losses.into_values().collect()
     }
 
+    /// Returns the ranges that may have lost a write that the known shard `id` has confirmed, also after an acceptance.
+    pub(crate) async fn list_ranges_with_later_loss(&self, id: ShardId) -> Result<Vec<KeyRange>> {
+        let shard = self.view().get_shard(&id).expect("a shard that has confirmed a write is known");
+        self.fetch_descendants(&shard).await?;
+        let find_last_loss = |id| {
+            let loss = list_possible_losses(&self.get_lineage(id)).pop();
+            loss.map(|loss| loss.succession.certificate.head().batch_root)
+        };
+        let (owner, range) = (&shard.descriptor.owner, &shard.descriptor.range);
+        let shards = self.view().read_directory(|directory| directory.list_shards(owner, range));
+        let known_loss = find_last_loss(&id);
+        let affected = shards.iter().filter(|current| find_last_loss(&current.id) != known_loss);
+        Ok(affected.map(|current| current.descriptor.range.clone()).collect())
+    }
+
     /// Returns the ids of the accepted losses in `range` of this client's lab, as of the last read of that range.
     pub(crate) fn list_accepted_loss_ids(&self, range: &KeyRange) -> Vec<ShardId> {
         let shards = self.view().read_directory(|directory| directory.list_shards(&self.lab(), range));

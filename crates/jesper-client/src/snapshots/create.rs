@@ -74,6 +74,8 @@ impl Client {
         for (cut_index, range) in parts {
             let cut = &cuts[cut_index];
             let sequence = cut.head.head.counter.sequence;
+            // A lost purge leaves a live version without its chunks.
+            let may_lack_chunks = may_lack_chunks || !list_possible_losses(&cut.lineage).is_empty();
             let mut pages = self.scan_headers(owner, range, u64::MAX, true);
             while let Some(page) = pages.try_next().await? {
                 let (proof, keys) = (records.export_page(&page), page.covered.clone());

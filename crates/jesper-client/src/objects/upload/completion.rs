@@ -5,6 +5,7 @@
 //! either names a new id or deletes the marker, and only the deletion permits the removal of chunks.
 
 use bytes::Bytes;
+use futures::future;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
 use jesper_types::{Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, encode};
@@ -42,7 +43,8 @@ impl Upload {
             metadata: options.metadata.encrypt(&self.cipher)?,
         };
         let references: Vec<_> = parts.iter().flat_map(|part| part.references.clone()).collect();
-        let manifest = Bytes::from(encode(&self.shorten_manifest(references).await?));
+        let mut chunks: Vec<_> = parts.iter().flat_map(|part| part.chunks.clone()).collect();
+        let manifest = Bytes::from(encode(&self.shorten_manifest(references, &mut chunks).await?));
 
         let (request_id, is_retry) = match Box::pin(self.close()).await? {
             CloseOutcome::Pending { request_id, is_retry } => (request_id, is_retry),
@@ -50,13 +52,26 @@ impl Upload {
                 return Box::pin(self.confirm_completion(*header, manifest, &options.metadata)).await;
             }
         };
+        if let Err(error) = Box::pin(self.require_saved_chunks(&chunks)).await {
+            if !self.marker.is_multipart && !is_retry {
+                let _ = self.clean_up(true).await;
+            }
+            return Err(error);
+        }
         let operation = Operation::Put { value: manifest.clone(), metadata: envelope.encode() };
         let write_options =
             WriteOptions { condition: options.condition, request_id: Some(request_id), is_retry };
         let result = self.client.records.write(self.key().clone(), operation, write_options).await;
         // The collector repeats a clean-up that fails, so its errors do not change the result.
         let _ = match &result {
-            Ok(_) => self.clean_up(self.marker.is_multipart).await,
+            Ok(_) => {
+                // This process can have been paused since the first check.
+                let check = Box::pin(self.require_saved_chunks(&chunks));
+                match future::join(self.clean_up(self.marker.is_multipart), check).await {
+                    (_, Err(error @ ObjectError::LostChunk { .. })) => return Err(error),
+                    (result, _) => result,
+                }
+            }
             Err(Error::InvalidArgument(_)) => {
                 let history = self.client.read_saved_history(self.key()).await?;
                 if let Some(header) = find_manifest(&history, self.id()) {
@@ -124,14 +139,11 @@ impl Upload {
         Ok(saved)
     }
 
-    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. Without the purge
-    /// permission it deletes the marker, which ends the upload and leaves the chunks to the collector.
+    /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. If it cannot
+    /// purge the chunks, it deletes the marker, which ends the upload and leaves them to the collector.
     async fn clean_up(&self, has_unreferenced_records: bool) -> ObjectResult<()> {
         let result = if has_unreferenced_records { self.purge_unreferenced_chunks().await } else { Ok(0) };
-        let operation = match result {
-            Err(ObjectError::Record(Error::PermissionDenied(_))) => Operation::Delete,
-            result => result.map(|_| Operation::Purge)?,
-        };
+        let operation = if result.is_ok() { Operation::Purge } else { Operation::Delete };
         self.client.write_record(&self.marker.build_key(), operation, Condition::Always).await?;
         Ok(())
     }
@@ -151,7 +163,8 @@ impl Client {
         marker: &Marker,
         page: &ProvedPage,
     ) -> ObjectResult<Option<ProvedPage>> {
-        let request_ids = if is_enforced(Rule::CancelManifest) { list_request_ids(page) } else { Vec::new() };
+        let needs_cancellation = is_enforced(Rule::CancelManifest) && !is_ended_by_uploader(marker, page);
+        let request_ids = if needs_cancellation { list_request_ids(page) } else { Vec::new() };
         let history = self.cancel_requests(&marker.key, &request_ids).await?;
         if let Some(latest) = page.get_latest().map(|latest| &latest.header).filter(|latest| latest.is_live)
             && find_manifest(&history, marker.id).is_none()
@@ -201,6 +214,16 @@ pub(super) fn find_manifest(history: &ProvedPage, id: UploadId) -> Option<&Recor
 
 pub(super) fn has_request(history: &ProvedPage, request_id: RequestId) -> bool {
     history.records.iter().any(|link| link.header.request_id == request_id)
+}
+
+/// Returns whether the only process that can write the manifest has deleted `marker`, whose record has the history
+/// `page`. It does so only after a final outcome. A version by another user proves nothing about that process.
+fn is_ended_by_uploader(marker: &Marker, page: &ProvedPage) -> bool {
+    !marker.is_multipart
+        && page.get_latest().is_some_and(|latest| {
+            !latest.header.is_live
+                && page.records.iter().all(|link| link.header.author == latest.header.author)
+        })
 }
 
 /// Returns the request ids that the versions of a marker in `page` have named.
