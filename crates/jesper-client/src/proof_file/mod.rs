@@ -14,7 +14,7 @@ pub use verify::{ProofVerifier, ProvedRange};
 
 use crate::{Environment, ProvedPage, RecordClient, SaveProof, SavedWrite, Violation};
 
-pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 3 };
+pub const PROOF_FILE_FORMAT: FileFormat = FileFormat { magic: b"jesper-proof", version: 4 };
 
 /// Unverified contents of a proof file. [`ProofVerifier`] checks them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -14,6 +14,8 @@ use crate::{ProvedPage, SaveProof, SavedWrite, Verified, Violation, records::pag
 pub struct ProofVerifier {
     membership: Membership,
     verifier: Verifier,
+    /// Verified shards at which a lineage can start, besides the labs' first shards.
+    shared_directory: Directory,
 }
 
 /// Pages of one owner that tile `covered`.
@@ -28,7 +30,11 @@ pub struct ProvedRange {
 
 impl ProofVerifier {
     pub fn new(membership: Membership) -> Self {
-        Self { verifier: Verifier::new(membership.pool_id()), membership }
+        Self {
+            verifier: Verifier::new(membership.pool_id()),
+            membership,
+            shared_directory: Directory::default(),
+        }
     }
 
     /// Returns a verifier for the claim in `file`, after checking its pool id and membership updates.
@@ -47,6 +53,18 @@ impl ProofVerifier {
             }
         }
         Ok(this)
+    }
+
+    /// Verifies `successions`, parents first, so that the lineages of pages can omit them.
+    pub(crate) fn add_shared_successions(
+        &mut self,
+        successions: &[Arc<Succession>],
+    ) -> Result<(), Violation> {
+        self.shared_directory.add_first_shards(&self.membership);
+        for succession in successions {
+            self.shared_directory.add_succession(succession, &self.membership, &self.verifier)?;
+        }
+        Ok(())
     }
 
     pub fn membership(&self) -> &Membership {
@@ -171,12 +189,23 @@ impl ProofVerifier {
         lineage: &[Arc<Succession>],
         id: ShardId,
     ) -> Result<(Arc<Shard>, Vec<PossibleLoss>), VerifyError> {
+        let find_shard = |directory: &Directory| {
+            let shard = directory.get_shard(&id).ok_or(VerifyError::UnknownShard(id))?;
+            Ok((shard, list_possible_losses(&directory.get_lineage(&id))))
+        };
+        if lineage.is_empty() && self.shared_directory.has_shard(&id) {
+            return find_shard(&self.shared_directory);
+        }
         let mut directory = Directory::new(&self.membership);
+        if let Some(first) = lineage.first() {
+            for succession in self.shared_directory.get_lineage(&first.parent()) {
+                directory.add_trusted_succession(&succession);
+            }
+        }
         for succession in lineage {
             directory.add_succession(succession, &self.membership, &self.verifier)?;
         }
-        let shard = directory.get_shard(&id).ok_or(VerifyError::UnknownShard(id))?;
-        Ok((shard, list_possible_losses(&directory.get_lineage(&id))))
+        find_shard(&directory)
     }
 }
 

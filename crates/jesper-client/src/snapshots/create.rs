@@ -14,6 +14,7 @@ use super::format::{
     Block, BlockReference, Index, MAX_FRAME_BYTES, MAX_SNAPSHOT_NAME_BYTES, compute_root, find_header_at,
     is_valid_name, list_scope_ranges, require,
 };
+use super::successions::SharedSuccessions;
 use crate::{
     CHUNK_BYTES, Client, Consistency, Error, Metadata, ObjectError, ObjectResult, PageProof, PutOptions,
     Visibility,
@@ -63,7 +64,7 @@ impl Client {
         mut writer: DuplexStream,
     ) -> ObjectResult<SnapshotInfo> {
         let (records, owner) = (self.records(), self.lab());
-        let cuts = self.read_cuts(namespace).await?;
+        let (mut cuts, mut shared) = (self.read_cuts(namespace).await?, SharedSuccessions::default());
         let may_lack_chunks = !self.list_chunk_losses().await?.is_empty();
         let (mut blocks, mut offset, mut record_count, mut byte_count) = (Vec::new(), 0, 0, 0u64);
         let mut parts = Vec::new();
@@ -99,7 +100,13 @@ impl Client {
                     histories.iter().chain([&proof]).all(|page| count_losses(page) == count_losses(cut)),
                     "a possible loss occurred during its creation",
                 )?;
-                let encoded = encode(&Block { page: proof, histories });
+                let mut block = Block { page: proof, histories };
+                block
+                    .histories
+                    .iter_mut()
+                    .chain([&mut block.page])
+                    .for_each(|page| shared.take_lineage(page));
+                let encoded = encode(&block);
                 require(
                     encoded.len() as u64 <= MAX_FRAME_BYTES,
                     "too many versions were written during its creation",
@@ -111,7 +118,9 @@ impl Client {
             }
         }
         let namespace = namespace.map(str::to_owned);
-        let encoded = Index { owner, namespace: namespace.clone(), cuts, blocks }.encode(records);
+        cuts.iter_mut().for_each(|cut| shared.take_lineage(cut));
+        let encoded =
+            Index { owner, namespace: namespace.clone(), cuts, blocks }.encode(records, &shared.successions);
         require(encoded.len() as u64 <= MAX_FRAME_BYTES, "its index is too large")?;
         writer.write_all(&encoded).await?;
         let (root, created_at) = (compute_root(&encoded), SystemTime::now());

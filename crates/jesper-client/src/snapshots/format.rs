@@ -5,11 +5,12 @@
 //! each record that changed after the cut, the history that leads back to it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_types::{
-    Hash, Key, KeyRange, LabId, Membership, PossibleLoss, RecordHeader, decode, encode, hash_object,
-    hash_value,
+    Hash, Key, KeyRange, LabId, Membership, PossibleLoss, RecordHeader, Succession, decode, encode,
+    hash_object, hash_value,
 };
 
 use super::{ExportSummary, SnapshotInfo};
@@ -18,7 +19,10 @@ use crate::{Error, PageProof, ProofClaim, ProofFile, ProofVerifier, ProvedPage, 
 /// The most bytes in an index, a block or a frame of an export.
 pub(super) const MAX_FRAME_BYTES: u64 = 256 << 20;
 pub(super) const MAX_SNAPSHOT_NAME_BYTES: usize = 255;
-const INDEX_KIND: &str = "snapshot-index";
+/// The payload is an [`Index`], and the successions that the lineages of its pages omit.
+const INDEX_KIND: &str = "snapshot-index-with-successions";
+/// Up to format version 3, the payload is only an [`Index`].
+const LEGACY_INDEX_KIND: &str = "snapshot-index";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Index {
@@ -54,9 +58,12 @@ pub(super) struct SnapshotIndex {
 
 impl Index {
     /// Returns the stored form, which includes the pool id and the membership that the proofs need.
-    pub fn encode(&self, records: &RecordClient) -> Vec<u8> {
+    pub fn encode(&self, records: &RecordClient, successions: &[Arc<Succession>]) -> Vec<u8> {
         records
-            .create_proof_file(ProofClaim::Extension { kind: INDEX_KIND.into(), payload: encode(self) })
+            .create_proof_file(ProofClaim::Extension {
+                kind: INDEX_KIND.into(),
+                payload: encode(&(self, successions)),
+            })
             .to_bytes()
     }
 }
@@ -65,8 +72,11 @@ impl SnapshotIndex {
     pub fn verify(encoded: &[u8], info: &SnapshotInfo, membership: Membership) -> Result<Self, Error> {
         require(compute_root(encoded) == info.root, "the index does not match the root")?;
         let file = ProofFile::from_bytes(encoded)?;
-        let index: Index = match &file.claim {
+        let (index, successions): (Index, Vec<Arc<Succession>>) = match &file.claim {
             ProofClaim::Extension { kind, payload } if kind == INDEX_KIND => decode_frame(payload)?,
+            ProofClaim::Extension { kind, payload } if kind == LEGACY_INDEX_KIND => {
+                (decode_frame(payload)?, Vec::new())
+            }
             _ => return Err(create_violation("the index has the wrong type")),
         };
         require(
@@ -94,7 +104,9 @@ impl SnapshotIndex {
             merged == list_scope_ranges(index.namespace.as_deref()),
             "the blocks do not tile the key range",
         )?;
-        Ok(Self { index, verifier: ProofVerifier::for_file(membership, &file)? })
+        let mut verifier = ProofVerifier::for_file(membership, &file)?;
+        verifier.add_shared_successions(&successions)?;
+        Ok(Self { index, verifier })
     }
 
     pub fn membership(&self) -> &Membership {

@@ -6,6 +6,7 @@
 mod create;
 mod export;
 mod format;
+mod successions;
 mod verify;
 
 use std::collections::VecDeque;

@@ -1,6 +1,6 @@
 //! Exports of snapshots that a lying owner assembles from honest proofs, and signs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use super::*;
 
@@ -17,6 +17,8 @@ struct ForgedSnapshot {
     namespace: Option<String>,
     cuts: Vec<PageProof>,
     blocks: Vec<ForgedBlock>,
+    /// The successions in the index. `None` selects the index of format version 3.
+    successions: Option<Vec<Arc<Succession>>>,
     /// The size that each object declares, and the chunk that follows its entry.
     chunked: Option<(u64, Vec<u8>)>,
 }
@@ -35,7 +37,23 @@ impl ForgedSnapshot {
             histories: Vec::new(),
         };
         let blocks = pages.iter().zip(0..).map(create_block).collect();
-        Self { name: "s".into(), namespace: Some("data".into()), cuts: pages, blocks, chunked: None }
+        Self {
+            name: "s".into(),
+            namespace: Some("data".into()),
+            cuts: pages,
+            blocks,
+            successions: None,
+            chunked: None,
+        }
+    }
+
+    /// Moves the first `count` successions of each lineage into the index.
+    fn share_successions(&mut self, count: usize) {
+        let pages =
+            self.blocks.iter_mut().flat_map(|block| block.histories.iter_mut().chain([&mut block.page]));
+        let prefixes =
+            pages.chain(&mut self.cuts).flat_map(|page| page.lineage.drain(..count.min(page.lineage.len())));
+        self.successions.get_or_insert_default().extend(prefixes);
     }
 
     /// Returns the records that a verifier derives from `block`, if it accepts that.
@@ -68,10 +86,12 @@ impl ForgedSnapshot {
                 byte_count += self.chunked.as_ref().map_or(header.value_size.into(), |(size, _)| *size);
             }
         }
-        let payload = encode(&(pool.owner(), &self.namespace, &self.cuts, references));
-        let index = client
-            .create_proof_file(ProofClaim::Extension { kind: "snapshot-index".into(), payload })
-            .to_bytes();
+        let fields = (pool.owner(), &self.namespace, &self.cuts, references);
+        let (kind, payload) = match &self.successions {
+            None => ("snapshot-index", encode(&fields)),
+            Some(successions) => ("snapshot-index-with-successions", encode(&(fields, successions))),
+        };
+        let index = client.create_proof_file(ProofClaim::Extension { kind: kind.into(), payload }).to_bytes();
         let system = [
             ("root", hex::encode(hash_object("jesper.snapshot", &hash_value(&index)))),
             ("record-count", u64::to_string(&record_count)),
@@ -189,6 +209,51 @@ fn mutated_snapshots_are_refused_or_hold_one_state_of_each_shard() {
 }
 
 #[test]
+fn mutated_snapshots_with_shared_successions_are_refused_or_hold_one_state_of_each_shard() {
+    for seed in 0..4 {
+        let mut corpus = Corpus::generate(seed);
+        let values = collect_values(corpus.steps.iter().flat_map(|step| &step.blocks));
+        let mut accepted_count = 0;
+        for _ in 0..400 {
+            let mut snapshot = corpus.generate_snapshot();
+            snapshot.share_successions(usize::MAX);
+            let successions = snapshot.successions.as_mut().unwrap();
+            successions.dedup();
+            match corpus.rng.random_range(0..8) {
+                0 => drop(successions.pop()),
+                1 => successions.extend(corpus.select_page().lineage),
+                2 | 3 => flip_bit(successions, &mut corpus.rng),
+                4 => corpus.mutate_page(&mut snapshot.blocks[0].page),
+                _ => {}
+            }
+            let has_succession = !successions.is_empty();
+            let export = snapshot.export(&corpus.pool, &values);
+            accepted_count += usize::from(corpus.check_export(&export).is_ok() && has_succession);
+        }
+        assert!((20..360).contains(&accepted_count), "seed {seed} accepts {accepted_count} exports");
+    }
+}
+
+#[test]
+fn shared_successions_are_verified_and_report_their_losses() {
+    let mut pool = FakePool::new();
+    pool.force_split("b");
+    pool.put("c", "value");
+    pool.split("d");
+    pool.apply(Key::new(SNAPSHOTS_NAMESPACE, "other").unwrap(), create_put(""), RequestId::default());
+    let mut snapshot = ForgedSnapshot::from_pages(read_pages(&mut pool, Key::get_namespace_range("data")));
+    for _ in 0..2 {
+        snapshot.share_successions(1);
+        assert!(snapshot.verify(&pool).unwrap().follows_possible_loss);
+    }
+    let succession = Arc::make_mut(&mut snapshot.successions.as_mut().unwrap()[0]);
+    succession.certificate.certified.receipts.clear();
+    assert!(snapshot.verify(&pool).is_err());
+    snapshot.successions = Some(Vec::new());
+    assert!(snapshot.verify(&pool).is_err());
+}
+
+#[test]
 fn two_states_on_both_sides_of_the_reserved_namespaces_are_reported() {
     let mut pool = FakePool::new();
     let low_range = KeyRange { start: Vec::new(), end: Some(b"_".into()) };
@@ -214,6 +279,8 @@ fn possible_loss_is_reported_before_a_cut_and_refused_after_it() {
     assert!(snapshot.verify(&pool).unwrap().follows_possible_loss);
     snapshot.cuts = earlier_pages;
     snapshot.blocks[1].cut_index = 0;
+    snapshot.assert_refused(&pool, "does not follow the cut");
+    snapshot.share_successions(usize::MAX);
     snapshot.assert_refused(&pool, "does not follow the cut");
 }
 
