@@ -62,7 +62,8 @@ def check_upload(is_control, permissions):
         _, error = put.communicate(b"", 120)
         if is_control and "read" in permissions:
             assert put.returncode == 0, error
-        assert put.returncode in (0, 4), error
+        # If a lost chunk shares the marker's shard, the session's watermark detects the loss first (exit code 6).
+        assert put.returncode in (0, 4, 6), error
         result = pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"))
         assert result.returncode == 0, (
             f"expected a readable value after a put with exit code {put.returncode}; got {describe_result(result)}"

@@ -62,9 +62,18 @@ impl Client {
             .try_filter(|header| future::ready(header.retained_bytes > header.value_size.into()))
             .try_chunks(BATCH_KEY_COUNT);
         let (mut snapshots, mut snapshot_error) = (BTreeMap::new(), None);
-        while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
+        let mut read_error = None;
+        while read_error.is_none()
+            && let Some(batch) = batches.try_next().await.map_err(|error| error.1)?
+        {
             let reads = stream::iter(batch).map(|latest| self.list_expired_versions(latest, &ages));
-            let mut candidates: Vec<Candidates> = reads.buffered(MAX_READS_IN_FLIGHT).try_collect().await?;
+            // The keys before a failed read are still processed, so the next pass has less to read.
+            let mut candidates = Vec::new();
+            let add_candidates = |key| {
+                candidates.push(key);
+                future::ok(())
+            };
+            read_error = reads.buffered(MAX_READS_IN_FLIGHT).try_for_each(add_candidates).await.err();
             candidates.retain(|key| !key.versions.is_empty());
             if candidates.is_empty() {
                 continue;
@@ -107,6 +116,7 @@ impl Client {
                 break;
             }
         }
+        read_error.map_or(Ok(()), Err)?;
         if has_earlier_removal.load(Ordering::Relaxed) {
             // It lists the chunks of every namespace, whose unavailability must not fail this one's retention.
             match Box::pin(self.finish_purges_in(|name| name == namespace.name)).await {
