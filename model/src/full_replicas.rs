@@ -34,7 +34,7 @@ pub enum Mutation {
     VoteOwnCounter,
     /// A full replica ignores its uncertified heads and its promise.
     VoteOnlyTarget,
-    /// A full replica votes although its store is unverified.
+    /// A full replica votes with only its recovery target although its store is unverified.
     VoteWhileUnverified,
 }
 

@@ -24,6 +24,16 @@ pub struct Config {
     /// Whether the former writer's own promise keeps it from counting as a peer.
     pub reads_former_writer_promise: bool,
     pub restores_promises: bool,
+    /// With `Some`, a restored replica can also be full. It then stays unverified and stores nothing.
+    pub full_replica_vote: Option<FullReplicaVote>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FullReplicaVote {
+    /// The protocol's rule.
+    ComparedHeadsAndPromises,
+    OnlyComparedHeads,
+    OnlyComparedPromises,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +44,10 @@ struct Member {
     has_signed_promise: bool,
     has_compared_promise: bool,
     is_unverified: bool,
+    is_full: bool,
+    has_compared_write: bool,
+    /// A full replica has compared enough peers to vote in reads.
+    has_min_vote: bool,
     /// The bit set of the peers whose logs this one covers.
     covered_peers: u8,
     /// The subset that was verified at the comparison.
@@ -49,19 +63,20 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Store { member: usize },
-    Restore { member: usize },
+    Restore { member: usize, is_full: bool },
     Compare { member: usize, peer: usize },
 }
 
 impl State {
     fn can_join_quorum(&self, member: usize) -> bool {
-        member == WRITER || !self.members[member].is_unverified
+        member == WRITER || !self.members[member].is_unverified || self.members[member].has_min_vote
     }
 
     /// Promises and read votes have the same quorum here.
     fn has_quorum_without_write(&self) -> bool {
         let members = (0..FORMER_WRITER).filter(|&member| self.can_join_quorum(member));
-        members.filter(|&member| !self.members[member].has_write).count() >= QUORUM_SIZE
+        let voters = members.map(|member| self.members[member]);
+        voters.filter(|own| !own.has_write && !own.has_compared_write).count() >= QUORUM_SIZE
     }
 }
 
@@ -103,9 +118,14 @@ impl Model for Config {
         for (member, own) in
             state.members[..FORMER_WRITER + usize::from(self.has_failover)].iter().enumerate()
         {
-            actions.push(Action::Store { member });
+            actions.extend((!own.is_full).then_some(Action::Store { member }));
             if state.rollback_count < self.rollback_count {
-                actions.push(Action::Restore { member });
+                let is_full = self.full_replica_vote.is_some() && !matches!(member, WRITER | FORMER_WRITER);
+                actions.push(Action::Restore { member, is_full });
+                // With a failover, a mix of full and other restored replicas has too many states.
+                if is_full && !self.has_failover {
+                    actions.push(Action::Restore { member, is_full: false });
+                }
             }
             let last_writer = if self.has_failover && !own.has_write { FORMER_WRITER } else { WRITER };
             let is_covered = |peer: &usize| {
@@ -113,9 +133,9 @@ impl Model for Config {
                     && (*peer == last_writer
                         || *peer == WRITER && own.has_compared_promise
                         || !matches!(*peer, WRITER | FORMER_WRITER))
-                    && own.has_write >= state.members[*peer].has_write
+                    && (own.is_full || own.has_write >= state.members[*peer].has_write)
             };
-            if own.is_unverified {
+            if own.is_unverified && !own.has_min_vote {
                 actions.extend(
                     (0..MEMBER_COUNT).filter(is_covered).map(|peer| Action::Compare { member, peer }),
                 );
@@ -130,13 +150,14 @@ impl Model for Config {
                 next.members[member].has_write = true;
                 next.members[member].has_promise = true;
             }
-            Action::Restore { member } => {
+            Action::Restore { member, is_full } => {
                 next.rollback_count += 1;
                 let Member { has_receipted, has_signed_promise, .. } = state.members[member];
                 next.members[member] = Member {
                     has_receipted,
                     has_signed_promise,
                     is_unverified: self.marks_old_disks,
+                    is_full,
                     ..Member::default()
                 };
             }
@@ -144,6 +165,7 @@ impl Model for Config {
                 let own = &mut next.members[member];
                 own.covered_peers |= 1 << peer;
                 own.verified_peers |= u8::from(!state.members[peer].is_unverified) << peer;
+                own.has_compared_write |= own.is_full && state.members[peer].has_write;
                 own.has_compared_promise |= self.has_failover
                     && state.members[peer].has_promise
                     && (peer != FORMER_WRITER || self.reads_former_writer_promise);
@@ -151,6 +173,14 @@ impl Model for Config {
                 if (own.covered_peers & counted_peers).count_ones() >= self.unverified_peer_count
                     || (own.verified_peers & counted_peers).count_ones() as usize + 1 >= QUORUM_SIZE
                 {
+                    if own.is_full {
+                        own.has_compared_write &=
+                            self.full_replica_vote != Some(FullReplicaVote::OnlyComparedPromises);
+                        own.has_compared_promise &=
+                            self.full_replica_vote != Some(FullReplicaVote::OnlyComparedHeads);
+                        (own.has_min_vote, own.covered_peers, own.verified_peers) = (true, 0, 0);
+                        return Some(next);
+                    }
                     own.has_promise |= own.has_compared_promise && self.restores_promises;
                     *own = Member {
                         is_unverified: false,
@@ -176,9 +206,15 @@ impl Model for Config {
                     .iter()
                     .all(|member| member.is_unverified || member.has_promise >= member.has_signed_promise)
             }),
+            Property::always("a full replica votes each promise that it signed", |_, state: &State| {
+                let mut voters = state.members.iter().filter(|member| member.has_min_vote);
+                voters.all(|member| member.has_compared_promise >= member.has_signed_promise)
+            }),
             Property::sometimes(COVERAGE_PROPERTY, |config: &Config, state: &State| {
                 state.rollback_count == config.rollback_count
-                    && state.members.iter().all(|member| !member.is_unverified)
+                    && state.members.iter().all(|member| !member.is_unverified || member.has_min_vote)
+                    && state.members.iter().any(|member| member.has_min_vote)
+                        == config.full_replica_vote.is_some()
             }),
         ]
     }

@@ -106,7 +106,28 @@ const OLD_DISKS_CONFIG: old_disks::Config = old_disks::Config {
     has_failover: false,
     reads_former_writer_promise: true,
     restores_promises: true,
+    full_replica_vote: None,
 };
+
+#[test]
+fn votes_of_full_replicas_with_old_disks_hide_no_write_and_no_promise() {
+    use old_disks::FullReplicaVote::*;
+    let create_config = |vote, has_failover| old_disks::Config {
+        full_replica_vote: Some(vote),
+        has_failover,
+        ..OLD_DISKS_CONFIG
+    };
+    for has_failover in [false, true] {
+        let outcome = check_model(create_config(ComparedHeadsAndPromises, has_failover), false);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+    }
+    for vote in [OnlyComparedHeads, OnlyComparedPromises] {
+        assert!(
+            check_model(create_config(vote, true), true).violation.is_some(),
+            "{vote:?} was not detected"
+        );
+    }
+}
 
 #[test]
 fn two_old_disks_from_before_a_failover_lose_no_write_and_no_promise() {

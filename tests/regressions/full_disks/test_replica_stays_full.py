@@ -14,8 +14,6 @@ MARKER = b"PURGED-VALUE-MARKER"
 DISK_LIMIT_BYTES = 40_000_000
 VALUE_BYTES = 500_000
 
-pytestmark = pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
-
 
 def start_pool(pool):
     pool.start_all()
@@ -41,6 +39,7 @@ def check_purge(pool, node):
     )
 
 
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_replica_misses_purge(is_control):
     """A full replica is down during a purge, and during new writes of half its limit. `--control` writes nothing new."""
     with Pool() as pool:
@@ -54,6 +53,7 @@ def test_full_replica_misses_purge(is_control):
         check_purge(pool, node)
 
 
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_purge_frees_nothing_on_filled_file_system(is_control):
     """Another program takes the space for tombstones, which exceed the reserve. `--control` leaves that space free."""
     with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_updates_per_second=1000000") as pool:

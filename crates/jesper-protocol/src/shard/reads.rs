@@ -117,12 +117,10 @@ impl LocalShard {
     /// Returns the vote even if a fork stops the shard, because evidence never undoes a saved commit.
     pub fn get_saved_freshness(&self, context: &Context, range: &KeyRange) -> Result<Freshness, Refusal> {
         context.require_current_shard(self.shard.id)?;
-        // After catching up to this counter, the replica's vote would be at most that. A higher vote is always safe.
-        let recovery_target =
-            self.find_blocked_recovery_target(context).filter(|_| !self.is_rejoining(context));
-        if !self.can_join_quorum(context) && recovery_target.is_none() {
-            return Err(Refusal::CatchingUp);
-        }
+        let (min_counter, min_term) = match self.can_join_quorum(context) {
+            true => Default::default(),
+            false => self.find_min_vote(context).ok_or(Refusal::CatchingUp)?,
+        };
         let last_head = self.get_quorum_head(context).filter(|head| !self.is_below_base(Some(head.counter)));
         let counter = match last_head.or(self.shard.base()) {
             Some(head) if head.is_sealed() && is_enforced(Rule::SealCoversKeys) => head.counter,
@@ -135,11 +133,10 @@ impl LocalShard {
                 },
             ),
         };
-        let min_counter = recovery_target.unwrap_or_default();
         Ok(Freshness {
             incarnation: context.me.incarnation,
             counter: counter.max(min_counter),
-            promised_term: self.promise_state.term().max(min_counter.term),
+            promised_term: self.promise_state.term().max(min_term),
             is_busy: context.cpu_percent >= SATURATED_CPU_PERCENT,
         })
     }

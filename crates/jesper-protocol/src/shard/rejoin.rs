@@ -29,6 +29,9 @@ pub(crate) struct Rejoin {
     is_log_unverified: bool,
     may_be_retired: bool,
     log_states: BTreeMap<NodeId, LogState>,
+    /// The lowest last counter that would verify the log, with the promise that it would restore. It stays valid,
+    /// because an unverified replica signs nothing.
+    verification_target: Option<(Counter, Term)>,
     requested_at: Timestamp,
     retirement_request_count: usize,
 }
@@ -72,13 +75,36 @@ impl LocalShard {
         self.rejoin.is_pending() && self.get_replica_index(context).is_some()
     }
 
+    /// Returns the lowest counter and promise for which this replica may vote in reads, if only a lack of space keeps
+    /// it from joining quorums. After catching up it would vote at most those, and a higher vote is always safe.
+    pub(super) fn find_min_vote(&self, context: &Context) -> Option<(Counter, Term)> {
+        if self.rejoin.may_be_retired
+            || self.get_replica_index(context).is_none()
+            || !self.lacks_space(context)
+        {
+            return None;
+        }
+        let (mut counter, term) =
+            if self.rejoin.is_log_unverified { self.rejoin.verification_target? } else { Default::default() };
+        if self.is_recovering() {
+            counter = counter.max(self.find_blocked_recovery_target(context)?);
+        }
+        Some((counter, term.max(counter.term)))
+    }
+
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
         if !self.rejoin.is_pending() {
             return;
         }
         let was_rejoining = self.is_rejoining(context);
         self.rejoin.may_be_retired = self.rejoin.may_be_retired && !self.can_exclude_retirement(context);
-        if self.rejoin.is_log_unverified && self.holds_saved_writes(context) {
+        let last_counter = self.get_quorum_head(context).map(|head| head.counter);
+        // Resuming after a fork and forcing a seal have their own rules, and need this member's promise.
+        if self.rejoin.is_log_unverified
+            && (self.find_stopping_fork(context).is_some()
+                || self.may_have_lost_values(context)
+                || self.holds_saved_writes(context, last_counter))
+        {
             self.restore_promise(context);
             self.rejoin.set_log_unverified(context, &self.shard.id, false);
         }
@@ -91,6 +117,7 @@ impl LocalShard {
             && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
         {
             if self.rejoin.is_log_unverified {
+                self.lower_verification_target(context);
                 self.request_log_states(context);
             }
             if self.rejoin.may_be_retired
@@ -129,8 +156,10 @@ impl LocalShard {
             election.add_confirmation(from, &state);
         }
         // A target that moves with every write might never be reached.
-        let is_awaited =
-            |known: &LogState| !self.covers_log(context, known) && known.last_counter < state.last_counter;
+        let last_counter = self.get_quorum_head(context).map(|head| head.counter);
+        let is_awaited = |known: &LogState| {
+            !self.covers_log(context, last_counter, known) && known.last_counter < state.last_counter
+        };
         if self.rejoin.is_log_unverified
             && state.request_id == self.opened_at
             && self.list_compared_nodes(context).contains(&from)
@@ -141,7 +170,19 @@ impl LocalShard {
                 gossip.request_membership(context, from);
             }
             self.rejoin.log_states.insert(from, state);
+            self.lower_verification_target(context);
         }
+    }
+
+    /// The lowest sufficient counter leaves out that of a liar. The promise is not stored, because
+    /// [`Self::covers_log`] relies on the stored one being no later than the log.
+    fn lower_verification_target(&mut self, context: &Context) {
+        let counters =
+            BTreeSet::from_iter(self.rejoin.log_states.values().filter_map(|state| state.last_counter));
+        let counter = counters.into_iter().find(|&counter| self.holds_saved_writes(context, Some(counter)));
+        let term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
+        let targets = [self.rejoin.verification_target, counter.map(|counter| (counter, term))];
+        self.rejoin.verification_target = targets.into_iter().flatten().min();
     }
 
     fn is_checked_member(&self, context: &Context) -> bool {
@@ -202,7 +243,12 @@ impl LocalShard {
     }
 
     fn request_log_states(&self, context: &mut Context) {
-        for node in self.list_compared_nodes(context) {
+        let mut nodes = self.list_compared_nodes(context);
+        // A replica can stay full for days, and each request makes the writer confirm receipts.
+        if self.find_min_vote(context).is_some() {
+            nodes.retain(|node| !self.rejoin.log_states.contains_key(node));
+        }
+        for node in nodes {
             context.probe_node(node);
             if !context.is_down(&node) {
                 self.send_message(context, node, ShardMessage::RequestLogState(self.opened_at));
@@ -212,28 +258,25 @@ impl LocalShard {
 
     /// A replica has receipted no commit of an earlier term since the promise that its disk holds. A node of the owner
     /// also promises while it is unverified.
-    fn covers_log(&self, context: &Context, state: &LogState) -> bool {
-        state.last_counter <= self.get_quorum_head(context).map(|head| head.counter)
+    fn covers_log(&self, context: &Context, last_counter: Option<Counter>, state: &LogState) -> bool {
+        state.last_counter <= last_counter
             || !self.is_owner(context)
                 && state.last_counter.is_some_and(|counter| counter.term < self.promise_state.term())
     }
 
-    /// Returns whether the log covers that of a member which still holds each write that this one may have receipted.
+    /// Returns whether a log up to `last_counter` covers that of a member which still holds each write that this one
+    /// may have receipted.
     ///
     /// Such a write has three holders among the other five members. Three verified logs include one of them, and so do
     /// any four logs if only one more disk is old. Heads count without a certificate, which perhaps only a client has.
-    fn holds_saved_writes(&self, context: &Context) -> bool {
-        // Resuming after a fork and forcing a seal have their own rules, and need this member's promise.
-        if self.find_stopping_fork(context).is_some() || self.may_have_lost_values(context) {
-            return true;
-        }
+    fn holds_saved_writes(&self, context: &Context, last_counter: Option<Counter>) -> bool {
         // A promise that cannot be restored may be true, so its sender counts as silent.
         let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
         let max_term = restored_term.max(self.promise_state.term());
         let find_covered_state = |member: &Member| {
             self.rejoin.log_states.get(&member.node).filter(|state| {
                 state.incarnation == member.incarnation
-                    && self.covers_log(context, state)
+                    && self.covers_log(context, last_counter, state)
                     && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
             })
         };

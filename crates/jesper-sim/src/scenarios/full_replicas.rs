@@ -5,7 +5,7 @@ use jesper_types::{
     wire::{Request, Response},
 };
 
-use super::{Roles, quarantine::put_value};
+use super::{Roles, quarantine::put_value, rejoins::mark_unverified};
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
@@ -22,12 +22,8 @@ pub fn purge_on_lagging_full_replica(
     Roles { replicas, .. }: Roles,
 ) -> CheckResult {
     fill_replicas(simulation, &replicas[..1])?;
-    let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
-    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
-    simulation.wait_until(SECOND, 20 * SECOND, |simulation| {
-        let has_value = simulation.nodes[replicas[0]].disk.contains_bytes(&PURGED_VALUE);
-        Ok(has_value.then_some("the full replica keeps a purged value"))
-    })?;
+    purge_values(simulation)?;
+    wait_for_erasure(simulation, &replicas[..1])?;
     replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.require_put()?;
     simulation.finish_run()
@@ -64,7 +60,50 @@ pub fn restart_full_replica_without_owner(simulation: &mut Simulation, roles: Ro
     simulation.finish_run()
 }
 
-/// A power loss could leave an unverified store, which must catch up before it votes.
+/// All five replicas reboot while the owner is down. The two full ones must complete a read quorum.
+pub fn reboot_full_replicas_without_owner(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fill_replicas(simulation, &roles.replicas[..2])?;
+    roles.writers.into_iter().for_each(|index| simulation.crash_node(index, true));
+    roles.replicas.iter().try_for_each(|&index| reboot_machine(simulation, index))?;
+    simulation.run_for(10 * SECOND)?;
+    let error = simulation.try_get()?.get_error();
+    ensure!(error.is_none(), Convergence, "a get with five replicas up failed: {error:?}");
+    simulation.finish_run()
+}
+
+/// All members reboot. The two full replicas must apply a purge, and then count in write quorums again.
+pub fn purge_after_reboot_of_full_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fill_replicas(simulation, &roles.replicas[..2])?;
+    roles.replicas.iter().chain(&roles.writers).try_for_each(|&index| reboot_machine(simulation, index))?;
+    simulation.run_for(10 * SECOND)?;
+    purge_values(simulation)?;
+    wait_for_erasure(simulation, &roles.replicas[..2])?;
+    simulation.run_for(5 * SECOND)?;
+    roles.replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
+fn purge_values(simulation: &mut Simulation) -> CheckResult {
+    let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
+    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge)).map(drop)
+}
+
+fn wait_for_erasure(simulation: &mut Simulation, indexes: &[usize]) -> CheckResult {
+    simulation.wait_until(SECOND, 20 * SECOND, |simulation| {
+        let has_value =
+            indexes.iter().any(|&index| simulation.nodes[index].disk.contains_bytes(&PURGED_VALUE));
+        Ok(has_value.then_some("the full replica keeps a purged value"))
+    })
+}
+
+fn reboot_machine(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.crash_node(index, false);
+    mark_unverified(simulation, index);
+    simulation.start_node(index)
+}
+
+/// A power loss could leave an unverified store.
 fn restart_process(simulation: &mut Simulation, index: usize) -> CheckResult {
     simulation.crash_node(index, false);
     simulation.start_node(index)

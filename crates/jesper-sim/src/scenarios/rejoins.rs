@@ -427,7 +427,7 @@ fn is_prepare(message: &PeerMessage) -> bool {
 }
 
 /// Does what a node does when it finds that its files are copies.
-fn mark_unverified(simulation: &mut Simulation, index: usize) {
+pub(super) fn mark_unverified(simulation: &mut Simulation, index: usize) {
     let mut ledger = open_ledger(simulation.nodes[index].disk.clone()).expect("the disk has no fault");
     ledger.mark_unverified().expect("the disk has no fault");
 }
