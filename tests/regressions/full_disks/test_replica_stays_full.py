@@ -1,4 +1,4 @@
-"""States in which a full replica needs an operator to add space."""
+"""A full replica that is behind must vote in reads and apply purges."""
 
 import os
 import signal
@@ -39,7 +39,6 @@ def check_purge(pool, node):
     )
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_full_replica_misses_purge(is_control):
     """A full replica is down during a purge, and during new writes of half its limit. `--control` writes nothing new."""
     with Pool() as pool:

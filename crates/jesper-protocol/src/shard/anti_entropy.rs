@@ -223,6 +223,7 @@ impl LocalShard {
 
     pub(super) fn tick_anti_entropy(&mut self, context: &mut Context) {
         self.offer_copy(context);
+        self.erase_obsolete_copy(context);
         self.announce_disk_space(context);
         // All shards of a group have the same periods and select the same peer, so their reports share a packet.
         let phase =
@@ -440,6 +441,7 @@ impl LocalShard {
         if Some(counter) > self.get_last_counter(context)
             && self.has_own_receipt(context, certified)
             && !may_have_dropped
+            && !self.rejoin.is_copy_erased
         {
             self.anti_entropy.has_lost_receipted_head = true;
         }

@@ -1,14 +1,15 @@
 //! Decides which state transfers a node has space for.
 //!
 //! An aborted transfer frees its pages, so the node would have space again and start the next one. A full replica
-//! gets a purge only by a transfer, so one that shrinks the shard needs no free space.
+//! gets a purge only by a transfer, so one that shrinks the shard needs no free space. If even that one does not fit, the
+//! replica erases its copy first.
 
-use jesper_store::TransferPage;
+use jesper_store::{Ledger, TransferPage};
 use jesper_tree::{Summary, verify_proof};
 use jesper_types::{Counter, Hash, Member, NodeId, Query, Timestamp};
 
-use super::{LocalShard, quota::measure_tree_load};
-use crate::{SECOND, context::Context};
+use super::{LocalShard, placement::is_permanently_removed, quota::measure_tree_load};
+use crate::{SECOND, context::Context, unlogged_heads::HeadSource};
 
 /// Doubles with each failure, so that transfers which fit only one at a time stop colliding.
 const MIN_RETRY_DELAY: u64 = SECOND;
@@ -21,6 +22,8 @@ const SIZE_POLL_INTERVAL: u64 = SECOND;
 const IDLE_SIZE_POLL_INTERVAL: u64 = 300 * SECOND;
 /// A full candidate leaves the shard to the owner's other nodes for this long, because it could only save removals.
 const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
+/// A replica erases its copy only this long after a failed transfer, and with reports that are at most this old.
+const ERASURE_DELAY: u64 = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct ImportSpace {
@@ -49,6 +52,13 @@ pub(super) struct FailedImport {
     is_shrinking: bool,
     failed_at: Timestamp,
     retry_delay: u64,
+}
+
+impl FailedImport {
+    fn has_space(&self, context: &Context) -> bool {
+        context.ledger.has_space(self.byte_count)
+            || self.is_shrinking && context.ledger.has_shrinking_import_space(self.byte_count)
+    }
 }
 
 impl ImportSpace {
@@ -122,6 +132,49 @@ impl LocalShard {
         false
     }
 
+    /// Erases this replica's copy if a smaller state does not fit beside it. A transfer frees space only when it is
+    /// complete, so the copy would keep purged values and stay outdated permanently.
+    ///
+    /// All four other replicas must hold that certified state, which is one more than a saved write needs.
+    pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
+        let space = &self.disk_space.import;
+        let (Some(failed), Some(target)) = (&space.failed_import, space.target_counter) else { return };
+        let is_blocked = self.is_shrinking_import(context)
+            && context.has_elapsed(failed.failed_at, ERASURE_DELAY)
+            && !context.ledger.may_reclaim_space()
+            && !failed.has_space(context);
+        // A fork's branch and a forced seal's abandoned writes are not part of the later state.
+        let is_obsolete = self.get_last_counter(context).is_some_and(|last| last < target)
+            && self.forks.is_empty()
+            && !context.is_divergent(self.shard.id)
+            && !self.may_hold_abandoned_ancestor(context, target.term);
+        // A promise of a later term would verify the empty log.
+        if !is_blocked
+            || !is_obsolete
+            || self.promise_state.term() > target.term
+            || self.get_replica_index(context).is_none()
+        {
+            return;
+        }
+        let holds_target = |replica: &Member| {
+            let report = self.get_report_since(replica, context.now.saturating_sub(ERASURE_DELAY));
+            report.is_some_and(|report| report.get_certified_counter() >= Some(target))
+                && !context.is_down(&replica.node)
+                && !is_permanently_removed(context, replica)
+        };
+        if self.descriptor().replicas.iter().all(|replica| *replica == context.me || holds_target(replica)) {
+            tracing::warn!(shard = ?self.shard.id, "erasing an outdated copy, because the current state does not fit beside it");
+            // The settled head may be one side of a fork.
+            if let Some(settled) = self.get_state(context).settled().cloned() {
+                context.keep_head(&settled.head, HeadSource::Log);
+            }
+            self.rejoin.mark_copy_erased(context, &self.shard.id);
+            self.reset_copy(context, Ledger::erase_shard);
+        } else if !self.has_probed_within(context, ERASURE_DELAY) {
+            self.probe_members(context);
+        }
+    }
+
     /// Returns whether the last state transfer did not fit, and another one of that size must wait.
     pub(super) fn lacks_import_space(&self, context: &Context) -> bool {
         self.is_import_delayed(context) && !self.catch_up.is_importing()
@@ -158,10 +211,8 @@ impl LocalShard {
 
     fn is_import_delayed(&self, context: &Context) -> bool {
         self.disk_space.import.failed_import.as_ref().is_some_and(|failed| {
-            let has_space = context.ledger.has_space(failed.byte_count)
-                || failed.is_shrinking && context.ledger.has_shrinking_import_space(failed.byte_count);
-            !context
-                .has_elapsed(failed.failed_at, if has_space { failed.retry_delay } else { MAX_RETRY_DELAY })
+            let delay = if failed.has_space(context) { failed.retry_delay } else { MAX_RETRY_DELAY };
+            !context.has_elapsed(failed.failed_at, delay)
         })
     }
 

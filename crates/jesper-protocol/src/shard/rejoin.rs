@@ -22,11 +22,15 @@ use crate::{
 const REQUEST_INTERVAL: u64 = 400 * MILLISECOND;
 /// The requests that only the owner's nodes get, before all directory nodes do.
 const OWNER_REQUEST_COUNT: usize = 3;
+/// The value of a shard's mark after [`Rejoin::mark_copy_erased`]. Otherwise it is empty.
+const ERASED_COPY_MARK: &[u8] = &[1];
 
 #[derive(Default)]
 pub(crate) struct Rejoin {
     /// The log may lack commits that this member has receipted.
     is_log_unverified: bool,
+    /// The log is unverified because this replica has erased it, so its receipts prove no rollback.
+    pub(super) is_copy_erased: bool,
     may_be_retired: bool,
     log_states: BTreeMap<NodeId, LogState>,
     /// The lowest last counter that would verify the log, with the promise that it would restore. It stays valid,
@@ -43,7 +47,9 @@ impl Rejoin {
         let key = if is_stored { get_metadata_key(id) } else { INCOMPLETE_STORE_KEY.to_vec() };
         let is_marked = context.ledger.get_metadata(&key).is_some();
         let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
-        let is_unverified = (is_marked || context.has_unverified_disk) && is_enforced(Rule::VerifyOldLog);
+        rejoin.is_copy_erased = context.ledger.get_metadata(&get_metadata_key(id)) == Some(ERASED_COPY_MARK);
+        let is_unverified = (is_marked || rejoin.is_copy_erased || context.has_unverified_disk)
+            && is_enforced(Rule::VerifyOldLog);
         rejoin.set_log_unverified(context, id, is_unverified);
         rejoin
     }
@@ -54,11 +60,19 @@ impl Rejoin {
         self.set_log_unverified(context, id, parent.is_log_unverified);
     }
 
+    /// Makes the replica verify its log like an old disk. Must run before the ledger erases the shard.
+    pub(super) fn mark_copy_erased(&mut self, context: &mut Context, id: &ShardId) {
+        *self = Self { is_copy_erased: true, may_be_retired: self.may_be_retired, ..Self::default() };
+        self.set_log_unverified(context, id, true);
+    }
+
     /// The log orders the removal of the mark after the commits that justify it.
     fn set_log_unverified(&mut self, context: &mut Context, id: &ShardId, is_unverified: bool) {
         self.is_log_unverified = is_unverified;
+        self.is_copy_erased &= is_unverified;
         if is_unverified {
-            context.ledger.put_metadata(&get_metadata_key(id), Vec::new());
+            let mark = if self.is_copy_erased { ERASED_COPY_MARK } else { &[] };
+            context.ledger.put_metadata(&get_metadata_key(id), mark.to_vec());
         } else {
             context.ledger.delete_metadata(&get_metadata_key(id));
         }

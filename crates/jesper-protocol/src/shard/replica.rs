@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use jesper_store::Ledger;
 use jesper_types::{
     fault_injection::{Rule, is_enforced},
     *,
@@ -218,12 +219,17 @@ impl LocalShard {
 
     /// Replaces this node's copy by an empty one. Its promises stay.
     pub(super) fn discard_copy(&mut self, context: &mut Context) {
+        self.reset_copy(context, Ledger::drop_shard);
+    }
+
+    /// As [`Self::discard_copy`], with `remove_shard` to remove the copy from the ledger.
+    pub(super) fn reset_copy(&mut self, context: &mut Context, remove_shard: fn(&mut Ledger, &ShardId)) {
         self.cancel_fetch(context);
         self.exports.cancel_all(context);
         self.keep_tail_heads(context, 0);
         self.tail = Tail::default();
         let keeps_values = !self.is_owner(context);
-        context.ledger.drop_shard(&self.shard.id);
+        remove_shard(&mut context.ledger, &self.shard.id);
         context.ledger.create_shard(self.descriptor(), keeps_values);
     }
 

@@ -5,7 +5,11 @@ use jesper_types::{
     wire::{Request, Response},
 };
 
-use super::{Roles, quarantine::put_value, rejoins::mark_unverified};
+use super::{
+    Roles,
+    quarantine::put_value,
+    rejoins::{get_first_shard, mark_unverified},
+};
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
@@ -80,6 +84,38 @@ pub fn purge_after_reboot_of_full_replicas(simulation: &mut Simulation, roles: R
     wait_for_erasure(simulation, &roles.replicas[..2])?;
     simulation.run_for(5 * SECOND)?;
     roles.replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// The new values do not fit beside the purged ones. The replica must keep its copy while another replica is down,
+/// and then replace it under the same incarnation, also across a power loss.
+pub fn restart_full_replica_after_purge(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    fill_replicas(simulation, &replicas[..1])?;
+    simulation.crash_node(replicas[0], false);
+    purge_values(simulation)?;
+    (0..15).try_for_each(|_| put_value(simulation, vec![1; PURGED_VALUE.len()]))?;
+    simulation.run_for(12 * SECOND)?;
+    simulation.crash_node(replicas[1], false);
+    simulation.start_node(replicas[0])?;
+    simulation.run_for(15 * SECOND)?;
+    let has_copy = simulation.nodes[replicas[0]].disk.contains_bytes(&PURGED_VALUE);
+    ensure!(has_copy, Durability, "the full replica erased its copy while only three others were up");
+    simulation.start_node(replicas[1])?;
+    let shard = get_first_shard(simulation);
+    simulation.wait_until(SECOND / 4, 20 * SECOND, |simulation| {
+        let ledger = simulation.get_core(replicas[0]).expect("the node runs").ledger();
+        Ok((ledger.get_summary(&shard).byte_count > 0).then_some("the full replica keeps its copy"))
+    })?;
+    simulation.restart_immediately(replicas[0])?;
+    wait_for_erasure(simulation, &replicas[..1])?;
+    simulation.run_for(15 * SECOND)?;
+    let incarnation = simulation.get_core(replicas[0]).expect("the node runs").ledger().incarnation();
+    ensure!(incarnation == 0, Convergence, "expected incarnation 0, got {incarnation}");
+    replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.require_put()?;
     simulation.finish_run()
 }

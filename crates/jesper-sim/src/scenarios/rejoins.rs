@@ -432,7 +432,7 @@ pub(super) fn mark_unverified(simulation: &mut Simulation, index: usize) {
     ledger.mark_unverified().expect("the disk has no fault");
 }
 
-fn get_first_shard(simulation: &Simulation) -> ShardId {
+pub(super) fn get_first_shard(simulation: &Simulation) -> ShardId {
     let owner = simulation.membership.get_lab(&simulation.pool.labs[0].id).expect("lab 0 is a founder");
     owner.first_descriptor.compute_id()
 }

@@ -60,6 +60,10 @@ pub(super) enum Event {
     /// Frees entries whose event a crash cut off.
     Discard(Extent),
     AppendToArchive(Extent),
+    /// Drops the shard, and erases its values as a purge does.
+    EraseShard {
+        shard_id: ShardId,
+    },
 }
 
 impl Ledger {
@@ -130,6 +134,7 @@ impl Ledger {
             }
             Event::FinishImport { shard_id, imported } => self.apply_import(&shard_id, imported),
             Event::AppendToArchive(extent) => self.state.archive.push(extent),
+            Event::EraseShard { shard_id } => self.apply_erasure(&shard_id),
             Event::Discard(extent) => self.log.erase_extent(extent),
         }
     }

@@ -32,6 +32,21 @@ impl Ledger {
         self.derive_successors(shard_id, &[]);
     }
 
+    /// Removes a shard that is held. Background work erases its values, however little space that returns.
+    pub fn erase_shard(&mut self, shard_id: &ShardId) {
+        self.abort_import(shard_id);
+        self.record_event(Event::EraseShard { shard_id: *shard_id });
+    }
+
+    pub(super) fn apply_erasure(&mut self, shard_id: &ShardId) {
+        self.apply_truncation(shard_id, 0);
+        for (_, leaf) in self.forest.iter_from(self.state.shards[shard_id].settled_root, &[], None) {
+            let work = ReleaseWork::erase_values(leaf.location);
+            self.state.releases.push_back(Release { shard_id: *shard_id, sequence: 0, work });
+        }
+        self.apply_replacement(shard_id, Vec::new());
+    }
+
     /// Replaces the parent with those `successors` that are not held yet, in O(tree depth). Each starts
     /// from the parent's settled state, restricted to its range. Their ranges must be disjoint.
     pub fn derive_successors(&mut self, parent_id: &ShardId, successors: &[Descriptor]) {

@@ -68,10 +68,12 @@ impl RemovedVersions {
 impl ReleaseWork {
     /// Returns the work that frees the chain from `location`. It erases the values, which no purge would find later.
     pub fn discard_chain(location: RecordLocation) -> [Self; 2] {
-        [
-            Self::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true },
-            Self::Chains(vec![location]),
-        ]
+        [Self::erase_values(location), Self::Chains(vec![location])]
+    }
+
+    /// Returns the work that erases all values of the chain from `location`.
+    pub fn erase_values(location: RecordLocation) -> Self {
+        Self::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true }
     }
 }
 

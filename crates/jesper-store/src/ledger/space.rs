@@ -73,6 +73,11 @@ impl Ledger {
         self.is_within_reserve_limit(byte_count) && self.log.has_free_bytes(needed_bytes + compaction_bytes)
     }
 
+    /// Returns whether an import is unfinished, or recent entries may still free space.
+    pub fn may_reclaim_space(&self) -> bool {
+        self.background.reclaimed_position < self.appended_position()
+    }
+
     /// Returns whether the file system and the reserve can take `byte_count` more bytes, whatever the disk limit.
     pub fn can_become_durable(&self, byte_count: u64) -> bool {
         self.log.has_reserve_space(byte_count)
