@@ -183,6 +183,8 @@ pub struct FetchRequest {
     pub with_values: bool,
     pub resume_point: Option<ResumePoint>,
     pub mode: FetchMode,
+    /// The source refuses a state transfer unless its settled state's `byte_count` is below this.
+    pub byte_count_limit: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -134,6 +134,9 @@ impl LocalShard {
             && self.exports.0.len() < MAX_EXPORT_COUNT
             && self.exports.0.keys().filter(|node| node.lab == from.lab).count() < MAX_EXPORTS_PER_LAB
             && (!request.with_values || context.transfer_budget.can_start_transfer(&from.lab))
+            && request
+                .byte_count_limit
+                .is_none_or(|limit| context.ledger.get_settled_summary(&self.shard.id).byte_count < limit)
             && !is_withheld;
         let settled_length = self.get_settled_length(context);
         let reply = match self.get_transfer_target(context) {

@@ -31,7 +31,6 @@ const BULK_IDLE_TIMEOUT: u64 = 700 * MILLISECOND;
 
 impl LocalShard {
     pub(super) fn note_gap(&mut self, context: &Context, counter: Counter) {
-        self.disk_space.import.note_counter(counter);
         if Some(counter) > self.get_last_counter(context) {
             self.catch_up.open_gap(context.now, counter);
         }
@@ -39,7 +38,6 @@ impl LocalShard {
 
     /// Postpones a fetch while large commits arrive. A gap's delay restarts if `commit` is the next one.
     pub(super) fn note_commit_arrival(&mut self, context: &mut Context, commit: &Commit) {
-        self.disk_space.import.note_counter(commit.head.counter);
         if commit.count_bytes() <= LARGE_COMMIT_BYTES {
             return;
         }
@@ -173,6 +171,7 @@ impl LocalShard {
             last_entry: self.get_last_entry(context),
             with_values: !self.is_owner(context),
             resume_point: context.ledger.get_resume_point(&self.shard.id).cloned(),
+            byte_count_limit: self.start_size_poll(context),
         };
         self.record_request(context, request.id, source, 0);
         context.probe_node(source);

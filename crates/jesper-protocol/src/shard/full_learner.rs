@@ -18,8 +18,6 @@ const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
 /// A replica compares the shard's size this often. That is less than the store's `reclaim_delay`, so it applies a
 /// purge before the other replicas have space for new values.
 const SIZE_POLL_INTERVAL: u64 = SECOND;
-/// Replaces [`SIZE_POLL_INTERVAL`] while no head after the last target is known.
-const IDLE_SIZE_POLL_INTERVAL: u64 = 300 * SECOND;
 /// A full candidate leaves the shard to the owner's other nodes for this long, because it could only save removals.
 const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
 /// A replica erases its copy only this long after a failed transfer, and with reports that are at most this old.
@@ -32,8 +30,6 @@ pub(super) struct ImportSpace {
     /// The proved summary of that transfer's target.
     target_summary: Option<Summary>,
     target_counter: Option<Counter>,
-    /// The highest counter of any commit or report that has arrived.
-    latest_counter: Option<Counter>,
     started_at: Timestamp,
     /// Only a smaller target has permitted that transfer.
     is_early_retry: bool,
@@ -62,10 +58,6 @@ impl FailedImport {
 }
 
 impl ImportSpace {
-    pub fn note_counter(&mut self, counter: Counter) {
-        self.latest_counter = self.latest_counter.max(Some(counter));
-    }
-
     fn get_target_bytes(&self) -> u64 {
         self.target_summary.map_or(u64::MAX, |summary| summary.byte_count)
     }
@@ -188,12 +180,18 @@ impl LocalShard {
     }
 
     pub(super) fn awaits_size_poll(&self, context: &Context) -> bool {
-        let space = &self.disk_space.import;
-        let is_idle = space.latest_counter <= space.target_counter;
-        let interval = if is_idle { IDLE_SIZE_POLL_INTERVAL } else { SIZE_POLL_INTERVAL };
         self.lacks_import_space(context)
             && !self.role.is_candidate()
-            && !context.has_elapsed(space.started_at, interval)
+            && !context.has_elapsed(self.disk_space.import.started_at, SIZE_POLL_INTERVAL)
+    }
+
+    /// Returns the size below which a fetch's target must be, if [`Self::admit_page`] would refuse any other.
+    pub(super) fn start_size_poll(&mut self, context: &Context) -> Option<u64> {
+        if self.role.is_candidate() || !self.is_import_delayed(context) {
+            return None;
+        }
+        self.disk_space.import.started_at = context.now;
+        self.disk_space.import.failed_import.as_ref().map(|failed| failed.target_bytes)
     }
 
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.

@@ -1,5 +1,6 @@
 //! Scenarios for a replica that lags because its disk is full.
 
+use jesper_protocol::message::{FetchReply, ShardMessage};
 use jesper_types::{
     KeyRange, Operation,
     wire::{Request, Response},
@@ -117,6 +118,27 @@ pub fn restart_full_replica_after_purge(
     ensure!(incarnation == 0, Convergence, "expected incarnation 0, got {incarnation}");
     replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// While the shard only grows, the full replica must get no page that it would discard.
+pub fn write_past_full_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    fill_replicas(simulation, &replicas[..1])?;
+    simulation.run_for(10 * SECOND)?;
+    let transfer_count = simulation.count_shard_messages(move |[_, destination], message| {
+        destination == replicas[0]
+            && matches!(message, ShardMessage::Fetched { reply: FetchReply::Page { index: 0, .. }, .. })
+    });
+    for _ in 0..40 {
+        simulation.require_put()?;
+        simulation.run_for(SECOND / 2)?;
+    }
+    let transfer_count = transfer_count.get();
+    ensure!(
+        transfer_count <= 2,
+        Isolation,
+        "expected at most 2 transfers in 20 seconds, got {transfer_count}"
+    );
     simulation.finish_run()
 }
 

@@ -43,6 +43,10 @@ impl Ledger {
         self.forest.get_summary(self.get_last_root(shard_id))
     }
 
+    pub fn get_settled_summary(&self, shard_id: &ShardId) -> Summary {
+        self.forest.get_summary(self.state.shards[shard_id].settled_root)
+    }
+
     /// Returns a key that splits the last head's tree into two non-empty halves.
     pub fn find_median_key(&self, shard_id: &ShardId) -> Option<Vec<u8>> {
         self.forest.get_median_key(self.get_shard(shard_id)?.get_last_root()).map(<[u8]>::to_vec)
