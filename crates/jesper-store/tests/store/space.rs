@@ -163,3 +163,66 @@ fn a_store_that_restarts_past_its_disk_limit_accepts_a_shrinking_import() {
     node.run_for_seconds(1);
     assert!(node.ledger.has_shrinking_import_space(1000) && !node.ledger.has_reserve_space(1000));
 }
+
+/// An open bug: the allowance of a shrinking import adds to that of the commits in flight.
+#[test]
+#[should_panic(expected = "exceeds the disk limit and the reserve")]
+fn shrinking_import_stays_within_the_reserve() {
+    let mut node = TestNode::new(0);
+    let config = StoreConfig { disk_limit_bytes: 200_000, ..StoreConfig::for_simulation() };
+    node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+    let shard_id = node.create_shard(0, true);
+    for index in 0.. {
+        if !node.ledger.has_reserve_space(4000) {
+            break;
+        }
+        node.commit(&shard_id, vec![create_put("key", generate_value(index, 3000))]);
+        node.run_for_seconds(2);
+    }
+    assert!(
+        !node.ledger.has_shrinking_import_space(8000),
+        "an import of 8000 bytes exceeds the disk limit and the reserve"
+    );
+}
+
+/// An open bug: an earlier format set no space aside for tombstones.
+#[test]
+#[should_panic(expected = "max_disk_bytes is")]
+fn removals_from_an_upgraded_full_store_fit_in_the_disk_limit() {
+    const RECORD_COUNT: u64 = 500;
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    for index in 0..RECORD_COUNT {
+        node.commit(&shard_id, vec![create_put(&format_long_name(index), "1")]);
+    }
+    node.run_for_seconds(5);
+    let version_frame = hex::decode(VERSION_FRAMES[0]).unwrap();
+    node.disk.open_file("identity").unwrap().write_at(&version_frame, 0).unwrap();
+    let config = StoreConfig { disk_limit_bytes: node.ledger.disk_bytes(), ..StoreConfig::for_simulation() };
+    let allowed_bytes = config.disk_limit_bytes + config.reserve_bytes;
+    node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+    let mut max_disk_bytes = 0;
+    for index in 0..RECORD_COUNT {
+        node.commit(&shard_id, vec![create_mutation(&format_long_name(index), Operation::Purge)]);
+        node.flush();
+        max_disk_bytes = max_disk_bytes.max(node.ledger.disk_bytes());
+    }
+    assert!(max_disk_bytes <= allowed_bytes, "max_disk_bytes is {max_disk_bytes}, above {allowed_bytes}");
+}
+
+#[test]
+fn an_erased_shard_leaves_no_value_among_live_ones_after_a_restart() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    let other_id = node.create_shard(1, true);
+    for index in 0..20 {
+        node.commit(&shard_id, vec![create_put(&format!("key-{}", index % 5), generate_value(index, 16))]);
+        node.commit(&other_id, vec![create_put("key", generate_value(100 + index, 7000))]);
+        node.flush();
+    }
+    node.ledger.erase_shard(&shard_id);
+    node.write_batch().unwrap();
+    node.restart_after_power_loss();
+    node.run_for_seconds(5);
+    assert_eq!(node.ledger.list_shards(), [other_id]);
+    assert!((0..20).all(|index| !node.disk.contains_bytes(&generate_value(index, 16))));
+    assert_eq!(node.read_latest_value(&other_id, "key").unwrap(), generate_value(119, 7000));
+}
