@@ -4,6 +4,6 @@
 - **Cause:** a replica that has refused a commit gets the purge only by a state transfer, and every page needed free space. The node also counted as full only with less than one byte free.
 - **Fix:** each page proves the summary of its target. A transfer that does not raise the shard's charge may use the space set aside for tombstones, and the reserve. The same holds past an owner's load limit, if the load does not rise either. A replica that cannot take its shard's last commit or transfer reports a full disk.
 - **Rejected:** exempting all pages, which lets one owner fill the disk for all labs.
-- **Limit:** a transfer frees space only when it is complete. If the replica was down during the purge and lacks more new values than that space holds, it stays full, is reported, and is replaced where a spare node exists: `test_full_replica_misses_purge`, expected to fail.
+- **Limit:** a transfer frees space only when it is complete. A replica that lacks more new values than that space holds [erases its copy first](full-replica-misses-purge.md).
 - **Cost:** one more field in a transfer page.
 - **Tests:** `test_full_replica_never_purges`, and the scenario `purge_on_lagging_full_replica`.

@@ -7,4 +7,4 @@
 - **Limit:** the vote covers all keys. If it names a commit in flight, it counts only once that commit or a later term is certified. Peers still count the replica as unverified.
 - **Cost:** none. The replica no longer repeats its requests for log states while it is full.
 - **Model:** `old_disks` with full replicas finds no hidden write or promise after two rollbacks. It rejects a vote without the compared heads, and one without the compared promises.
-- **Tests:** `test_unverified_full_replica_never_votes`, and the scenarios `reboot_full_replicas_without_owner` and `purge_after_reboot_of_full_replicas`.
+- **Tests:** `test_unverified_full_replica_never_votes`, and the scenario `reboot_full_replicas_without_owner`. `test_purge_after_reboot_of_full_replicas` checks purges in that state.

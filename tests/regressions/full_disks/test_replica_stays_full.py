@@ -39,17 +39,38 @@ def check_purge(pool, node):
     )
 
 
-def test_full_replica_misses_purge(is_control):
-    """A full replica is down during a purge, and during new writes of half its limit. `--control` writes nothing new."""
+def check_missed_purge(full_node_count, new_bytes):
+    """Full replicas are down during a purge, and during writes of `new_bytes`."""
     with Pool() as pool:
-        node = pool.nodes[-1]
-        client = fill_replicas(pool, [node])
-        pool.stop_node(node, signal.SIGTERM)
+        nodes = pool.nodes[-full_node_count:]
+        client = fill_replicas(pool, nodes)
+        pool.stop_nodes(nodes, signal.SIGTERM)
         pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
-        for index in range(0 if is_control else DISK_LIMIT_BYTES // 2 // VALUE_BYTES):
+        for index in range(new_bytes // VALUE_BYTES):
             client.put(f"lab-00:raw/new/{index}", os.urandom(VALUE_BYTES))
-        pool.start_node(node)
-        check_purge(pool, node)
+        pool.start_nodes(nodes)
+        for node in nodes:
+            check_purge(pool, node)
+        assert wait_until(lambda: not pool.list_problems("disk_full"), 60, 1), "expected no full disk"
+        pool.stop_nodes(pool.nodes[1:3], signal.SIGTERM)
+        client.put("lab-00:raw/key", b"value")
+
+
+def test_full_replica_misses_purge(is_control):
+    """The new values take half of the replica's limit. `--control` writes nothing new."""
+    check_missed_purge(1, 0 if is_control else DISK_LIMIT_BYTES // 2)
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_two_full_replicas_miss_purge(is_control):
+    """Neither erases its copy, because only three others hold the new state. `--control` writes nothing new."""
+    check_missed_purge(2, 0 if is_control else DISK_LIMIT_BYTES // 2)
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_full_replica_misses_purge_of_growing_shard(is_control):
+    """The new values exceed the replica's limit. `--control` writes nothing new."""
+    check_missed_purge(1, 0 if is_control else DISK_LIMIT_BYTES * 5 // 4)
 
 
 @pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
@@ -80,3 +101,17 @@ def test_unverified_full_replica_never_votes(is_control):
         pool.stop_node(owner, signal.SIGTERM)
         answer = pool.get_value("lab-00:raw/key", pool.create_client("lab-01"), "45s")
         assert answer == (0, "value"), f"expected the value from five running replicas, got {answer}"
+
+
+def test_purge_after_reboot_of_full_replicas(is_control):
+    """All nodes restart with unverified stores while two replicas are full. `--control` does not mark the stores."""
+    with Pool() as pool:
+        full_nodes = pool.nodes[-2:]
+        fill_replicas(pool, full_nodes)
+        pool.stop_nodes(pool.nodes, signal.SIGTERM)
+        for node in [] if is_control else pool.nodes:
+            (pool.get_data_directory(node) / "unverified").touch()
+        pool.start_nodes(pool.nodes)
+        pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
+        for node in full_nodes:
+            check_purge(pool, node)

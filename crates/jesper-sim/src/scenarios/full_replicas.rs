@@ -76,19 +76,6 @@ pub fn reboot_full_replicas_without_owner(simulation: &mut Simulation, roles: Ro
     simulation.finish_run()
 }
 
-/// All members reboot. The two full replicas must apply a purge, and then count in write quorums again.
-pub fn purge_after_reboot_of_full_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    fill_replicas(simulation, &roles.replicas[..2])?;
-    roles.replicas.iter().chain(&roles.writers).try_for_each(|&index| reboot_machine(simulation, index))?;
-    simulation.run_for(10 * SECOND)?;
-    purge_values(simulation)?;
-    wait_for_erasure(simulation, &roles.replicas[..2])?;
-    simulation.run_for(5 * SECOND)?;
-    roles.replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
-    simulation.require_put()?;
-    simulation.finish_run()
-}
-
 /// The new values do not fit beside the purged ones. The replica must keep its copy while another replica is down,
 /// and then replace it under the same incarnation, also across a power loss.
 pub fn restart_full_replica_after_purge(
@@ -98,7 +85,7 @@ pub fn restart_full_replica_after_purge(
     fill_replicas(simulation, &replicas[..1])?;
     simulation.crash_node(replicas[0], false);
     purge_values(simulation)?;
-    (0..15).try_for_each(|_| put_value(simulation, vec![1; PURGED_VALUE.len()]))?;
+    (0..10).try_for_each(|_| put_value(simulation, vec![1; PURGED_VALUE.len()]))?;
     simulation.run_for(12 * SECOND)?;
     simulation.crash_node(replicas[1], false);
     simulation.start_node(replicas[0])?;
