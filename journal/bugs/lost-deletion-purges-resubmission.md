@@ -8,5 +8,5 @@
   which the writer applies it only to the listed header.
 - **Rejected:** A version condition holds again, because versions recur after a loss. A check in the scheduler alone cannot stop a write that it sends after a pause.
 - **Cost:** One more read per 1,024 records, and a second pass over a range that two nodes purge at once.
-- **Test:** `test_lost_deletion_purges_resubmission`. It is weak, because the pause must interrupt a purge: without the fix, its first version lost an output
-  in 1 of 3 runs, and the present one in none of 6.
+- **Test:** `test_lost_deletion_purges_resubmission` pauses `job delete`, and fails 4 of 4 runs on release 0.3.0. Two earlier versions paused the scheduler,
+  and showed the bug in 1 of 3 and 0 of 6 runs.
