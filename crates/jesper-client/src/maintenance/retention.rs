@@ -135,8 +135,10 @@ impl Client {
     ) -> ObjectResult<Candidates> {
         let min_version =
             latest.removed.first().filter(|range| range.first <= 1).map_or(1, |range| range.last + 1);
+        let permit = self.acquire_history_permit(&latest, min_version).await;
         let history =
             self.records().get_history(self.lab(), &latest.key, min_version, Consistency::Fresh).await?;
+        drop(permit);
         let Some(latest) = history.get_latest().filter(|_| !history.is_stale) else {
             return Ok(Candidates { latest, versions: Vec::new() });
         };

@@ -66,7 +66,9 @@ impl Client {
         latest: RecordHeader,
         upload_hashes: &HashSet<String>,
     ) -> ObjectResult<u64> {
+        let permit = self.acquire_history_permit(&latest, 1).await;
         let history = self.read_saved_history(&latest.key).await?;
+        drop(permit);
         let (retained, mut byte_count) = (list_retained_uploads(&history), 0);
         for (_, id) in list_uploads_by_removal(&history, true) {
             if upload_hashes.contains(ChunkKeys::new(&latest.key, id).upload_hash()) {

@@ -10,6 +10,7 @@ mod comparison;
 mod data_key_check;
 mod envelope;
 mod error;
+mod history_window;
 mod interrupted_purges;
 mod key_generations;
 mod lost_generations;
@@ -74,6 +75,8 @@ pub struct Client {
     chunk_windows: Arc<chunk_windows::ChunkWindows>,
     /// Bounds the chunk purges of any number of concurrent removals.
     upload_purge_permits: Arc<Semaphore>,
+    /// One permit per byte: see [`Self::acquire_history_permit`].
+    history_permits: Arc<Semaphore>,
     inline_limit: usize,
 }
 
@@ -99,6 +102,7 @@ impl Client {
             visibilities: Arc::default(),
             chunk_windows: Arc::default(),
             upload_purge_permits: Arc::new(Semaphore::new(remove::MAX_UPLOAD_PURGES_IN_FLIGHT)),
+            history_permits: Arc::new(Semaphore::new(history_window::MAX_HISTORY_BYTES_IN_FLIGHT as usize)),
             inline_limit: DEFAULT_INLINE_LIMIT,
         }
     }

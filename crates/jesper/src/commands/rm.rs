@@ -93,6 +93,7 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
     // Each removal is a task, because listing and printing already occupy this thread.
     let removals = headers.map_ok(|header| async move {
         if dry_run {
+            let _permit = client.acquire_history_permit(&header, 1).await;
             let is_selected =
                 header.has_values() || Box::pin(client.has_interrupted_purge(&header.key)).await?;
             return Ok((
@@ -100,8 +101,10 @@ async fn remove_matches(arguments: &Arguments, context: &Context, client: &Clien
                 if is_selected { Removal::Planned } else { Removal::Finished { byte_count: 0 } },
             ));
         }
-        let (client, has_values, key) = (client.clone(), header.has_values(), header.key);
+        let client = client.clone();
         let task = tokio::spawn(async move {
+            let _permit = if purge { Some(client.acquire_history_permit(&header, 1).await) } else { None };
+            let (has_values, key) = (header.has_values(), header.key);
             let removal = match (purge, has_values) {
                 (true, true) => Removal::Saved(Box::new(Box::pin(client.purge(&key)).await?)),
                 (true, false) => Removal::Finished { byte_count: Box::pin(client.finish_purge(&key)).await? },
