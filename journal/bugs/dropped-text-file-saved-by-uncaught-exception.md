@@ -7,7 +7,6 @@
   A file is also discarded if the end of a handler releases it, because only the traceback then referred to it. Both give a warning.
 - **Cost:** It inspects bytecode. A complete file that a function never closed is discarded too if that function raises, as under `with`.
   That includes a `SystemExit` that Python code catches.
-- **Open:** A file that outlives the handler, as in a `Future`'s exception, is released by an ordinary statement, exactly like a complete one.
-  Discarding every unclosed file was tried: see `dropped-text-file-saves-nothing.md`.
+- **Later:** `failing-exit-saves-partial-text-file.md` replaces the bytecode inspection, and covers a file that outlives the handler.
 - **No bug:** The program's own `close` in `finally` saves, as documented: see `close-in-handler-saves-nothing.md`.
 - **Tests:** `python/tests/test_dropped_text_files.py`, where the open case is expected to fail.

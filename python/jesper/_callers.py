@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from types import FrameType
 
 # These close a file in the same way after a failure as after a success.
-WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "jesper", "pandas", "pyarrow"}
+WRAPPER_PACKAGES = {"codecs", "contextlib", "fsspec", "jesper", "pandas", "pyarrow", "zipfile"}
 
 
 def find_aborting_exception() -> BaseException | None:
@@ -24,24 +24,28 @@ def find_aborting_exception() -> BaseException | None:
             break
         # fsspec closes the layers of a file with an `ExitStack` of its own, which never sees the exception.
         is_internal_stack = get_package(frame) == "contextlib" and get_package(frame.f_back) == "fsspec"
-        if frame.f_code.co_name == "__exit__" and not is_internal_stack:
+        if frame.f_code.co_name in ("__exit__", "__aexit__") and not is_internal_stack:
             return find_exception_argument(frame)
     return None
 
 
-def is_releasing_exception() -> bool:
-    """Returns whether the caller is at the end of a handler, which releases the frames that its exception aborted."""
-    frame = next((frame for frame in iterate_frames() if get_package(frame) != "jesper"), None)
-    if frame is None:
-        return False
-    code = frame.f_code.co_code
-    executed, following = (
-        [dis.opname[opcode] for opcode in part[::2] if opcode != dis.EXTENDED_ARG]
-        for part in (code[: frame.f_lasti + 2][-16:], code[frame.f_lasti + 2 :][:8])
+def find_finalized_wrapper() -> object:
+    """Returns the wrapper whose `__del__` makes the call, or None."""
+    for frame in iterate_frames():
+        if get_package(frame) not in WRAPPER_PACKAGES:
+            break
+        if frame.f_code.co_name == "__del__" and hasattr(wrapper := frame.f_locals.get("self"), "__dict__"):
+            return wrapper
+    return None
+
+
+def has_program_finalizer() -> bool:
+    """Returns whether a finalizer that the program has defined makes the call."""
+    return isinstance(sys.exception(), GeneratorExit) or any(
+        get_package(frame) == "weakref"
+        or (frame.f_code.co_name == "__del__" and get_package(frame) not in WRAPPER_PACKAGES)
+        for frame in iterate_frames()
     )
-    # `except ... as name` ends with `name = None; del name`.
-    is_clearing_name = executed[-3:-1] == ["POP_EXCEPT", "LOAD_CONST"] and "".join(following).startswith("DELETE_")
-    return executed[-1:] == ["POP_EXCEPT"] or is_clearing_name
 
 
 def has_literal_caller() -> bool:

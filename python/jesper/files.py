@@ -16,8 +16,9 @@ from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, It
 from types import TracebackType
 from typing import Self, TypeVar
 
-from jesper._callers import find_aborting_exception, is_releasing_exception
+from jesper._callers import find_aborting_exception, find_finalized_wrapper, has_program_finalizer
 from jesper._decompressors import list_decompressor_calls
+from jesper._finalizers import DropCause, find_drop_cause, record_program_failure, release_aborted_frames
 from jesper._native import CHUNK_BYTES, DeallocationHook, Reader, ReadInfo, Saved, Writer
 from jesper._types import BytesLike, Readable
 from jesper.errors import JesperError
@@ -28,17 +29,17 @@ Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 _read_buffered_line = io.BufferedReader.readline
-_has_program_failed = False
+_writers: "weakref.WeakSet[ObjectWriter]" = weakref.WeakSet()
 
 
-@atexit.register
-def record_program_failure() -> None:
-    """Python clears `sys.last_value` before it finalizes the files that are still open."""
-    global _has_program_failed
-    _has_program_failed = getattr(sys, "last_value", None) is not None
+def release_unclosed_files(_: BaseException | None) -> None:
+    record_program_failure()
+    release_log_streams()
+    if not all(writer.closed for writer in list(_writers)):
+        release_aborted_frames()
 
 
-def release_log_streams(_: BaseException | None) -> None:
+def release_log_streams() -> None:
     """Python collects `logging` too late to save a text file or to warn. Later messages go to standard error."""
     for reference in list(getattr(logging, "_handlerList", ())):
         handler = reference()
@@ -49,7 +50,7 @@ def release_log_streams(_: BaseException | None) -> None:
 
 
 # `atexit` releases this argument after its last handler, which can still log.
-atexit.register(id, DeallocationHook.from_callback(release_log_streams))
+atexit.register(id, DeallocationHook.from_callback(release_unclosed_files))
 
 
 class ObjectReader(io.BufferedReader):
@@ -159,6 +160,8 @@ class ObjectWriter(io.BufferedIOBase):
         self._is_discarded = False
         # An exception has ended a `with` block or dropped a wrapper, so the contents may be incomplete.
         self._is_aborted = False
+        self._commits_at_exit = False
+        _writers.add(self)
 
     def writable(self) -> bool:
         return True
@@ -170,6 +173,8 @@ class ObjectWriter(io.BufferedIOBase):
         with self._lock:
             if (writer := self._writer) is None:
                 raise ValueError("write to closed file")
+            # A member of an archive writes its trailer when its `with` block raises, and leaves this file open.
+            self._is_aborted |= find_aborting_exception() is not None
             view = memoryview(data)
             try:
                 if view.nbytes < CHUNK_BYTES and view.format == "B":
@@ -192,6 +197,12 @@ class ObjectWriter(io.BufferedIOBase):
                 self._is_wrapper_finalizing = False
             elif self._failure is None and (error := find_aborting_exception()) is not None:
                 self._abort_upload(error)
+            elif (wrapper := find_finalized_wrapper()) is not None:
+                self._attach_deallocation_hook(wrapper)
+            elif find_drop_cause() is not DropCause.PROGRAM and not has_program_finalizer():
+                # The caller is a native destructor, such as that of a pyarrow stream.
+                self._is_abandoned = not self._is_in_with_block
+                self._save_abandoned_file(None)
             else:
                 self._save_contents()
                 self._require_not_discarded()
@@ -230,9 +241,13 @@ class ObjectWriter(io.BufferedIOBase):
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizer of an unclosed `io` wrapper calls this before `close`."""
         self._is_wrapper_finalizing = True
-        if not self._is_in_with_block:
+        self._attach_deallocation_hook(wrapper)
+
+    def _attach_deallocation_hook(self, wrapper: object) -> None:
+        name = f"_jesper_deallocation_hook_{id(self)}"
+        if not self._is_in_with_block and self._writer is not None and name not in vars(wrapper):
             self._is_abandoned = True
-            vars(wrapper)["_jesper_deallocation_hook"] = DeallocationHook.from_callback(self._save_abandoned_file)
+            vars(wrapper)[name] = DeallocationHook.from_callback(self._save_abandoned_file)
 
     def _save_abandoned_file(self, propagating_error: BaseException | None) -> None:
         """Programs such as `json.dump(value, open(...))` leave `close` to the finalizer of the text wrapper."""
@@ -240,10 +255,12 @@ class ObjectWriter(io.BufferedIOBase):
             return
         self._is_abandoned = False
         try:
-            if _has_program_failed or propagating_error is not None or is_releasing_exception():
+            cause = find_drop_cause() if propagating_error is None and not self._is_aborted else DropCause.FAILURE
+            if cause is DropCause.FAILURE:
                 # The program may still hold this file. As for any binary file, only its `close` saves it.
                 self._is_aborted = True
             else:
+                self._commits_at_exit = cause is DropCause.EXIT
                 self._save_contents()
         except BaseException as error:  # noqa: BLE001  # The finalizer would ignore it.
             self.discard()
@@ -292,7 +309,10 @@ class ObjectWriter(io.BufferedIOBase):
 
     def _finish_upload(self, writer: Writer) -> None:
         try:
-            self.saved = writer.commit().wait()
+            if self._commits_at_exit:
+                writer.commit().defer_until_exit()
+            else:
+                self.saved = writer.commit().wait()
         except BaseException as error:
             # An fsspec transaction calls this after `close`.
             self._record_failure(error)

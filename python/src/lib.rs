@@ -11,6 +11,7 @@ mod error;
 mod listing;
 mod operation;
 mod origins;
+mod process_exit;
 mod restore;
 mod results;
 mod runtime;
@@ -30,7 +31,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
-        deallocation::DeallocationHook,
+        deallocation::{DeallocationHook, is_collecting_cycles, is_deallocating, record_collection_phase},
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, ReadInfo, Saved},
         runtime::{get_fork_depth, pause_runtime, resume_runtime},

@@ -1,5 +1,6 @@
 """A text file without `close` is saved when it is dropped, unless an exception drops it."""
 
+import asyncio
 import contextlib
 import io
 import subprocess
@@ -21,15 +22,30 @@ def write_rows():
     file = open_file()
     file.writelines(generate_rows())
     file.close()
+def open_parquet():
+    import pyarrow.parquet
+    table = pyarrow.table({"value": [1]})
+    filesystem = fsspec.filesystem("jesper", timeout=60)
+    writer = pyarrow.parquet.ParquetWriter(sys.argv[1], table.schema, filesystem=filesystem)
+    writer.write_table(table)
+    return writer
+def open_gzip():
+    from pyarrow.fs import FSSpecHandler, PyFileSystem
+    return PyFileSystem(FSSpecHandler(fsspec.filesystem("jesper", timeout=60))).open_output_stream(sys.argv[1], "gzip")
+def open_zip():
+    return fsspec.open(f"zip://member::jesper://{sys.argv[1]}", "w", jesper={"timeout": 60}, zip={"mode": "w"})
+def raise_error(writer):
+    raise KeyError
 """
 
 
-def run_program(client, address, program):
+def run_program(client, address, program, exit_status=0):
     """Returns the value of `address` after `program`, and the standard error."""
     client.put(address, b"old")
     command = [sys.executable, "-c", PROLOGUE + program, address]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert result.returncode == (1 if result.stderr.startswith("Traceback") or "\nTraceback" in result.stderr else 0)
+    has_traceback = result.stderr.startswith("Traceback") or "\nTraceback" in result.stderr
+    assert result.returncode == (1 if has_traceback else exit_status), result.stderr
     return client.get(address).value, result.stderr
 
 
@@ -98,7 +114,86 @@ def test_only_an_explicit_discard_ends_a_with_block_normally(root):
     assert not filesystem.exists(f"{root}/a")
 
 
-@pytest.mark.xfail(reason="open bug", strict=True)
-def test_a_text_file_in_a_stored_exception_is_not_saved(client, root):
-    program = "try: write_rows()\nexcept KeyError as error: errors = [error]\nerrors.clear()"
-    assert run_program(client, f"{root}/a", program)[0] == b"old"
+@pytest.mark.parametrize(
+    "program",
+    [
+        "try: write_rows()\nexcept KeyError as error: errors = [error]\nerrors.clear()",
+        "try: write_rows()\nexcept KeyError as error: errors = [error]\ngc.collect()",
+        "try: write_rows()\nexcept KeyError: traceback = sys.exc_info()[2]\ndel traceback",
+        "try: write_rows()\nexcept KeyError as error: error.cycle = error; gc.collect()\ngc.collect()",
+        "try: write_rows()\nexcept KeyError: sys.exit(0)",
+        "from concurrent.futures import ThreadPoolExecutor\n"
+        + "with ThreadPoolExecutor() as executor: future = executor.submit(write_rows)\ndel future",
+    ],
+)
+def test_a_text_file_in_a_stored_exception_is_not_saved(client, root, program):
+    value, stderr = run_program(client, f"{root}/a", program)
+    assert value == b"old"
+    assert "not saved" in stderr
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        "file = open_file(); file.write('partial'); gc.collect(); sys.exit(3)",
+        "def main():\n file = open_file(); file.write('partial'); raise SystemExit(3)\nmain()",
+        "writer = open_parquet(); sys.exit(3)",
+    ],
+)
+def test_a_failing_exit_saves_no_unclosed_file(client, root, program):
+    value, stderr = run_program(client, f"{root}/a", program, exit_status=3)
+    assert value == b"old"
+    assert "not saved" in stderr
+
+
+@pytest.mark.parametrize("template", ["{}", "try:\n {}\nexcept KeyError: pass"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "raise_error(open_parquet())",
+        "open_parquet().write_table({}['missing'])",
+        "raise_error(open_gzip())",
+        pytest.param("open_gzip().write({}['missing'])", marks=pytest.mark.xfail(reason="open bug", strict=True)),
+        "with open_zip() as file: file.writelines(generate_rows())",
+        "with (opener := open_zip()) as file: file.writelines(generate_rows())",
+    ],
+)
+def test_the_finalizer_of_a_library_saves_no_aborted_file(client, root, template, statement):
+    value, stderr = run_program(client, f"{root}/a", template.format(statement))
+    assert value == b"old"
+    assert "not saved" in stderr
+
+
+@pytest.mark.parametrize(
+    ("program", "expected_prefix"),
+    [
+        ("open_parquet()", b"PAR1"),
+        ("writer = open_parquet()", b"PAR1"),
+        ("open_gzip().write(b'new')", b"\x1f\x8b"),
+        ("with open_zip() as file: file.write('new')", b"PK"),
+        ("try: raise KeyError\nexcept KeyError:\n with open_zip() as file: file.write('new')", b"PK"),
+    ],
+)
+def test_the_finalizer_of_a_library_saves_a_finished_file(client, root, program, expected_prefix):
+    value, stderr = run_program(client, f"{root}/a", program)
+    assert value.startswith(expected_prefix)
+    assert stderr == ""
+
+
+def test_close_in_a_finalizer_of_the_program_saves(client, root):
+    program = (
+        "class Log:\n def __del__(self): file.write('new'); file.close()\n"
+        "file = open_file()\ntry: raise_error(Log())\nexcept KeyError: pass"
+    )
+    assert run_program(client, f"{root}/a", program) == (b"new", "")
+
+
+def test_a_failing_async_exit_stack_saves_nothing(client, root):
+    async def write_text():
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(io.TextIOWrapper(client.open_writer(f"{root}/a"))).write("partial")
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        asyncio.run(write_text())
+    assert list(client.list(f"{root}/")) == []

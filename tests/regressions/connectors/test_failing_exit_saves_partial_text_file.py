@@ -1,8 +1,6 @@
 import subprocess
 import sys
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require
 
@@ -19,7 +17,6 @@ except KeyError:
     """
 
 
-@pytest.mark.xfail(reason="open bug", strict=True)
 def test_failing_exit_saves_partial_text_file(is_control):
     """The handler calls `sys.exit(1)`. With `--control`, it raises the error again."""
     with Pool(timeout="60s") as pool:
