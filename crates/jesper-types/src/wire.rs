@@ -112,6 +112,12 @@ pub enum Request {
         token: u64,
         action: LockAction,
     },
+    /// To a node of the caller's lab that has redirected a write to `suspect`, which the caller cannot reach. Repeated
+    /// reports make that node take over the shard. Answered at once by `Done`.
+    ReportUnreachableWriter {
+        shard: ShardId,
+        suspect: NodeId,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

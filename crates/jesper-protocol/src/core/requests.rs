@@ -157,6 +157,11 @@ impl Core {
                 self.probe_members(principal, &shard, suspect)?;
                 Some(Response::Done)
             }
+            Request::ReportUnreachableWriter { shard, suspect } => {
+                let (local, context, _) = self.find_owned_shard(principal, &shard, None)?;
+                local.handle_unreachable_writer(context, suspect);
+                Some(Response::Done)
+            }
             Request::Status => Some(Response::Status(Box::new(self.get_status()))),
             Request::Service { name, .. } => {
                 return Err(Refusal::Invalid(format!("the node runs no service named {name:?}")));

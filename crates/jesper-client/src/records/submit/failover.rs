@@ -11,7 +11,10 @@ use jesper_types::{
 };
 
 use super::{Purpose, Submission};
-use crate::records::{Environment, liveness::PROBE_TIMEOUT_US};
+use crate::{
+    Answer,
+    records::{Environment, liveness::PROBE_TIMEOUT_US},
+};
 
 /// A node that has shown no activity for this time is probed with a small request.
 pub(super) const SILENCE_TIMEOUT_US: u64 = 500_000;
@@ -83,6 +86,17 @@ impl<E: Environment> Submission<'_, E> {
             }
             next => next.copied(),
         };
+    }
+
+    /// Tells `node`, which has redirected the write to `writer`, if this client cannot reach `writer`.
+    pub(super) fn report_unreachable_writer(&mut self, node: NodeId, writer: NodeId) {
+        let failure = self.attempts.find_failure(writer);
+        if self.is_silent(writer)
+            || failure.is_some_and(|failure| matches!(failure.answer, Answer::Unreachable(_)))
+        {
+            let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect: writer };
+            self.exchange.send_request(node, request, Purpose::Probe);
+        }
     }
 
     fn is_silent(&self, node: NodeId) -> bool {

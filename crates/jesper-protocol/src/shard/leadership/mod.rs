@@ -28,6 +28,10 @@ pub(super) struct Leadership {
     /// The replica whose claim alone last restarted a term, and the term duration that its next claim needs.
     claim_backoff: Option<(NodeId, u64)>,
     stall: Option<Stall>,
+    /// When this node last redirected a write to a node that answers it.
+    redirected_at: Timestamp,
+    /// The times of the first and the latest report in a series from clients that cannot reach the writer.
+    unreachable_report_times: Option<(Timestamp, Timestamp)>,
     pub competing_writers: CompetingWriters,
 }
 
@@ -80,6 +84,7 @@ impl LocalShard {
                 || hint.is_some_and(|node| context.liveness.has_recent_contact(&node, context.now))
             {
                 self.queue.refuse_all(context, &Refusal::NotWriter { hint });
+                self.leadership.redirected_at = context.now;
             } else if self.queue.has_waited(context, PREFETCH_DELAY) {
                 // The nodes of one machine fail together, and their timeouts must not add up.
                 let (writers, me) = (context.membership.list_writers(self.descriptor()), context.me.node);

@@ -25,6 +25,8 @@ const MAX_CONTACT_AGE: u64 = 3 * SECOND;
 const MIN_WRITER_SPACE_BYTES: u64 = MAX_VALUE_BYTES as u64;
 /// A delegate needs more, or two nearly full nodes would take turns.
 const MIN_DELEGATE_SPACE_BYTES: u64 = 2 * MIN_WRITER_SPACE_BYTES;
+/// A longer pause ends a series of clients' reports of an unreachable writer.
+const MAX_REPORT_INTERVAL: u64 = 6 * SECOND;
 
 pub(super) struct Stall {
     started_at: Timestamp,
@@ -88,6 +90,30 @@ impl LocalShard {
             for node in Vec::from_iter(predecessors.take(MAX_PROBED_WRITERS).chain([from])) {
                 self.send_message(context, node, ShardMessage::Delegate(me));
             }
+        }
+    }
+
+    /// Takes over from `writer` once clients have failed to reach it for [`TAKEOVER_DELAY`], which `writer` itself cannot
+    /// detect. A report counts only after a redirected write, so a client without write permission starts no term alone.
+    pub fn handle_unreachable_writer(&mut self, context: &mut Context, writer: NodeId) {
+        if self.role.is_writer()
+            || context.has_elapsed(self.leadership.redirected_at, MAX_REPORT_INTERVAL)
+            || self.select_writer(context) != Some(writer)
+        {
+            return;
+        }
+        self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
+        let times = self.leadership.unreachable_report_times.take();
+        let times = times.filter(|(_, latest)| !context.has_elapsed(*latest, MAX_REPORT_INTERVAL));
+        let started_at = times.map_or(context.now, |(first, _)| first);
+        if context.has_elapsed(started_at, TAKEOVER_DELAY) {
+            // `writer` answers this node, so its promise completes the quorum.
+            let min_replica_count = REPLICA_MAJORITY as u8;
+            let request =
+                TakeoverRequest { min_replica_count, max_sync_duration: u64::MAX, needs_space: true };
+            self.handle_takeover_request(context, writer, request);
+        } else {
+            self.leadership.unreachable_report_times = Some((started_at, context.now));
         }
     }
 
