@@ -227,6 +227,8 @@ impl Core {
             self.gossip.publish_succession(context, succession.clone());
         }
         parent.compare_head(context, &mut self.gossip, succession.certificate.head());
+        parent.detect_lost_receipted_head(context, &succession.certificate.certified);
+        let has_rollback_proof = parent.take_rollback_proof();
         parent.settle_seal(context, succession);
         parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
@@ -247,6 +249,7 @@ impl Core {
             let mut local = LocalShard::open(context, &self.gossip, shard.clone());
             local.delegation = delegation.filter(|_| shard.descriptor.slot.id == slot_id);
             local.rejoin.inherit_checks(context, &shard.id, &rejoin);
+            local.inherit_rollback_proof(has_rollback_proof);
             if !is_recovering {
                 local.skip_recovery();
             }

@@ -88,6 +88,11 @@ impl LocalShard {
         std::mem::take(&mut self.anti_entropy.has_lost_receipted_head)
     }
 
+    /// Keeps the parent's proof of a rollback, which the reports of this shard cannot repeat: a base has no receipts.
+    pub fn inherit_rollback_proof(&mut self, has_proof: bool) {
+        self.anti_entropy.has_lost_receipted_head |= has_proof;
+    }
+
     /// Returns whether this copy is surplus: the node is no member and all five replicas hold the shard.
     pub fn is_surplus(&self, context: &Context) -> bool {
         !self.is_member_node(&context.me.node)
@@ -435,6 +440,13 @@ impl LocalShard {
         {
             context.record_divergence(self.shard.id, None);
         }
+        self.detect_lost_receipted_head(context, certified);
+        Some(counter)
+    }
+
+    /// Records a rollback if the valid certificate `certified` has this member's receipt for a head beyond its log.
+    pub fn detect_lost_receipted_head(&mut self, context: &Context, certified: &CertifiedHead) {
+        let counter = certified.head.counter;
         // A candidate drops its own commits to force a seal or to resume after a fork.
         let may_have_dropped =
             self.awaits_resumption(context) || (self.is_owner(context) && self.may_need_forced_seal(context));
@@ -445,6 +457,5 @@ impl LocalShard {
         {
             self.anti_entropy.has_lost_receipted_head = true;
         }
-        Some(counter)
     }
 }
