@@ -5,6 +5,7 @@
 - **Fix:** the replica computes the lowest last counter with which the unchanged rule would verify its log, and the promise that it would restore. It votes at least those in reads. It stays unverified, and signs nothing.
 - **Rejected:** storing that promise. A stored promise excuses a log from covering earlier terms, so the replica would verify itself.
 - **Limit:** the vote covers all keys. If it names a commit in flight, it counts only once that commit or a later term is certified. Peers still count the replica as unverified.
+- **Open:** a restarted full replica signs no promise. With two of them, a failed writer is not replaced, and writes and purges wait for it: the scenario `fail_over_with_two_restarted_full_replicas`, expected to fail.
 - **Cost:** none. The replica no longer repeats its requests for log states while it is full.
 - **Model:** `old_disks` with full replicas finds no hidden write or promise after two rollbacks. It rejects a vote without the compared heads, and one without the compared promises.
-- **Tests:** `test_unverified_full_replica_never_votes`, and the scenario `reboot_full_replicas_without_owner`. `test_purge_after_reboot_of_full_replicas` checks purges in that state.
+- **Tests:** `test_unverified_full_replica_never_votes`, and the scenario `reboot_full_replicas_without_owner`. `test_purge_after_reboot_of_full_replicas` checks purges in that state, and `test_reboot_past_load_limit` an owner past its load limit.

@@ -3,6 +3,8 @@
 The control stays below the limit.
 """
 
+import signal
+
 import jesper
 
 from regressions.harness.pool import Pool
@@ -11,7 +13,7 @@ from regressions.harness.support import require, wait_until
 BATCH_SIZE = 100
 
 
-def test_load_limit_blocks_reads(is_control):
+def check_scenario(is_control, has_reboot):
     with Pool(
         "--labs", 6, "--nodes-per-lab", 1, "--tier", "0,10000000,100", "--limit", "split_byte_count=4000000"
     ) as pool:
@@ -26,9 +28,22 @@ def test_load_limit_blocks_reads(is_control):
                     break
             require(is_control or errors, "no put was refused")
             print(f"{lab}: batch {batch_index}: {errors[:1]}")
+            if has_reboot:
+                pool.stop_nodes(pool.nodes, signal.SIGTERM)
+                for node in pool.nodes:
+                    (pool.get_data_directory(node) / "unverified").touch()
+                pool.start_nodes(pool.nodes)
             for arguments in [("ls", f"{lab}:data/"), ("rm", "--purge", f"{lab}:data/0/0")]:
 
                 def has_succeeded(arguments=arguments, lab=lab):
                     return pool.run_command(*arguments, lab=lab, timeout="10s").returncode == 0
 
                 assert wait_until(has_succeeded, 30, 1), f"{arguments} is refused with every node up"
+
+
+def test_load_limit_blocks_reads(is_control):
+    check_scenario(is_control, has_reboot=False)
+
+
+def test_reboot_past_load_limit(is_control):
+    check_scenario(is_control, has_reboot=True)

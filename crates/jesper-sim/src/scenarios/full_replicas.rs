@@ -129,6 +129,15 @@ pub fn write_past_full_replica(simulation: &mut Simulation, Roles { replicas, ..
     simulation.finish_run()
 }
 
+/// A restarted full replica signs no promise, so two of them leave too few members to replace a failed writer.
+pub fn fail_over_with_two_restarted_full_replicas(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    fill_replicas(simulation, &roles.replicas[..2])?;
+    roles.replicas[..2].iter().try_for_each(|&index| restart_process(simulation, index))?;
+    simulation.crash_node(roles.writers[0], true);
+    simulation.require_put()?;
+    simulation.finish_run()
+}
+
 fn purge_values(simulation: &mut Simulation) -> CheckResult {
     let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
     simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge)).map(drop)

@@ -54,6 +54,7 @@ fn scenarios_of_open_bugs_fail() {
             "replace_lying_learner" | "restart_minimal_quorum_with_two_unverified_stores" => {
                 Property::Convergence
             }
+            "fail_over_with_two_restarted_full_replicas" => Property::Convergence,
             name => panic!("{name} has no expected violation"),
         };
         let mut violations = (0..SEED_COUNT).filter_map(|seed| scenario.run(seed, Options::default()).err());
