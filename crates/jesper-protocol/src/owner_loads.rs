@@ -19,6 +19,7 @@ const SPARE_SHARD_COUNT: u64 = 8;
 /// Commits in flight may add the limit divided by this.
 const RESERVE_DIVISOR: u64 = 4;
 /// An owner past its limit needs a writer to free space, so it may still open one term in this time.
+/// A restart of its node needs a term in each shard, so a burst of that size is allowed.
 const TERM_INTERVAL: u64 = 10 * SECOND;
 
 #[derive(Default)]
@@ -34,7 +35,16 @@ struct Excess {
     /// The lowest load that was measured past the limit. A burst or a lost tier can put that far above it.
     reserve_start: Option<u64>,
     is_reserve_used: bool,
+    shard_count: u64,
+    /// The terms that counted against the burst at `term_opened_at`.
+    term_count: u64,
     term_opened_at: Timestamp,
+}
+
+impl Excess {
+    fn count_recent_terms(&self, now: Timestamp) -> u64 {
+        self.term_count.saturating_sub(now.abs_diff(self.term_opened_at) / TERM_INTERVAL)
+    }
 }
 
 impl OwnerLoads {
@@ -51,11 +61,20 @@ impl OwnerLoads {
     }
 
     pub fn admits_term(&self, owner: &LabId, now: Timestamp) -> bool {
-        self.excesses.get(owner).is_none_or(|excess| now.abs_diff(excess.term_opened_at) >= TERM_INTERVAL)
+        self.excesses.get(owner).is_none_or(|excess| excess.count_recent_terms(now) < excess.shard_count)
     }
 
     pub fn record_term(&mut self, owner: LabId, now: Timestamp) {
-        self.excesses.entry(owner).and_modify(|excess| excess.term_opened_at = now);
+        if let Some(excess) = self.excesses.get_mut(&owner) {
+            (excess.term_count, excess.term_opened_at) = (excess.count_recent_terms(now) + 1, now);
+        }
+    }
+
+    /// `owners` has one entry per shard on this node.
+    pub fn set_shard_counts(&mut self, owners: &[LabId]) {
+        for (owner, excess) in &mut self.excesses {
+            excess.shard_count = owners.iter().filter(|other| *other == owner).count() as u64;
+        }
     }
 }
 
@@ -96,5 +115,26 @@ impl Context {
 
     fn get_spare_load(&self) -> u64 {
         self.membership.limits().split_byte_count.saturating_mul(SPARE_SHARD_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn owner_past_its_limit_opens_one_term_per_shard_and_then_one_per_interval() {
+        let owner = LabId([1; 16]);
+        let mut loads = OwnerLoads::default();
+        loads.excesses.insert(owner, Excess::default());
+        loads.set_shard_counts(&[owner, owner, LabId([2; 16]), owner]);
+        for (seconds, expected_count) in [(100, 3), (109, 0), (110, 1), (130, 2), (9000, 3)] {
+            let mut term_count = 0;
+            while loads.admits_term(&owner, seconds * SECOND) {
+                loads.record_term(owner, seconds * SECOND);
+                term_count += 1;
+            }
+            assert_eq!(term_count, expected_count, "at {seconds} seconds");
+        }
     }
 }

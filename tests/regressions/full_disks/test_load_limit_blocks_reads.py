@@ -36,7 +36,8 @@ def check_scenario(is_control, has_reboot):
             for arguments in [("ls", f"{lab}:data/"), ("rm", "--purge", f"{lab}:data/0/0")]:
 
                 def has_succeeded(arguments=arguments, lab=lab):
-                    return pool.run_command(*arguments, lab=lab, timeout="10s").returncode == 0
+                    # A second purge of one key raises its charge, so the first must not time out during the restart.
+                    return pool.run_command(*arguments, lab=lab, timeout="90s" if has_reboot else "10s").returncode == 0
 
                 assert wait_until(has_succeeded, 30, 1), f"{arguments} is refused with every node up"
 

@@ -41,6 +41,9 @@ impl LocalShard {
             local.exports.cancel_pinning_transfers(context, get_in_flight_bytes(context));
         }
         context.set_owner_loads(sum_loads(context, &shards));
+        context
+            .owner_loads
+            .set_shard_counts(&Vec::from_iter(shards.iter().map(|local| local.descriptor().owner)));
         let mut excess_growth = std::mem::take(&mut context.excess_growth);
         excess_growth.retain(|owner, _| gossip.get_usage(owner) >= context.get_quota(owner));
         context.excess_growth = excess_growth;
