@@ -1,10 +1,9 @@
-# `pyarrow.fs.copy_files` returns normally although an outage prevents the save
-
-This bug is open. No code was changed.
+# `pyarrow.fs.copy_files` returned normally although an outage prevented the save
 
 - **Found by:** a model, by reading.
 - **Cause:** pyarrow 27 closes the destination on one of its own threads, and drops the error.
-- **Attempt:** A mock file system recorded pyarrow's calls, with and without `use_threads`: `write`, then `close` without any Python caller, and no `flush`.
-  The file gets no later call that could raise, and no `write` is marked as the last. Saving in each `write` would save partial values, and a check in `open`
-  only narrows the window. A fix needs a change in pyarrow.
-- **Test:** `test_copy_files_ignores_outage`, which is expected to fail.
+- **Failed attempt:** The file gets no later call that could raise, and no `write` is marked as the last.
+- **Fix:** The package wraps the two functions that `copy_files` calls (`_pyarrow_copy.py`). For a destination in a pool, the wrapper closes
+  each file again, which repeats its error.
+- **Cost:** It depends on two private names of `pyarrow.fs`, and adds an import hook if that module is not loaded yet.
+- **Tests:** `test_copy_files_ignores_outage`, `python/tests/test_pyarrow_copy.py`.

@@ -30,3 +30,20 @@ def pair_local_source(
             return [], []
         paths = sorted({path.rstrip("/"), *LocalFileSystem().find(path, maxdepth)})
     return paths, other_paths(paths, destination, exists=is_directory and not path.endswith("/"))
+
+
+def pair_local_sources(
+    sources: list[str], destination: str, recursive: bool, maxdepth: int | None
+) -> tuple[list[str], list[str]]:
+    """As `pair_local_source`, for a list. fsspec would count an escaped name as one level of `maxdepth`."""
+    filesystem, paths = LocalFileSystem(), set()
+    for source in map(make_path_posix, sources):
+        matches, depth = [source], maxdepth
+        if (pattern := escape_local_path(source)) != glob.escape(source):
+            matches, depth = filesystem.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
+        paths.update(matches)
+        if recursive and (depth != 0 or maxdepth == 0):
+            paths.update(path for match in filter(os.path.isdir, matches) for path in filesystem.find(match, depth))
+    if not paths:
+        raise FileNotFoundError(sources)
+    return sorted(paths), other_paths(sorted(paths), destination, flatten=True)

@@ -118,15 +118,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
             self.aborted_filesystem = None if commit else self.fs
             self.fs._intrans, self.fs._transaction, self.fs = False, None, None
         queue, self.files = self.files, deque()
-        # fsspec 2025.3 queues a compressor instead of its file.
-        entries: list[Any] = [entry._writer if isinstance(entry, CompressedWriter) else entry for entry in queue]
-        try:
-            if commit:
-                commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
-                entries.clear()
-        finally:
-            for entry in entries:
-                entry.discard()
+        complete_entries(list(queue), commit)
 
     def _reset_state(self) -> None:
         self.files = deque()
@@ -142,6 +134,18 @@ def require_no_aborted_transaction(filesystem: object) -> None:
     """After Ctrl-C, a blocking call continues on the I/O thread, with a copy of its caller's context."""
     if any(transaction.aborted_filesystem is filesystem for transaction in _entered_transactions.get()):
         raise JesperError("the write is not saved, because the transaction in which it started has failed")
+
+
+def complete_entries(queue: list[Any], commit: bool) -> None:
+    # fsspec 2025.3 queues a compressor instead of its file.
+    entries: list[Any] = [entry._writer if isinstance(entry, CompressedWriter) else entry for entry in queue]
+    try:
+        if commit:
+            commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
+            entries.clear()
+    finally:
+        for entry in entries:
+            entry.discard()
 
 
 def commit_entries(entries: list[Any]) -> None:

@@ -177,13 +177,7 @@ class ObjectWriter(io.BufferedIOBase):
             self._is_aborted |= find_aborting_exception() is not None
             view = memoryview(data)
             try:
-                if view.nbytes < CHUNK_BYTES and view.format == "B":
-                    self._buffer += view.tobytes()
-                    if len(self._buffer) >= CHUNK_BYTES:
-                        self._send_buffer(writer)
-                else:
-                    self._send_buffer(writer)
-                    writer.write(data).wait()
+                self._write_data(writer, data, view)
             except BaseException as error:
                 self._record_failure(error)
                 raise
@@ -301,6 +295,15 @@ class ObjectWriter(io.BufferedIOBase):
         # A text wrapper ignores `close` once its buffer is closed.
         for wrapper in list_text_wrappers((self.compressor and self.compressor()) or self):
             vars(wrapper)["close"] = self.close
+
+    def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
+        if view.nbytes < CHUNK_BYTES and view.format == "B":
+            self._buffer += view.tobytes()
+            if len(self._buffer) >= CHUNK_BYTES:
+                self._send_buffer(writer)
+        else:
+            self._send_buffer(writer)
+            writer.write(data).wait()
 
     def _send_buffer(self, writer: Writer) -> None:
         if self._buffer:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import glob
 import os
+import re
 import warnings
 from collections import Counter
 from collections.abc import Iterator
@@ -17,11 +18,12 @@ from glob import has_magic
 from typing import Any, NamedTuple
 
 from fsspec.asyn import AsyncFileSystem, _run_coros_in_chunks, get_loop, reset_lock, sync
+from fsspec.utils import glob_translate
 
 from jesper._callers import has_literal_caller, has_omitting_mapper
 from jesper._event_loop import run_operation
 from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
-from jesper._filesystem_chaining import discard_aborted_cache_file, register_cache_predicates
+from jesper._filesystem_chaining import omit_missing_files, raise_read_failure, register_cache_overrides
 from jesper._filesystem_files import (
     TextFile,
     TransactionalWriter,
@@ -29,7 +31,7 @@ from jesper._filesystem_files import (
     create_exists_error,
     register_closing_codecs,
 )
-from jesper._filesystem_sources import escape_local_path, pair_local_source
+from jesper._filesystem_sources import escape_local_path, pair_local_source, pair_local_sources
 from jesper._filesystem_transaction import (
     DeferredChanges,
     FileTransaction,
@@ -37,7 +39,8 @@ from jesper._filesystem_transaction import (
     group_changes,
     require_no_aborted_transaction,
 )
-from jesper._native import Object, ObjectInfo, Reader, ReadInfo
+from jesper._native import Object, ObjectInfo, Reader, ReadInfo, Writer
+from jesper._pyarrow_copy import register_copy_checks
 from jesper._types import BytesLike, FilePath
 from jesper.async_client import AsyncClient
 from jesper.errors import ConflictError, InvalidArgumentError, JesperError, NotFoundError, PermissionDeniedError
@@ -50,7 +53,8 @@ _are_paths_literal = ContextVar("are_paths_literal", default=False)
 
 # In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
 os.register_at_fork(after_in_child=reset_lock)
-register_cache_predicates()
+register_cache_overrides()
+register_copy_checks()
 
 
 class PathParts(NamedTuple):
@@ -143,9 +147,6 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if has_omitting_mapper():
             raise_read_failure(result)
         return result
-
-    def put(self, *arguments: Any, **options: Any) -> Any:
-        return None if discard_aborted_cache_file() else sync(self.loop, self._put, *arguments, **options)
 
     def rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         with select_path_syntax():
@@ -270,11 +271,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         """With `on_error="omit"`, it omits only missing files."""
         if on_error != "omit":
             return await super()._cat(path, recursive, on_error, *arguments, **options)
-        result = await super()._cat(path, recursive, "return", *arguments, **options)
-        raise_read_failure(result)
-        if isinstance(result, dict):
-            return {name: value for name, value in result.items() if not isinstance(value, BaseException)}
-        return result
+        return omit_missing_files(await super()._cat(path, recursive, "return", *arguments, **options))
 
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
@@ -311,11 +308,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _put(self, lpath: Paths, rpath: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> Any:
         if isinstance(lpath, os.PathLike):
             lpath = os.fspath(lpath)
+        maxdepth = arguments[2] if len(arguments) > 2 else options.get("maxdepth")
         if isinstance(lpath, str) and isinstance(rpath, str) and escape_local_path(lpath) != lpath:
             is_directory = rpath.endswith("/") or await self._isdir(rpath)
-            lpath, rpath = pair_local_source(lpath, rpath, is_directory, recursive, options.get("maxdepth"))
+            lpath, rpath = pair_local_source(lpath, rpath, is_directory, recursive, maxdepth)
         elif isinstance(lpath, list) and not isinstance(rpath, list):
-            lpath = [escape_local_path(os.fspath(path)) for path in lpath]
+            lpath = list(map(os.fspath, lpath))
+            if any(escape_local_path(path) != path for path in lpath):
+                lpath, rpath = pair_local_sources(lpath, self._strip_protocol(rpath), recursive, maxdepth)
         with group_changes():
             return await super()._put(lpath, rpath, recursive, *arguments, **options)
 
@@ -336,11 +336,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
             await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
 
-    async def _copy(self, path1: Paths, path2: Paths, *arguments: Any, **options: Any) -> None:
+    async def _copy(self, path1: Paths, path2: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        if not (isinstance(path1, list) and isinstance(path2, list)):
+            await self._require_unopened_matches(path1, recursive)
         if isinstance(path1, str) and isinstance(path2, str) and await self._has_literal_magic(path1):
             path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
         with group_changes():
-            await super()._copy(path1, path2, *arguments, **options)
+            await super()._copy(path1, path2, recursive, *arguments, **options)
 
     async def _cp_file(
         self,
@@ -402,6 +404,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
 
     async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         with select_path_syntax():
+            await self._require_unopened_matches(path, recursive)
             paths = await self._expand_path(path, recursive, maxdepth)
         await self._delete_paths(paths, recursive)
 
@@ -429,9 +432,12 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             return ObjectReader(reader)
         if mode not in ("wb", "xb"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected 'rb', 'wb' or 'xb'")
-        address = self._parse_writable_path(path).address
+        return TransactionalWriter(self._open_writer(path, mode == "xb", autocommit), path, autocommit)
+
+    def _open_writer(self, path: str, if_absent: bool, autocommit: bool) -> Writer:
+        session, address = self.client._session, self._parse_writable_path(path).address
         exists = self._deferred_changes.existence_by_address.get(address)
-        if mode == "xb" and exists is not False:
+        if if_absent and exists is not False:
             # The condition of the write decides a race, but only when the file is closed.
             with contextlib.suppress(NotFoundError):
                 if exists is None:
@@ -442,7 +448,21 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         register_closing_codecs()
         if not autocommit:
             self._deferred_changes.opened_addresses.add(address)
-        return TransactionalWriter(session.open_writer(address, (None, mode == "xb", None), None), path, autocommit)
+        return session.open_writer(address, (None, if_absent, None), None)
+
+    async def _require_unopened_matches(self, paths: Paths, recursive: bool) -> None:
+        """The listing for a pattern lacks the files that `open` has written in the current transaction."""
+        changes = self._deferred_changes
+        if not changes.opened_addresses or _are_paths_literal.get():
+            return
+        expressions = []
+        for path in self._strip_protocol([paths] if isinstance(paths, str | os.PathLike) else list(paths)):
+            if has_magic(path) and not await self._has_literal_magic(path):
+                pattern = "/".join(self._parse_path(await self._escape_literal_directory(path))).rstrip("/")
+                expressions += [glob_translate(pattern + suffix) for suffix in (["", "/**"] if recursive else [""])]
+        changes.require_unopened(
+            lambda address: any(re.match(expression, address.replace(":", "/", 1)) for expression in expressions)
+        )
 
     async def _open_version(self, parts: PathParts, version: int | None) -> Reader:
         address = self._require_readable(parts, version)
@@ -549,6 +569,9 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if not key or has_magic(owner + namespace):
             return False
         parts = PathParts(owner, namespace, key)
+        opened_addresses = self._deferred_changes.opened_addresses.copy()
+        if any(f"{address}/".startswith(parts.prefix_address) for address in opened_addresses):
+            return True
         # A tombstone stays for ever, and so must not disable a pattern such as `*`.
         return await self._exists(parts.address) or ("*" not in key and await self._is_deleted_name(parts))
 
@@ -656,13 +679,6 @@ def select_path_syntax() -> Iterator[None]:
         yield
     finally:
         _are_paths_literal.reset(token)
-
-
-def raise_read_failure(result: object) -> None:
-    """Raises the first exception in the `result` of `cat` that does not report a missing file."""
-    for value in result.values() if isinstance(result, dict) else [result]:
-        if isinstance(value, BaseException) and not isinstance(value, FileNotFoundError):
-            raise value
 
 
 def parse_write_mode(mode: str) -> bool:

@@ -1,5 +1,9 @@
 """The file system's guarantees also hold behind the caching file systems of fsspec."""
 
+import contextlib
+import gzip
+import json
+
 import fsspec
 import pytest
 
@@ -43,3 +47,62 @@ def test_a_failed_block_behind_a_cache_saves_nothing(client, root, tmp_path, ope
         with open_file("w") as file:
             file.write(values[0] * 2)
     assert client.get(f"{root}/a").value == b"goodgood"
+
+
+@pytest.fixture(params=["simplecache", "filecache"])
+def cache(request, tmp_path):
+    return fsspec.filesystem(request.param, fs=fsspec.filesystem("jesper", timeout=60), cache_storage=str(tmp_path))
+
+
+def test_a_cache_omits_only_missing_files(cache, client, root, paused_pool):
+    target = fsspec.filesystem("jesper", config=paused_pool.client_config, timeout=0.2)
+    paused = fsspec.filesystem(type(cache).protocol, fs=target)
+    with pytest.raises(jesper.UnavailableError):
+        paused.cat(["lab-00:raw/data/a"], on_error="omit")
+    with pytest.raises(jesper.UnavailableError):
+        paused.get_mapper("lab-00:raw/data").getitems(["a"], on_error="omit")
+    if type(cache).protocol == "filecache":
+        client.put(f"{root}/a", b"1")
+        assert cache.cat([f"{root}/a", f"{root}/b"], on_error="omit") == {f"{root}/a": b"1"}
+
+
+def test_a_compressed_file_behind_a_cache_is_saved(cache, client, root):
+    with cache.open(f"{root}/a", "wb", compression="gzip") as file:
+        file.write(b"new")
+    assert gzip.decompress(client.get(f"{root}/a").value) == b"new"
+
+
+def test_a_failed_write_changes_neither_the_value_nor_its_cached_copy(cache, client, root):
+    path = f"{root}/a"
+    client.put(path, b"old")
+    assert cache.cat(path) == b"old"
+    with pytest.raises(FileExistsError):
+        cache.open(path, "xb")
+    with pytest.raises(KeyError), fsspec.open_files([f"{type(cache).protocol}::jesper://{path}"], "wb") as files:
+        files[0].write(b"partial")
+        raise KeyError
+    with pytest.warns(RuntimeWarning, match="not saved"), contextlib.suppress(TypeError):
+        json.dump([1, object()], cache.open(path, "w"))
+    assert client.get(path).value == cache.cat(path) == b"old"
+
+
+def test_a_file_behind_a_cache_can_seek_and_append(cache, client, root):
+    path = f"{root}/a"
+    for mode, value, expected in [("wb", b"12", b"12"), ("ab", b"3", b"123"), ("r+b", b"4", b"423")]:
+        with cache.open(path, mode) as file:
+            file.seek(0)
+            file.write(value)
+        assert client.get(path).value == cache.cat(path) == expected
+    with fsspec.open_files([f"{type(cache).protocol}::jesper://{path}"], "w", jesper={"timeout": 60}) as files:
+        files[0].write("new")
+    assert client.get(path).value == b"new"
+
+
+@pytest.mark.parametrize("is_target", [False, True])
+def test_a_transaction_behind_a_cache_saves_only_finished_files(cache, client, root, is_target):
+    with (cache.fs if is_target else cache).transaction:
+        for name in "ab":
+            with contextlib.suppress(KeyError), cache.open(f"{root}/{name}", "wb") as file:
+                file.write({"a": b"1"}[name])
+        assert list(client.list(f"{root}/")) == []
+    assert cache.fs.cat(f"{root}/*") == {f"{root}/a": b"1"}

@@ -59,3 +59,35 @@ def test_only_a_missing_file_is_omitted(filesystem, root, paused_pool):
     with pytest.raises(jesper.UnavailableError):
         mapper.getitems(["a"], on_error="omit")
     assert isinstance(mapper.getitems(["a"], on_error="return")["a"], jesper.UnavailableError)
+
+
+@pytest.mark.parametrize(("maxdepth", "expected"), [(1, "ad"), (2, "abd"), (None, "abcd")])
+@pytest.mark.parametrize("directory", ["plain", "run[1]"])
+def test_put_of_a_list_reaches_maxdepth(filesystem, root, tmp_path, monkeypatch, directory, maxdepth, expected):
+    (tmp_path / directory / "data/1/2").mkdir(parents=True)
+    monkeypatch.chdir(tmp_path / directory)
+    for name in ["data/a", "data/1/b", "data/1/2/c", "d"]:
+        (tmp_path / directory / name).touch()
+    filesystem.put(["data", "?"], f"{root}/", recursive=True, maxdepth=maxdepth)
+    assert filesystem.find(root) == [f"{root}/{name}" for name in expected]
+
+
+@pytest.mark.parametrize("pattern", ["data/*.csv", "d*", "**/new.csv"])
+@pytest.mark.parametrize("method", ["copy", "mv", "rm"])
+def test_a_pattern_skips_no_file_that_its_transaction_opened(filesystem, root, method, pattern):
+    filesystem.pipe({f"{root}/data/old.csv": b"1", f"{root}/data/old.tmp": b"1"})
+    with filesystem.transaction:
+        filesystem.write_text(f"{root}/data/new.csv", "2")
+        arguments = [] if method == "rm" else [f"{root}/final/"]
+        with pytest.raises(jesper.InvalidArgumentError, match="new.csv"):
+            getattr(filesystem, method)(f"{root}/{pattern}", *arguments, recursive=True)
+        filesystem.rm(f"{root}/data/*.tmp")
+    assert filesystem.find(root) == [f"{root}/data/new.csv", f"{root}/data/old.csv"]
+
+
+def test_a_name_that_a_transaction_opened_is_no_pattern(filesystem, root):
+    filesystem.pipe(f"{root}/run1", b"1")
+    with filesystem.transaction:
+        filesystem.write_text(f"{root}/run[1]", "2")
+        filesystem.rm(f"{root}/run[1]")
+    assert filesystem.find(root) == [f"{root}/run1"]

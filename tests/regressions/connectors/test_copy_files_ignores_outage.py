@@ -3,13 +3,11 @@
 import fsspec
 import jesper
 import pyarrow.fs
-import pytest
 
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, write_files
 
 
-@pytest.mark.xfail(reason="open bug")
 def test_copy_files_ignores_outage(is_control):
     with Pool(is_json=False) as pool:
         pool.start_all()
