@@ -207,7 +207,7 @@ impl LocalShard {
     fn list_compared_nodes(&self, context: &Context) -> BTreeSet<NodeId> {
         let replicas = self.descriptor().replicas.into_iter();
         let last_writer = self.find_last_writer(context);
-        let mut writers = self.list_possible_writers(context);
+        let mut writers = self.list_possible_writers(context, |_| true);
         // A liar can name any node, and the probe of one that does not exist would never end.
         writers.retain(|writer| Some(*writer) == last_writer || self.is_known_writer(context, writer));
         replicas.chain(writers).map(|member| member.node).filter(|node| *node != context.me.node).collect()
@@ -220,9 +220,14 @@ impl LocalShard {
     }
 
     /// Lists the last writer, and each node with a later promise. Each knows only the writes of its own terms.
-    fn list_possible_writers(&self, context: &Context) -> BTreeSet<Member> {
+    fn list_possible_writers(
+        &self,
+        context: &Context,
+        is_included: impl Fn(&LogState) -> bool,
+    ) -> BTreeSet<Member> {
         let last_term = self.get_quorum_head(context).map(|head| head.counter.term);
-        let later_promises = self.list_known_promises().filter(|(_, term)| Some(*term) > last_term);
+        let later_promises =
+            self.list_known_promises(is_included).filter(|(_, term)| Some(*term) > last_term);
         later_promises.map(|(writer, _)| writer).chain(self.find_last_writer(context)).collect()
     }
 
@@ -231,9 +236,13 @@ impl LocalShard {
         writer.node.lab == self.descriptor().owner && context.membership.is_known_node(&writer.node)
     }
 
-    /// Lists the promises of this member and of all compared ones.
-    fn list_known_promises(&self) -> impl Iterator<Item = (Member, Term)> {
-        let reported = self.rejoin.log_states.values().flat_map(|state| state.promised_terms.iter().copied());
+    /// Lists the promises of this member and of the compared ones whose state `is_included` selects.
+    fn list_known_promises(
+        &self,
+        is_included: impl Fn(&LogState) -> bool,
+    ) -> impl Iterator<Item = (Member, Term)> {
+        let states = self.rejoin.log_states.values().filter(move |state| is_included(state));
+        let reported = states.flat_map(|state| state.promised_terms.iter().copied());
         reported.chain(self.promise_state.list_promises())
     }
 
@@ -244,7 +253,7 @@ impl LocalShard {
         let numbers = self.rejoin.log_states.values().filter_map(get_highest_number).collect();
         let limit = select_term_number(numbers, self.promise_state.term().number, false, |number| number);
         let promises = self
-            .list_known_promises()
+            .list_known_promises(|_| true)
             .filter(|(writer, term)| term.number <= limit && self.is_known_writer(context, writer));
         promises.max_by_key(|(_, term)| *term)
     }
@@ -287,12 +296,13 @@ impl LocalShard {
         // A promise that cannot be restored may be true, so its sender counts as silent.
         let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
         let max_term = restored_term.max(self.promise_state.term());
+        let is_covered = |state: &LogState| {
+            self.covers_log(context, last_counter, state)
+                && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
+        };
         let find_covered_state = |member: &Member| {
-            self.rejoin.log_states.get(&member.node).filter(|state| {
-                state.incarnation == member.incarnation
-                    && self.covers_log(context, last_counter, state)
-                    && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
-            })
+            let state = self.rejoin.log_states.get(&member.node);
+            state.filter(|state| state.incarnation == member.incarnation && is_covered(state))
         };
         let mut states = Vec::from_iter(self.descriptor().replicas.iter().filter_map(find_covered_state));
         if self
@@ -301,7 +311,8 @@ impl LocalShard {
         {
             return true;
         }
-        let writers = self.list_possible_writers(context);
+        // A member that counts as silent names no writer either. Otherwise a liar could exclude two members.
+        let writers = self.list_possible_writers(context, is_covered);
         if writers.is_empty() {
             // A lab's first term needs four replicas' promises, and at most one of these three has an old disk.
             return states.len() + 1 >= QUORUM_SIZE;

@@ -260,6 +260,42 @@ pub fn report_promises_to_invented_incarnations(
     simulation.finish_run()
 }
 
+/// A liar's log state does not count, because of its promise or its counter. It must not exclude the writer too.
+pub fn report_invented_writer_to_rebooted_replicas(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let writer = Member { node: simulation.nodes[writers[1]].id, incarnation: u64::MAX };
+    let has_false_counter = simulation.config.seed.is_multiple_of(2);
+    let term = Term { number: if has_false_counter { 100 } else { 1 << 40 }, nonce: 0 };
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload
+            && packet.source == Endpoint::Node(replicas[4])
+        {
+            state.promised_terms = vec![(writer, term)];
+            state
+                .last_counter
+                .iter_mut()
+                .filter(|_| has_false_counter)
+                .for_each(|counter| counter.term = term);
+        }
+    }));
+    // The liar answers first.
+    simulation.connect_only(&[replicas[0], replicas[1], replicas[4]]);
+    for &index in &replicas[..2] {
+        simulation.crash_node(index, false);
+        mark_unverified(simulation, index);
+        simulation.start_node(index)?;
+    }
+    simulation.run_for(2 * SECOND)?;
+    simulation.crash_node(replicas[4], false);
+    simulation.heal_network();
+    simulation.run_for(10 * SECOND)?;
+    simulation.require_put()?;
+    simulation.network.rewrite = None;
+    simulation.finish_run()
+}
+
 /// An unverified store restarts again before it learns of a shard. It must still compare that shard's log.
 pub fn open_shard_after_second_restart(
     simulation: &mut Simulation,
