@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use jesper_tree::{Forest, Hash, KeyRange, Leaf, Proof, ProvedEntry, Root, verify_proof};
 use jesper_types::wire::Record;
 use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
@@ -59,6 +60,8 @@ struct Chain {
     latest: RecordHeader,
     /// The key's leaf before this transfer, where the new links end.
     base_leaf: Option<Leaf>,
+    /// The link of the held copy at which the last search for a lost value ended.
+    held_location: Option<RecordLocation>,
     next_digest: Option<Hash>,
     last_link: Option<LinkSummary>,
     /// The total size of the values received.
@@ -150,7 +153,7 @@ impl Ledger {
     }
 
     /// Makes the shard's current transfer accept zeros for a value of a commit below `end_sequence`. That value then
-    /// counts as corrupt.
+    /// counts as corrupt, unless the shard already holds it.
     pub fn allow_lost_values(&mut self, shard_id: &ShardId, end_sequence: u64) {
         if let Some(import) = self.imports.get_mut(shard_id) {
             import.scope.lost_value_end = end_sequence;
@@ -180,7 +183,7 @@ impl Ledger {
         let mut import = self.imports.remove(shard_id).ok_or(ImportError::NotStarted)?;
         self.log_settles();
         let (start, is_last) = (self.appended_position(), page.is_last);
-        let result = self.store_page(&mut import, page);
+        let result = self.store_page(shard_id, &mut import, page);
         if start < self.appended_position() {
             self.record_event(Event::ExtendImport {
                 shard_id: *shard_id,
@@ -227,12 +230,17 @@ impl Ledger {
         self.forest.release(std::mem::replace(&mut shard.settled_root, imported.root));
     }
 
-    fn store_page(&mut self, import: &mut Import, page: TransferPage) -> Result<(), ImportError> {
+    fn store_page(
+        &mut self,
+        shard_id: &ShardId,
+        import: &mut Import,
+        page: TransferPage,
+    ) -> Result<(), ImportError> {
         self.store_head_hashes(&mut import.imported, &page.head_hashes)?;
         for item in page.items {
             match item {
                 TransferItem::Proof(proof) => import.accept_proof(&self.forest, &proof)?,
-                TransferItem::Link(record) => self.accept_link(import, record)?,
+                TransferItem::Link(record) => self.accept_link(shard_id, import, record)?,
             }
         }
         if let Some(mut chain) = import.chain.take() {
@@ -275,6 +283,7 @@ impl Ledger {
 
     fn accept_link(
         &mut self,
+        shard_id: &ShardId,
         import: &mut Import,
         Record { header, value }: Record,
     ) -> Result<(), ImportError> {
@@ -290,6 +299,7 @@ impl Ledger {
                 Chain {
                     latest: header.clone(),
                     base_leaf,
+                    held_location: None,
                     next_digest: Some(entry.digest),
                     last_link: None,
                     value_bytes: 0,
@@ -319,9 +329,14 @@ impl Ledger {
         let is_complete = is_connected || import.scope.omits_predecessors(&header);
         chain.next_digest = header.previous;
         chain.has_purge |= header.is_purge();
-        let value_location = value.and_then(|value| match is_lost {
-            true => Some(self.log.append_entry(EntryKind::LostValue, |buffer| buffer.extend(&value)).start),
-            false => append_value(&mut self.log, &value),
+        let held_value =
+            if is_lost { self.find_held_value(shard_id, &header, &mut chain.held_location)? } else { None };
+        let value_location = value.and_then(|value| match held_value {
+            Some(held_value) => append_value(&mut self.log, &held_value),
+            None if is_lost => {
+                Some(self.log.append_entry(EntryKind::LostValue, |buffer| buffer.extend(&value)).start)
+            }
+            None => append_value(&mut self.log, &value),
         });
         chain.links.push((header, value_location));
         if !is_complete {
@@ -350,6 +365,27 @@ impl Ledger {
         import.updates.extend(import.unfinished_leaf.take());
         self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
         Ok(())
+    }
+
+    /// Returns the value of `header` if it is intact in the settled state or the tail, which the import may free.
+    /// The search continues from `held_location`, so the lost values of one key share one walk of its chain.
+    fn find_held_value(
+        &self,
+        shard_id: &ShardId,
+        header: &RecordHeader,
+        held_location: &mut Option<RecordLocation>,
+    ) -> Result<Option<Bytes>, ReadError> {
+        let leaf = self.forest.get(self.state.shards[shard_id].get_last_root(), header.key.as_bytes());
+        let start = held_location.or(leaf.map(|leaf| leaf.location));
+        let link = self.find_link(start, |link| !link.is_amendment && link.version <= header.version);
+        let result = link.and_then(|link| {
+            *held_location = link.as_ref().map(|link| link.location());
+            link.map(|link| self.read_value(&link)).transpose()
+        });
+        match result {
+            Err(error) if error.is_deferred() => Err(error),
+            result => Ok(result.ok().flatten().filter(|value| header.matches_value(value))),
+        }
     }
 
     /// Stores `links` as a chain that continues at `previous`, and points `referrer` to it.

@@ -350,3 +350,41 @@ fn a_lost_value_is_transferred_only_if_both_sides_allow_it_and_stays_repairable(
     }
     assert_eq!(learner.verify_contents(), source.verify_contents());
 }
+
+#[test]
+fn an_import_keeps_the_held_values_that_its_source_has_lost() {
+    for is_replacing in [true, false] {
+        let [(mut source, shard_id), (mut receiver, _)] = [true; 2].map(TestNode::with_shard);
+        for index in 0..5 {
+            let mutations = vec![create_put("key", generate_value(index, 50))];
+            source.commit(&shard_id, mutations.clone());
+            // An import that does not replace the settled state still drops the tail.
+            if index < 4 && is_replacing {
+                receiver.commit(&shard_id, mutations);
+            } else if index < 4 {
+                receiver.append(&shard_id, mutations).unwrap();
+            }
+        }
+        source.flush();
+        let expected = source.verify_contents();
+        for index in [0, 2] {
+            assert!(source.disk.overwrite_bytes(&generate_value(index, 50), 2));
+        }
+        let target = source.ledger.get_shard(&shard_id).unwrap().settled().unwrap().clone();
+        let mut export = source.ledger.begin_export(&shard_id, 0, true);
+        export.allow_lost_values(u64::MAX);
+        match is_replacing {
+            true => receiver.ledger.begin_replacing_import(&shard_id, target.clone(), target.head.tree_root),
+            false => receiver.ledger.begin_import(&shard_id, target.clone(), target.head.tree_root),
+        }
+        receiver.ledger.allow_lost_values(&shard_id, u64::MAX);
+        while !receiver
+            .ledger
+            .import_page(&shard_id, source.ledger.export_page(&mut export).unwrap())
+            .unwrap()
+        {}
+        receiver.run_for_seconds(3);
+        receiver.restart_after_power_loss();
+        assert_eq!(receiver.verify_contents(), expected);
+    }
+}
