@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
-use super::parity::{append_parity, clear_parity, get_parity_name, remove_parity};
+use super::parity::{append_parity, get_parity_name, punch_holes, remove_parity};
 use super::quarantine::{create_entry, write_cause};
 use super::read::describe_read_error;
 use crate::disk::{make_fatal, read_with_filler};
@@ -87,12 +87,8 @@ impl FileOperation {
                 return Ok(());
             }
             Self::PunchHoles { name, holes } => {
-                let punch_holes = |file: Arc<dyn DiskFile>| {
-                    holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()))?;
-                    clear_parity(disk, &name, &*file, &holes);
-                    Ok(())
-                };
-                return disk.open_file(&name).and_then(punch_holes).map_err(OperationError::HolePunch);
+                let result = disk.open_file(&name).and_then(|file| punch_holes(disk, &name, &*file, &holes));
+                return result.map_err(OperationError::HolePunch);
             }
             Self::PublishTemporary(name) => {
                 disk.open_file(TEMPORARY_FILE)?.sync().map_err(make_fatal)?;

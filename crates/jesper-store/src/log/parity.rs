@@ -4,6 +4,7 @@
 //! write waits for it or fails with it. It can therefore be missing or outdated, and a rebuilt frame counts only if its
 //! own checksums are valid.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -69,6 +70,33 @@ impl Stripe {
             self.append_bytes(&bytes);
         }
         Ok(())
+    }
+
+    /// Returns this stripe, which begins at `start` of `file`, with zeros in `holes`, or `None` if it already has them.
+    fn exclude_holes(
+        &self,
+        file: &dyn DiskFile,
+        start: u64,
+        holes: &[Range<u64>],
+    ) -> io::Result<Option<Self>> {
+        let get_index = |offset: u64| offset.saturating_sub(start).min(self.length.into()) as usize;
+        let holes = holes.iter().map(|hole| get_index(hole.start)..get_index(hole.end));
+        let holes = Vec::from_iter(holes.filter(|hole| !hole.is_empty()));
+        let is_in_hole =
+            |offset: usize| holes.iter().any(|hole| hole.start <= offset && offset + BLOCK_BYTES <= hole.end);
+        let list_blocks = || (0..).step_by(BLOCK_BYTES).zip(&self.checksums);
+        if !list_blocks().any(|(offset, checksum)| is_in_hole(offset) && *checksum != 0) {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; self.length as usize];
+        if !list_blocks().all(|(offset, _)| is_in_hole(offset)) {
+            read_with_filler(file, &mut bytes, start)?;
+            self.repair_blocks(&mut bytes);
+            holes.iter().for_each(|hole| bytes[hole.clone()].fill(0));
+        }
+        let mut stripe = Self::default();
+        stripe.append_bytes(&bytes);
+        Ok(Some(stripe))
     }
 
     /// Rebuilds each block of the covered `bytes` that is the only corrupt one of its column.
@@ -155,27 +183,25 @@ pub(crate) fn complete_parity(disk: &dyn Disk, name: &str, length: u64) {
     });
 }
 
-/// Removes the former contents of `holes` from the parity of the file `name`.
-pub(super) fn clear_parity(disk: &dyn Disk, name: &str, file: &dyn DiskFile, holes: &[Range<u64>]) {
-    if disk.open_file(&get_parity_name(name)).is_err() {
-        return;
+/// Punches `holes` in `file`, whose name is `name`, and removes their former contents from its parity.
+pub(super) fn punch_holes(
+    disk: &dyn Disk,
+    name: &str,
+    file: &dyn DiskFile,
+    holes: &[Range<u64>],
+) -> io::Result<()> {
+    let punch_all = || holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()));
+    let Ok(parity_file) = disk.open_file(&get_parity_name(name)) else { return punch_all() };
+    let starts = BTreeSet::from_iter(holes.iter().cloned().flat_map(list_stripe_starts));
+    // Rebuilding a corrupt block needs the contents of the holes, so this precedes the punch.
+    let stripes = Vec::from_iter(starts.into_iter().filter_map(|start| {
+        Some((start, Stripe::load(&*parity_file, start).exclude_holes(file, start, holes).ok()??))
+    }));
+    punch_all()?;
+    for (start, stripe) in stripes {
+        let _ = stripe.store(&*parity_file, start);
     }
-    update_parity_file(disk, name, false, |parity_file| {
-        for hole in holes {
-            for start in list_stripe_starts(hole.clone()) {
-                let stripe = Stripe::load(parity_file, start);
-                let mut blocks = (start..).step_by(BLOCK_BYTES).zip(&stripe.checksums);
-                let is_in_hole =
-                    |offset: u64| hole.start <= offset && offset + BLOCK_BYTES as u64 <= hole.end;
-                if blocks.any(|(offset, checksum)| is_in_hole(offset) && *checksum != 0) {
-                    let mut cleared = Stripe::default();
-                    cleared.cover_offsets(file, start..start + u64::from(stripe.length))?;
-                    cleared.store(parity_file, start)?;
-                }
-            }
-        }
-        Ok(())
-    });
+    Ok(())
 }
 
 /// Rebuilds what it can of `bytes`, which were read from `offset` of the file `name`.
@@ -300,9 +326,21 @@ mod tests {
     fn a_stripe_with_a_hole_stays_repairable() {
         let (disk, mut expected) = create_disk(&mut ChaCha8Rng::seed_from_u64(1));
         let (file, hole) = (disk.open_file("data").unwrap(), 65_536..STRIPE_BYTES + 65_536);
-        file.punch_hole(hole.clone()).unwrap();
         expected[hole.start as usize..hole.end as usize].fill(0);
-        clear_parity(&disk, "data", &*file, &[hole]);
+        punch_holes(&disk, "data", &*file, &[hole]).unwrap();
         assert!(read_after_damage(&disk, &[100, LENGTH - 100_000]) == expected);
+    }
+
+    #[test]
+    fn a_block_that_was_corrupt_before_a_hole_punch_stays_repairable() {
+        let (disk, mut expected) = create_disk(&mut ChaCha8Rng::seed_from_u64(1));
+        let (file, holes) = (disk.open_file("data").unwrap(), [65_536..131_072, 262_144..2 * STRIPE_BYTES]);
+        file.write_at(&[7; BLOCK_BYTES], 100).unwrap();
+        holes.iter().for_each(|hole| expected[hole.start as usize..hole.end as usize].fill(0));
+        // A restart punches every hole again.
+        for _ in 0..2 {
+            punch_holes(&disk, "data", &*file, &holes).unwrap();
+            assert!(read_after_damage(&disk, &[100]) == expected);
+        }
     }
 }

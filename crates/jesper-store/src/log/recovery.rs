@@ -21,7 +21,7 @@ use super::quarantine::{quarantine_tail, read_cause};
 use super::read::{describe_read_error, describe_undecodable_entry};
 use super::segment::{Extent, Segment, SegmentName};
 use super::space::{RESERVE_FILE, ReserveState, write_with_reserve};
-use super::torn_tail::scan_tail;
+use super::torn_tail::{scan_frames, scan_tail};
 use super::{FileOperation, OperationStatus, SegmentLog};
 use crate::disk::{make_fatal, read_with_filler, replace_bad_block};
 use crate::{Disk, FileInfo, StoreConfig, StoreError};
@@ -187,7 +187,8 @@ impl SegmentLog {
         let intact_length = scan.invalid_offset - scan.synced_offset;
         repair_bytes(&*self.disk, &name, invalid_position - start, &mut repaired[intact_length..])
             .map_err(|error| describe_read_error(&name, error))?;
-        let repaired_length = scan_tail(&mut repaired, segment.end, offset, self.identity.salt).end_offset;
+        // A rebuilt sync marker can follow a block that is still damaged.
+        let repaired_length = scan_frames(&mut repaired, segment.end, offset, 0).end_offset;
         repaired.truncate(repaired_length);
         self.writing = Arc::new(repaired);
         let is_damaged = scan.is_damaged || bad_blocks.iter().any(|block| block.end > scan.invalid_offset);

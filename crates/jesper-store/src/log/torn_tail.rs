@@ -21,17 +21,20 @@ pub(super) struct TailScan {
 /// Scans the rest of the last segment: `bytes`, which begin at position `start` and at `file_offset`.
 /// Repairs flipped bits in `bytes`.
 pub(super) fn scan_tail(bytes: &mut [u8], start: u64, file_offset: u64, salt: u64) -> TailScan {
-    let decode_frame =
-        |bytes: &[u8], offset: usize| FrameHeader::decode_intact(&bytes[offset..], start + offset as u64);
     let last_marker_offset = memchr::memmem::rfind_iter(bytes, &salt.to_le_bytes())
         .filter_map(|salt_offset| salt_offset.checked_sub(FRAME_HEADER_BYTES))
         .find(|&offset| {
-            decode_frame(bytes, offset).is_some_and(|header| header.kind == EntryKind::SyncMarker)
+            FrameHeader::decode_intact(&bytes[offset..], start + offset as u64)
+                .is_some_and(|header| header.kind == EntryKind::SyncMarker)
         });
-    let synced_offset = last_marker_offset.unwrap_or(0);
+    scan_frames(bytes, start, file_offset, last_marker_offset.unwrap_or(0))
+}
+
+/// As [`scan_tail`], but validates every frame from `synced_offset` on, also before a later sync marker.
+pub(super) fn scan_frames(bytes: &mut [u8], start: u64, file_offset: u64, synced_offset: usize) -> TailScan {
     let (mut offset, mut end_offset) = (synced_offset, synced_offset);
     loop {
-        if let Some(header) = decode_frame(bytes, offset) {
+        if let Some(header) = FrameHeader::decode_intact(&bytes[offset..], start + offset as u64) {
             offset += header.get_frame_length();
             if header.kind != EntryKind::SyncMarker {
                 end_offset = offset;

@@ -1,6 +1,8 @@
 //! A store with parity files loses nothing to a damaged block in any of its files.
 
-use jesper_store::{Disk, MemoryDisk};
+use std::sync::Arc;
+
+use jesper_store::{Disk, Ledger, MemoryDisk, StoreConfig};
 use jesper_types::{Operation, ShardId};
 
 use crate::harness::*;
@@ -88,4 +90,51 @@ fn a_purge_removes_the_value_from_the_parity_files() {
     node.commit(&shard_id, vec![create_mutation("key", Operation::Purge)]);
     node.run_for_seconds(3);
     assert!(!node.disk.contains_bytes(&value));
+}
+
+#[test]
+fn a_rebuilt_sync_marker_after_unrepaired_blocks_costs_only_the_tail() {
+    for byte in [0, 0x55] {
+        let (disk, config) =
+            (MemoryDisk::new(0), StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::for_simulation() });
+        disk.allow_parity_files();
+        let mut node = TestNode::new(0);
+        node.ledger = Ledger::format(Arc::new(disk.clone()), config.clone(), 0).unwrap();
+        node.ledger.put_metadata(b"first", vec![1]);
+        while node.ledger.durable_position() < 3 * BLOCK_BYTES + 1000 {
+            node.ledger.put_metadata(b"later", vec![2; 200]);
+            node.write_batch().unwrap();
+        }
+        // Parity rebuilds only block 2, because blocks 1 and 3 share a column.
+        for index in 1..4 {
+            overwrite_block(&disk, "0000000000000000.segment", index * BLOCK_BYTES..4 * BLOCK_BYTES, byte);
+        }
+        let ledger = Ledger::open(Arc::new(disk), config).unwrap();
+        assert_eq!(ledger.get_metadata(b"first"), Some(&[1][..]));
+        assert!(ledger.is_unverified() || ledger.incarnation() > 0);
+    }
+}
+
+/// An open bug: journal/bugs/restored-lost-value-lacks-parity.md.
+#[test]
+#[should_panic(expected = "parity does not cover the restored value")]
+fn parity_covers_a_lost_value_after_its_repair() {
+    let ((mut source, shard_id), value) = (TestNode::with_shard(true), generate_value(0, VALUE_BYTES));
+    source.commit(&shard_id, vec![create_put("key", value.clone())]);
+    source.flush();
+    assert!(source.disk.overwrite_bytes(&value, 8));
+    let target = source.ledger.get_shard(&shard_id).unwrap().settled().unwrap().clone();
+    let (mut export, mut node) = (source.ledger.begin_export(&shard_id, 0, true), TestNode::with_parity(1));
+    export.allow_lost_values(u64::MAX);
+    node.create_shard(0, true);
+    node.import(&shard_id, &target, &[]).unwrap();
+    node.ledger.allow_lost_values(&shard_id, u64::MAX);
+    while !node.ledger.import_page(&shard_id, source.ledger.export_page(&mut export).unwrap()).unwrap() {}
+    node.flush();
+    let (_, header) = source.ledger.take_corrupt_values().remove(0);
+    assert!(node.ledger.repair_value(&shard_id, &header, &value) && node.disk.overwrite_bytes(&value, 8));
+    assert!(
+        node.read_latest_value(&shard_id, "key") == Some(value),
+        "parity does not cover the restored value"
+    );
 }
