@@ -97,17 +97,21 @@ def flip_bit(pool, node, marker):
 
 
 def count_occurrences(pool, node, marker):
-    """Returns how often the bytes `marker` occur in the files of the data directory of `node`."""
-    count = 0
+    """Returns how often the bytes `marker` occur in the files of the data directory of `node`.
+
+    A parity file can repeat the bytes of its file, so parity files count only if no other file has `marker`.
+    """
+    count, parity_count = 0, 0
     for path in pool.get_data_directory(node).rglob("*"):
-        # A parity file can repeat the bytes of its file.
-        if path.suffix == ".parity" and path.with_suffix("").exists():
-            continue
         try:
-            count += path.read_bytes().count(marker) if path.is_file() else 0
+            file_count = path.read_bytes().count(marker) if path.is_file() else 0
         except FileNotFoundError:
             return count_occurrences(pool, node, marker)
-    return count
+        if path.suffix == ".parity":
+            parity_count += file_count
+        else:
+            count += file_count
+    return count or parity_count
 
 
 def inject_fault(pool, node, thread_name, system_calls, action):
