@@ -31,6 +31,8 @@ pub(super) struct RestoreTime {
 struct Ages {
     /// The restoration's time on the replicas' clocks.
     time: Timestamp,
+    /// Whether the replicas' clocks have passed `time`. Otherwise it has no age to attest.
+    is_past: bool,
     /// No correct clock has reached a later date.
     max_correct_date: Timestamp,
     /// Attests only versions from before the time.
@@ -66,6 +68,12 @@ impl RestoreTime {
         if time != self.time && created_at < time.max(self.time) {
             let is_attested = self.get_ages(&header.key).await?.strict.has_min_age(header).await?;
             return if is_attested { Ok(true) } else { Err(error) };
+        }
+        // A slightly fast author wrote it before the time, unless the caller took the time from that author's dates.
+        if (DISPLAY_PRECISION_US..CLOCK_TOLERANCE_US).contains(&created_at.saturating_sub(time)) {
+            let ages = self.get_ages(&header.key).await?;
+            let is_attested = ages.is_past && ages.strict.has_min_age(header).await?;
+            return if is_attested { Err(error) } else { Ok(false) };
         }
         let is_dated_later = if created_at >= time {
             !(CLOCK_TOLERANCE_US..=REQUEST_ID_RETENTION_US).contains(&(created_at - time))
@@ -115,6 +123,7 @@ impl RestoreTime {
             };
             Ok(Ages {
                 time,
+                is_past: age > 0,
                 max_correct_date: pool_time.saturating_add(CLOCK_TOLERANCE_US),
                 strict: create_verifier(age),
                 lenient: create_verifier(age.saturating_sub(delay)),
