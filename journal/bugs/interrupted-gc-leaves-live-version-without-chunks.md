@@ -7,3 +7,5 @@
 - **Cost:** A pass over a namespace with a removed version lists all chunks of the lab, and reads the history of its keys with such a version. Not measured.
 - **Remaining:** Far above the quota, the writer refuses an expiry that frees less than its header takes. Only then the chunks still go first, because retention could otherwise free nothing.
 - **Tests:** `test_interrupted_gc_leaves_live_version_without_chunks`.
+  `test_interrupted_gc_above_quota_leaves_unreadable_version` shows the remaining case in 9 of 10 runs, and is expected to fail. A burst of
+  concurrent puts takes the lab that far. A fix needs the writer and the replicas to admit such an expiry, which changes the quota rule; it has not been tried.
