@@ -138,3 +138,20 @@ fn parity_covers_a_lost_value_after_its_repair() {
         "parity does not cover the restored value"
     );
 }
+
+/// An open bug: journal/bugs/upgrade-parity-exceeds-disk-limit.md.
+#[test]
+#[should_panic(expected = "the added parity exceeds disk_limit_bytes")]
+fn the_parity_that_a_start_adds_fits_in_the_disk_limit() {
+    let mut node = TestNode::new(0);
+    node.ledger.append_to_archive(&generate_value(0, 1 << 20));
+    node.write_batch().unwrap();
+    node.restart_after_power_loss();
+    let disk_limit_bytes = node.ledger.disk_bytes();
+    let config = StoreConfig { disk_limit_bytes, ..StoreConfig::for_simulation() };
+    let measure_disk_bytes =
+        || Ledger::open(Arc::new(node.disk.clone()), config.clone()).unwrap().disk_bytes();
+    assert!(measure_disk_bytes() <= disk_limit_bytes);
+    node.disk.allow_parity_files();
+    assert!(measure_disk_bytes() <= disk_limit_bytes, "the added parity exceeds disk_limit_bytes");
+}
