@@ -7,4 +7,4 @@
 - **Not built:** a takeover whenever a redirected request id returns. Writes also return from a writer that is only slow or has no quorum.
 - **Cost:** a new request, `ReportUnreachableWriter`. The role returns to the preferred node after two minutes without writes, and the next write waits again.
 - **Remaining:** while each of two nodes has clients that cannot reach the other, they alternate, every 2 s at most. A split or `accept-loss` alone starts no takeover.
-- **Test:** `test_client_cut_from_writer`.
+- **Tests:** `test_client_cut_from_writer`, and the scenario `disconnect_client_from_writer`.

@@ -4,6 +4,6 @@
 - **Cause:** the seal's certificate held the restored replica's receipt, but only reported heads of the current shard were checked for that, and a successor's base has no receipts.
   The replica kept its incarnation, so all nodes waited for a base that none had.
 - **Fix:** a member applies the same check to the seal's certificate when it learns of the succession. It then takes a new incarnation, which permits a forced seal.
-- **Cost:** none known.
+- **Cost:** five replicas whose backups lack only the split itself now need a forced seal. In the simulator they used to recover without one.
 - **Remaining:** the finding is in memory until the successor's first message. A crash in between can lose it. A backup that precedes the node's copy of the parent is not detected in this way.
-- **Test:** `test_restored_pool_stuck_after_split`.
+- **Tests:** `test_restored_pool_stuck_after_split`, and the scenario `restore_replicas_from_before_split`.

@@ -3,7 +3,7 @@
 use jesper_protocol::PeerMessage;
 use jesper_store::MemoryDisk;
 
-use super::Roles;
+use super::{Roles, losses::save_losable_write, seals::split_first_shard};
 use crate::{
     checkers::{CheckResult, ensure},
     config::Threat,
@@ -185,4 +185,20 @@ fn lose_receipted_write(
     simulation.try_get()?;
     simulation.try_put()?;
     simulation.finish_run()
+}
+
+/// Only the seal's certificate shows that the replicas' disks are old, because every other node has restarted.
+pub fn restore_replicas_from_before_split(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    simulation.run_for(30 * SECOND)?;
+    replicas.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
+    save_losable_write(simulation)?;
+    split_first_shard(simulation, writers[0])?;
+    replicas.into_iter().for_each(|index| simulation.restore_or_create_backup(index));
+    for index in (0..simulation.nodes.len()).filter(|index| !replicas.contains(index)) {
+        simulation.restart_immediately(index)?;
+    }
+    simulation.require_forced_seal()
 }

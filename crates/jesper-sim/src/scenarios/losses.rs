@@ -258,7 +258,7 @@ fn destroy_split_base(simulation: &mut Simulation, Roles { writers, replicas }: 
 }
 
 /// Saves a write whose loss the checkers accept. Every other saved write must survive.
-fn save_losable_write(simulation: &mut Simulation) -> CheckResult {
+pub(super) fn save_losable_write(simulation: &mut Simulation) -> CheckResult {
     let call_count = simulation.history.len();
     simulation.require_put()?;
     simulation.history[call_count..].iter_mut().for_each(|call| call.outcome = None);

@@ -205,6 +205,22 @@ pub fn separate_two_writers(simulation: &mut Simulation, Roles { writers, .. }: 
     simulation.finish_run()
 }
 
+/// The client cannot reach the first one or two nodes in failover order, which every node reaches.
+pub fn disconnect_client_from_writer(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let seed = simulation.config.seed as usize;
+    if seed.is_multiple_of(3) {
+        simulation.crash_node(replicas[0], false);
+    }
+    for &index in &writers[..1 + seed % 2] {
+        simulation.block_links(&[Endpoint::Client(0)], &[Endpoint::Node(index)]);
+    }
+    require_stable_writer(simulation)?;
+    simulation.finish_run()
+}
+
 /// Requires a saved put, and then for half a minute that every put is saved in that term.
 fn require_stable_writer(simulation: &mut Simulation) -> CheckResult {
     require_put_within(simulation, 20 * SECOND)?;
