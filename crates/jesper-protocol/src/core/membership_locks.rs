@@ -39,6 +39,10 @@ impl Core {
     ) -> Result<Option<Response>, Refusal> {
         let (context, locks) = (&mut self.context, &mut self.membership_locks);
         let holder = LockHolder::new(&context.membership, principal, lock_token);
+        // A revoked key cannot send `Release`.
+        locks.0.retain(|_, (current, _)| {
+            current.key.is_none_or(|key| context.membership.authenticate(current.lab, key).is_ok())
+        });
         let is_done = match action {
             LockAction::Acquire { .. } if holder.key.is_some() => {
                 return Err(Refusal::PermissionDenied("only the root key can lock its lab".into()));
