@@ -197,9 +197,14 @@ impl LabDirectory {
         {
             self.check_entry(&membership)?;
         }
-        membership.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
         self.membership = Some(membership);
         self.adopt_published_list();
+        // Until `lab.toml` revokes such a user's present key, the next command needs the old `pool.updates` to find the name.
+        let needs_old_updates = self.has_outdated_file()
+            && self.revoked_user_names.iter().any(|name| self.has_unpublished_revocation(name));
+        if !needs_old_updates {
+            self.get_membership()?.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
+        }
         Ok(())
     }
 

@@ -110,16 +110,14 @@ impl LabFile {
         !((*list == self.lab || is_ancestor) && published.key_rings.iter().all(has_ring))
     }
 
-    /// Returns the users that this file adds to `published`, and that release 0.1.0 can have revoked: it wrote neither
-    /// key rings nor ancestors, so an old copy with unpublished changes resembles a successor of the published list.
-    pub fn list_possibly_revoked_users(&self, published: &Lab) -> Vec<&str> {
+    /// Returns whether this file only resembles a successor of `published`, as an old copy with unpublished changes
+    /// does if release 0.1.0 wrote it, without key rings and ancestors.
+    pub fn has_unknown_ancestry(&self, published: &Lab) -> bool {
         let list = published.get_current_list();
-        let has_unknown_ancestry = list.version < self.get_oldest_version()
+        list.version < self.get_oldest_version()
             && list != published.get_first_list()
             && published.key_rings.iter().next().is_none()
-            && !self.is_outdated(published);
-        let users = self.lab.users.iter().filter(|user| has_unknown_ancestry && !list.users.contains(user));
-        users.map(|user| user.name.as_str()).collect()
+            && !self.is_outdated(published)
     }
 
     pub fn to_signed_list(&self) -> Signed<NodeList> {

@@ -151,13 +151,31 @@ pub async fn publish_lab_file(
     Ok(())
 }
 
+/// Fails if `file` can undo a revocation by release 0.1.0, or revokes a user whom its signer may never have known.
 pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<()> {
-    let names = file.list_possibly_revoked_users(published);
-    ensure!(
-        names.is_empty(),
-        "lab.toml lists users that the pool does not, and release 0.1.0 can have revoked them: {}; remove each revoked one with `jesper user revoke NAME --offline`, then confirm the others with `jesper pool publish lab.toml --force`",
-        names.join(", ")
-    );
+    if !file.has_unknown_ancestry(published) {
+        return Ok(());
+    }
+    let (own_users, published_users) = (&file.lab.users, &published.get_current_list().users);
+    let is_revoked = |key| file.key_ring.as_ref().is_some_and(|ring| ring.revoked_keys.contains_key(key));
+    let added_users = own_users.iter().filter(|user| !published_users.contains(user));
+    let omitted_users =
+        published_users.iter().filter(|user| !own_users.contains(user) && !is_revoked(&user.key));
+    let added_names = Vec::from_iter(added_users.map(|user| user.name.as_str())).join(", ");
+    let omitted_names = Vec::from_iter(omitted_users.map(|user| user.name.as_str())).join(", ");
+    // `--force` confirms both differences, so one error names both.
+    let mut errors = Vec::new();
+    if !added_names.is_empty() {
+        errors.push(format!(
+            "lab.toml lists users that the pool does not, and release 0.1.0 can have revoked them: {added_names}; remove each revoked one with `jesper user revoke NAME --offline`, then confirm the others with `jesper pool publish lab.toml --force`"
+        ));
+    }
+    if !omitted_names.is_empty() {
+        errors.push(format!(
+            "lab.toml lacks users that the pool lists, and another copy of the lab directory can have added them: {omitted_names}; confirm their removal with `jesper pool publish lab.toml --force`, or move lab.toml away to discard its unpublished changes"
+        ));
+    }
+    ensure!(errors.is_empty(), errors.join("\n"));
     Ok(())
 }
 

@@ -389,3 +389,43 @@ fn an_offline_revocation_in_an_old_copy_covers_a_rotated_key() {
     }
     pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
 }
+
+#[test]
+fn an_offline_revocation_covers_a_rotated_key_after_a_membership_refresh() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    pool.add_user("bob", "");
+    pool.run_line(0, "user revoke bob --lab-dir pool/lab-00").assert_success();
+    copy_lab_directory(&pool, "backup");
+    pool.add_user("bob", "");
+    for command in [
+        "user rotate eve --lab-dir pool/lab-00",
+        "user revoke eve --offline --lab-dir backup",
+        "user list --lab-dir backup",
+        "lab publish --lab-dir backup",
+    ] {
+        pool.run_line(0, command).assert_success();
+    }
+    pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
+    pool.run_as_user("bob", "pool labs").assert_success();
+}
+
+#[test]
+fn a_lab_file_of_version_1_removes_no_published_user() {
+    let pool = TestPool::start();
+    pool.add_user("bob", "");
+    copy_lab_directory(&pool, "backup");
+    pool.add_user("carol", "");
+    let mut backup = jesper_admin::LabDirectory::open(&pool.get_path("backup")).unwrap();
+    (0..2).for_each(|_| backup.save_list().unwrap());
+    let (path, file) = (backup.get_lab_file_path(), backup.file().unwrap().clone());
+    drop(backup);
+    LabFile { format_version: None, ancestors: Vec::new(), ..file }.save(&path).unwrap();
+
+    for command in ["pool publish backup/lab.toml", "lab publish --lab-dir backup"] {
+        pool.run_line(0, command).assert_failure(1, "added them: carol;");
+    }
+    fs::remove_file(path).unwrap();
+    pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    pool.run_as_user("carol", "pool labs").assert_success();
+}
