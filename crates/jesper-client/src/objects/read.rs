@@ -50,7 +50,7 @@ impl Client {
 
     pub async fn get_with(&self, owner: LabId, key: &Key, options: GetOptions) -> ObjectResult<Object> {
         let page = self.get_page(owner, key, &options).await?;
-        self.open_page(key, page, options)
+        self.resolve_page(key, page, options).await
     }
 
     /// The first half of [`Self::get_with`], for callers that keep the proof.
@@ -72,6 +72,34 @@ impl Client {
             }
             Some(version) => Box::pin(self.read_version(owner, key, version, false)).await?,
         })
+    }
+
+    /// The second half of [`Self::get_with`]. Unlike [`Self::open_page`], it reads the first link of an amended
+    /// tombstone, because an amended purge and a delete whose values have expired can have equal headers.
+    pub async fn resolve_page(
+        &self,
+        key: &Key,
+        page: Verified<ProvedPage>,
+        options: GetOptions,
+    ) -> ObjectResult<Object> {
+        let owner = page.owner();
+        let can_hide_purge = page.records.last().map(|link| &link.header).is_some_and(|header| {
+            header.is_amendment && !header.has_values() && header.is_removed(header.version.saturating_sub(1))
+        });
+        let mut error = match self.open_page(key, page, options) {
+            Err(error) if can_hide_purge => error,
+            result => return result,
+        };
+        if let ObjectError::Missing { state: state @ MissingState::Deleted, version, .. } = &mut error {
+            let read = self.records.get_history(owner, key, *version, Consistency::Immutable);
+            // `page` already proves that the key has no value, so a failure of this read does not replace `error`.
+            if let Ok(history) = Box::pin(read).await
+                && history.find_version(*version).is_some_and(|link| link.header.is_purge())
+            {
+                *state = MissingState::Purged;
+            }
+        }
+        Err(error)
     }
 
     /// Returns the object in a `page` that [`Self::get_page`] returned for `key` and `options`.

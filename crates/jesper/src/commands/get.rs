@@ -91,7 +91,7 @@ async fn open_object(arguments: &Arguments, context: &Context) -> Result<Object>
             ProofClaim::Record(Box::new(client.records().export_page(&page))),
         )?;
     }
-    let result = client.open_page(key, page, options);
+    let result = client.resolve_page(key, page, options).await;
     match arguments.version {
         Some(version) => result.with_context(|| format!("at version {version}")),
         None => Ok(result?),

@@ -198,3 +198,26 @@ fn a_pool_restored_from_backups_refuses_newer_cursors_and_watermarks_with_a_next
     pool.run(3, &[&WATCH_ONCE[..], &["--timeout", "5s"]].concat()).assert_failure(4, "without the cursor");
     assert_next_step();
 }
+
+#[tokio::test]
+async fn get_reports_an_amended_tombstone_as_watch_does() {
+    let pool = TestPool::start_with_namespaces();
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    // Retention writes the first amendment, and the cancellation of an upload writes the second.
+    let expiry = Operation::Expire { versions: vec![VersionRange { first: 1, last: 1 }], byte_count: 5 };
+    let cancellation = Operation::Expire { versions: Vec::new(), byte_count: 0 };
+    for (name, operations, expected) in [
+        ("run/a", [Operation::Delete, expiry], "is deleted"),
+        ("run/b", [Operation::Purge, cancellation], "is purged"),
+    ] {
+        put_key(&pool, name);
+        let key = Key::new("raw", name).unwrap();
+        for operation in operations {
+            client.records().write(key.clone(), operation, WriteOptions::default()).await.unwrap();
+        }
+        pool.run(1, &["get", &format!("lab-00:raw/{name}")]).assert_failure(3, expected);
+        let error = client.get(client.lab(), &key).await.err().unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    assert_eq!(list_changes(pool.run(1, &WATCH_ONCE)), ["run/a 2 deleted", "run/b 2 purged"]);
+}
