@@ -16,4 +16,4 @@ period removed versions in shards without any loss. A lost snapshot released its
   `a_lost_snapshot_suspends_retention_until_the_period_is_set_again`. Both use one shard, because the tester's scenario
   depends on a random placement.
 
-A model acting as tester then found that the error named a command which fails for a deleted namespace. It now also names `namespace create --retention`, which that tester showed to work.
+A model acting as tester then found that the error named a command which fails for a deleted namespace. See `deleted-namespace-stays-suspended.md`.

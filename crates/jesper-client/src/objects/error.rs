@@ -54,7 +54,7 @@ pub enum ObjectError {
     )]
     DamagedSnapshot(String),
     #[error(
-        "retention of namespace {0:?} is suspended, because an accepted loss can have removed a longer period or a snapshot; `jesper namespace retention {0} PERIOD` resumes it, or for a deleted namespace `jesper namespace create {0} --retention PERIOD`"
+        "retention of namespace {0:?} is suspended, because an accepted loss can have removed a longer period or a snapshot; `jesper namespace retention {0} PERIOD` resumes it"
     )]
     UnconfirmedRetention(String),
     #[error("upload {0} is not open: it is unknown, completed, aborted or expired; start a new upload")]

@@ -28,6 +28,8 @@ const EXISTENCE_CACHE_US: u64 = 5_000_000;
 /// Writes continue after this time if the settings of their known namespace are unavailable.
 const EXISTENCE_CHECK_TIMEOUT_US: u64 = 1_000_000;
 const MAX_READS_IN_FLIGHT: usize = 32;
+/// Distinguishes the record that removes a deleted namespace's period from the record of its deletion.
+const UNLIMITED_RETENTION_METADATA: &[u8] = b"forever";
 
 /// A visibility never changes, but its namespace can be deleted.
 pub(super) struct CachedVisibility {
@@ -92,11 +94,13 @@ impl Client {
     }
 
     /// Sets how long replaced and deleted versions are kept, rounded up to seconds. `None` keeps them all.
-    /// Any other `retention` requires the purge permission.
+    /// Any other `retention` requires the purge permission. It also changes the period of a namespace that was
+    /// deleted with one, which stays deleted.
     pub async fn set_retention(&self, name: &str, retention: Option<Duration>) -> ObjectResult<Namespace> {
         let retention_seconds = retention.map(round_up_to_seconds);
         self.write_settings(name, true, |current| {
-            Ok(Settings { retention_seconds, ..require_existing(name, current)? })
+            let current = current.ok_or_else(|| ObjectError::NamespaceNotFound(name.into()))?;
+            Ok(Settings { retention_seconds, ..current })
         })
         .await
     }
@@ -257,7 +261,7 @@ impl Client {
         }
     }
 
-    /// Returns the settings of `record`, with the retention period from before its deletion, and that period's metadata.
+    /// Returns the settings of `record`, with the retention period that was set last, and that period's metadata.
     async fn read_undeleted_settings(
         &self,
         owner: LabId,
@@ -265,7 +269,7 @@ impl Client {
     ) -> ObjectResult<(Settings, Vec<u8>)> {
         let mut metadata = record.header.metadata.to_vec();
         let (mut settings, mut version) = (decode_settings(record)?, record.header.version);
-        while settings.is_deleted && version > 1 {
+        while settings.is_deleted && !has_period(settings, &metadata) && version > 1 {
             version -= 1;
             let page =
                 self.records.get_version(owner, &record.header.key, version, ReadOptions::default()).await?;
@@ -301,7 +305,17 @@ impl Client {
             let current = self.find_settings(&page).await?;
             let settings = update(current)?;
             let keeps_period = !sets_period && current.is_some_and(|current| !current.is_deleted);
+            let sets_deleted_period = sets_period && settings.is_deleted;
+            if sets_deleted_period && let Some(record) = page.get_live() {
+                let (previous, metadata) = self.read_undeleted_settings(self.lab(), record).await?;
+                if !has_period(previous, &metadata) {
+                    return Err(ObjectError::NamespaceNotFound(name.into()));
+                }
+            }
             let metadata = match page.get_live() {
+                _ if settings.retention_seconds.is_none() && sets_deleted_period => {
+                    UNLIMITED_RETENTION_METADATA.to_vec()
+                }
                 _ if settings.retention_seconds.is_none() => Vec::new(),
                 Some(record) if keeps_period => self.read_undeleted_settings(self.lab(), record).await?.1,
                 _ => {
@@ -322,7 +336,9 @@ impl Client {
                     result => result?,
                 };
             }
-            self.cache_visibility(name, settings.visibility);
+            if !settings.is_deleted {
+                self.cache_visibility(name, settings.visibility);
+            }
             return Ok(Namespace::new(name, settings));
         }
     }
@@ -337,6 +353,11 @@ impl Namespace {
             created_at: SystemTime::UNIX_EPOCH + Duration::from_micros(settings.created_at),
         }
     }
+}
+
+/// Returns whether a record with `settings` and `metadata` sets a period, or removes that of a deleted namespace.
+fn has_period(settings: Settings, metadata: &[u8]) -> bool {
+    settings.retention_seconds.is_some() || metadata == UNLIMITED_RETENTION_METADATA
 }
 
 fn round_up_to_seconds(period: Duration) -> u64 {

@@ -118,8 +118,33 @@ fn a_lost_extension_suspends_retention_until_the_period_is_set_again() {
     assert_retention_is_suspended("namespace retention raw 10y");
 }
 
+#[test]
+fn suspended_retention_of_a_deleted_namespace_resumes_when_its_period_is_set() {
+    let pool = start_pool_with_suspended_retention("namespace retention raw 10y");
+    let get_first_version = || run_line(&pool, 0, "get lab-00:raw/key --version 1");
+    for command in ["rm lab-00:raw/key", "namespace delete raw"] {
+        run_line(&pool, 0, command).assert_success();
+    }
+    wait_until("gc reports the suspension", || run_line(&pool, 0, "gc").stderr.contains("is suspended"));
+    for period in ["forever", "forever", "10y"] {
+        run_line(&pool, 0, &format!("namespace retention raw {period}")).assert_success();
+        run_line(&pool, 0, "gc").assert_success();
+        assert_eq!(get_first_version().into_text(), "pinned");
+    }
+    run_line(&pool, 0, "namespace retention raw 1s").assert_success();
+    wait_until("retention has resumed", || {
+        run_line(&pool, 0, "gc").exit_code == Some(0) && get_first_version().exit_code == Some(3)
+    });
+    run_line(&pool, 0, "put - lab-00:raw/key").assert_exit_code(3);
+
+    for command in ["namespace create unlimited", "namespace delete unlimited"] {
+        run_line(&pool, 0, command).assert_success();
+    }
+    run_line(&pool, 0, "namespace retention unlimited 1s").assert_exit_code(3);
+}
+
 /// `lost_command` protects the first version of a key, and its writes are then lost.
-fn assert_retention_is_suspended(lost_command: &str) {
+fn start_pool_with_suspended_retention(lost_command: &str) -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
     run_line(&pool, 0, "namespace create raw --shared --retention 1s").assert_success();
     let replicas = pool.locate_replicas("lab-00:raw/key");
@@ -136,8 +161,13 @@ fn assert_retention_is_suspended(lost_command: &str) {
     for command in ["accept-loss", "put - lab-00:raw/key", "namespace create raw --shared --retention 1s"] {
         run_line(&pool, 0, command).assert_success();
     }
-    let get_first_version = || run_line(&pool, 0, "get lab-00:raw/key --version 1");
     wait_until("gc reports the suspension", || run_line(&pool, 0, "gc").stderr.contains("is suspended"));
+    pool
+}
+
+fn assert_retention_is_suspended(lost_command: &str) {
+    let pool = start_pool_with_suspended_retention(lost_command);
+    let get_first_version = || run_line(&pool, 0, "get lab-00:raw/key --version 1");
     assert_eq!(get_first_version().into_text(), "pinned");
 
     run_line(&pool, 0, "namespace retention raw 1s").assert_success();
