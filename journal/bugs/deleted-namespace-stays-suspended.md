@@ -5,4 +5,4 @@
 - **Fix:** `namespace retention` also changes the period of a namespace that was deleted with one. It is one write, and the namespace stays deleted.
 - **Cost:** two new valid forms of a `_namespaces` record, in version 4 of the data directory and the wire protocol.
 - **Rejected:** creating and deleting the namespace in one command. The second write could undo a concurrent creation.
-- **Test:** `suspended_retention_of_a_deleted_namespace_resumes_when_its_period_is_set`.
+- **Tests:** `suspended_retention_of_a_deleted_namespace_resumes_when_its_period_is_set`, `test_deleted_namespace_refuses_retention`.

@@ -2,13 +2,10 @@
 suspension. `--control` keeps the namespace.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
 
 
-@pytest.mark.xfail(reason="open bug", strict=True)
 def test_deleted_namespace_refuses_retention(is_control):
     with Pool(timeout="60s") as pool:
         pool.start_all()

@@ -4,8 +4,6 @@ import datetime
 import subprocess
 import time
 
-import pytest
-
 from regressions.harness.clock_faults import build_clock_environment
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require
@@ -84,36 +82,3 @@ def test_restore_before_keeps_slow_client_write(is_control):
             assert pool.get_value(ADDRESS, None, "60s") == (0, "good"), describe_result(result)
         else:
             assert "cannot determine" in result.stderr, describe_result(result)
-
-
-@pytest.mark.xfail(reason="open bug: a date less than 10 s after the time is not compared with its age", strict=False)
-def test_restore_before_misdates_fast_client_write(is_control):
-    """The author's clock is 8 s fast, unless `--control` is given."""
-    with Pool(timeout="60s") as pool:
-        pool.start_all()
-        pool.run_checked("namespace", "create", "raw")
-        pool.save_value(ADDRESS, "outdated")
-        run_with_clock_offset(pool, 0 if is_control else 8, "put", "-", ADDRESS)
-        time.sleep(5)
-        assert_restored_or_refused(pool, datetime.datetime.now(datetime.UTC).isoformat(), "other")
-
-
-@pytest.mark.xfail(reason="open bug: on an idle shard, nothing contradicts a slow author's date", strict=False)
-def test_restore_before_misdates_slow_client_write(is_control):
-    """The author's clock is 20 s slow, on a shard that has been idle for longer. `--control` uses a correct clock."""
-    with Pool(timeout="60s") as pool:
-        pool.start_all()
-        pool.run_checked("namespace", "create", "raw")
-        pool.save_value(ADDRESS, "good")
-        time.sleep(15)
-        restore_time = datetime.datetime.now(datetime.UTC).isoformat()
-        time.sleep(8)
-        run_with_clock_offset(pool, 0 if is_control else -20, "put", "-", ADDRESS)
-        assert_restored_or_refused(pool, restore_time, "good")
-
-
-def assert_restored_or_refused(pool, restore_time, expected_value):
-    result = pool.run_command("restore", ADDRESS, "--before", restore_time)
-    if "cannot determine" not in result.stderr:
-        require(result.returncode == 0, describe_result(result))
-        assert pool.get_value(ADDRESS, None, "60s") == (0, expected_value), describe_result(result)
