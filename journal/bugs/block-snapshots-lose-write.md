@@ -10,7 +10,7 @@
   The simulator's power losses do not set this mark. Version 4 of the data directory.
 - **Failed attempt:** Treating every start as unverified also stalls a minimal quorum after two restarts of a process.
 - **Rejected:** The mount id, which changes at each start under systemd's sandbox or in a container.
-- **What remains:** A rollback that changes no such identifier, as on ZFS or an NFS server. Let A and B be restored, C and D have missed the write, and the others be down.
+- **What remains:** A rollback that changes no such identifier, as on ZFS or an NFS server (`test_rollbacks_without_new_mount_lose_write`). Let A and B be restored, C and D have missed the write, and the others be down.
   All that the four can read is as in a run without the write, in which two processes restarted and the four must answer.
 - **Tests:** `test_block_snapshots_lose_write`, which fails on release 0.3.0, `test_remounted_pool_serves_with_one_replica_down` and
   `reboot_or_new_mount_makes_the_store_unverified_once`. Only ext4 was tried, and no real reboot.

@@ -3,6 +3,7 @@
 An image keeps the change times of its files, so only the new mount shows it. `--control` keeps the current images.
 """
 
+import shutil
 import signal
 import subprocess
 
@@ -37,8 +38,31 @@ def restore_snapshot(pool, node):
     subprocess.run(["mount", "-o", "loop", image, directory], check=True)
 
 
+def roll_back_in_place(pool, node):
+    """Like `zfs rollback`, this keeps the mount and the change time of `identity`."""
+    directory, snapshot = pool.get_data_directory(node), pool.root / f"{node}.snapshot"
+    snapshot.mkdir()
+    subprocess.run(["mount", "-o", "loop", pool.root / f"{node}.backup", snapshot], check=True)
+    list_files = lambda parent: [path for path in parent.iterdir() if path.is_file() and path.name != "identity"]
+    for path in list_files(directory):
+        path.unlink()
+    for path in list_files(snapshot):
+        shutil.copyfile(path, directory / path.name)
+    subprocess.run(["umount", snapshot], check=True)
+
+
 @pytest.mark.requires_device("/dev/loop-control")
 def test_block_snapshots_lose_write(is_control):
+    check_rollback(is_control, restore_snapshot)
+
+
+@pytest.mark.xfail(strict=False, reason="nothing on the node shows such a rollback")
+@pytest.mark.requires_device("/dev/loop-control")
+def test_rollbacks_without_new_mount_lose_write(is_control):
+    check_rollback(is_control, roll_back_in_place)
+
+
+def check_rollback(is_control, roll_back):
     with Pool() as pool:
         writer, *replicas = pool.nodes
         restored, third_holder = replicas[:2], replicas[2]
@@ -57,7 +81,7 @@ def test_block_snapshots_lose_write(is_control):
         pool.stop_nodes([writer, third_holder])
         pool.stop_nodes(restored, signal.SIGTERM)
         for node in [] if is_control else restored:
-            restore_snapshot(pool, node)
+            roll_back(pool, node)
         pool.start_nodes([*restored, *replicas[3:]])
         read_value = lambda: pool.get_value(ADDRESS, pool.create_client("lab-01"), "10s")
         answers = [read_value()]
