@@ -14,7 +14,7 @@ use std::{
 };
 
 use super::{
-    process_tree::{list_children, measure_process_tree},
+    process_tree::{TreeUsage, list_children, measure_process_tree},
     tracer::kill_process_if,
 };
 
@@ -56,14 +56,19 @@ impl BackgroundMonitor {
 
     /// Returns once the task has neither run nor written output in [`MAX_IDLE_POLLS`] polls since its program succeeded.
     pub async fn wait_until_idle(self, get_output_length: impl Fn() -> usize) {
-        let (mut idle_poll_count, mut output_length) = (0, 0);
+        let (mut idle_poll_count, mut previous_counts) = (0, None);
         while idle_poll_count < MAX_IDLE_POLLS {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let poll =
-                move || self.list_idle_processes().map(|pids| self.kill_leftover_sleeps(pids)).is_some();
-            let is_idle = tokio::task::spawn_blocking(poll).await.unwrap_or(false);
-            let previous_length = std::mem::replace(&mut output_length, get_output_length());
-            idle_poll_count += u32::from(is_idle && output_length == previous_length);
+            let poll = move || {
+                let usage = self.measure_sleeping_processes()?;
+                self.kill_leftover_sleeps(usage.pids);
+                Some(usage.context_switch_count)
+            };
+            let switch_count = tokio::task::spawn_blocking(poll).await.unwrap_or(None);
+            // A measurement is not atomic and can miss every running thread, so two must be equal.
+            let counts = switch_count.map(|switch_count| (switch_count, get_output_length()));
+            idle_poll_count += u32::from(counts.is_some() && counts == previous_counts);
+            previous_counts = counts;
         }
     }
 
@@ -73,11 +78,11 @@ impl BackgroundMonitor {
         list_processes(self.root_pid, SUPERVISOR_DEPTH).into_iter().any(is_waiting)
     }
 
-    /// Returns the task's processes if its program has succeeded and all their threads sleep.
-    fn list_idle_processes(self) -> Option<Vec<u32>> {
+    /// Returns the task's usage if its program has succeeded and all their threads sleep.
+    fn measure_sleeping_processes(self) -> Option<TreeUsage> {
         let usage =
             self.has_program_succeeded().then(|| measure_process_tree(self.root_pid, self.max_threads))?;
-        (!usage.has_active_thread).then_some(usage.pids)
+        (!usage.has_active_thread).then_some(usage)
     }
 
     /// Kills the processes that have the output open if all of them run `sleep`, which writes nothing. A script that

@@ -10,6 +10,8 @@ pub(super) struct TreeUsage {
     pub thread_count: usize,
     /// Whether a thread is neither sleeping nor a zombie.
     pub has_active_thread: bool,
+    /// It changes if a thread runs and sleeps again between two measurements.
+    pub context_switch_count: u64,
     pub pids: Vec<u32>,
 }
 
@@ -28,12 +30,15 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
             usage.has_active_thread |= !read_file("stat")
                 .rsplit_once(") ")
                 .is_some_and(|(_, fields)| fields.starts_with(['S', 'Z']));
+            let status = read_file("status");
+            usage.context_switch_count += sum_fields(&status, &["voluntary_ctxt_switches"]);
             if memory_bytes == 0 {
-                memory_bytes = sum_fields(&read_file("smaps_rollup"), &["Pss_Anon", "Pss_Shmem", "SwapPss"]);
+                memory_bytes =
+                    sum_fields(&read_file("smaps_rollup"), &["Pss_Anon", "Pss_Shmem", "SwapPss"]) << 10;
             }
             // A process can hide `smaps_rollup` by making itself undumpable, but not `status`.
             if memory_bytes == 0 {
-                memory_bytes = sum_fields(&read_file("status"), &["RssAnon", "RssShmem", "VmSwap"]);
+                memory_bytes = sum_fields(&status, &["RssAnon", "RssShmem", "VmSwap"]) << 10;
             }
         }
         usage.memory_bytes += memory_bytes;
@@ -47,9 +52,9 @@ pub(super) fn list_children(thread_directory: &Path) -> Vec<u32> {
     children.split_whitespace().filter_map(|child| child.parse().ok()).collect()
 }
 
-/// Returns the total bytes of the `NAME: VALUE kB` lines of `text` whose name is in `names`.
+/// Returns the sum of the values of the `NAME: VALUE [kB]` lines of `text` whose name is in `names`.
 fn sum_fields(text: &str, names: &[&str]) -> u64 {
     let fields =
         text.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| names.contains(name));
-    fields.filter_map(|(_, value)| value.split_whitespace().next()?.parse::<u64>().ok()).sum::<u64>() << 10
+    fields.filter_map(|(_, value)| value.split_whitespace().next()?.parse::<u64>().ok()).sum()
 }

@@ -5,6 +5,7 @@
 //! ends. The tracer is no security boundary: it reads only directories that the task has open.
 
 use std::{
+    collections::VecDeque,
     fs::{self, File},
     io::{self, PipeReader, PipeWriter, Write},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
@@ -140,13 +141,9 @@ fn trace_until_exit(
     mut listings: SortedListings,
     mounted_files: &MountedFiles,
 ) -> Option<i32> {
+    let mut events = VecDeque::new();
     loop {
-        let mut status = 0;
-        // SAFETY: `status` is valid for writes. `__WNOTHREAD` excludes the children of the node's other threads.
-        let thread_id = unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD) };
-        if thread_id < 0 && io::Error::last_os_error().kind() != io::ErrorKind::Interrupted {
-            return None;
-        }
+        let (thread_id, status) = wait_for_event(&mut events)?;
         if !libc::WIFSTOPPED(status) {
             if thread_id == root_pid {
                 return libc::WIFEXITED(status).then(|| libc::WEXITSTATUS(status));
@@ -176,6 +173,26 @@ fn trace_until_exit(
         };
         // This fails only if the thread has been killed.
         let _ = send_request(thread_id, request);
+    }
+}
+
+/// Returns the next thread id and wait status, or `None` if no thread is left.
+///
+/// `waitpid` returns the first stopped thread of a fixed order, which would starve the last ones. So all pending
+/// events are collected in `events` before any thread is resumed.
+fn wait_for_event(events: &mut VecDeque<(pid_t, c_int)>) -> Option<(pid_t, c_int)> {
+    if let Some(event) = events.pop_front() {
+        return Some(event);
+    }
+    loop {
+        let mut status = 0;
+        let options = libc::__WALL | libc::__WNOTHREAD | if events.is_empty() { 0 } else { libc::WNOHANG };
+        // SAFETY: `status` is valid for writes. `__WNOTHREAD` excludes the children of the node's other threads.
+        match unsafe { libc::waitpid(-1, &mut status, options) } {
+            thread_id @ 1.. => events.push_back((thread_id, status)),
+            -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}
+            _ => return events.pop_front(),
+        }
     }
 }
 

@@ -171,6 +171,37 @@ async fn leftover_sleep_does_not_fail_the_task() {
 }
 
 #[tokio::test]
+async fn redirected_monitor_function_does_not_fail_the_task() {
+    let script = "run_monitor() { while :; do sleep 600; done; }; (run_monitor) >/dev/null 2>&1 & echo a";
+    for script in [script.to_owned(), format!("bash -c 'exec > >(tee log) 2>&1; {script}'")] {
+        let execution = run_script(&script, |run| run.limits.time_ms = 600_000).await;
+        assert_eq!(execution.output, Ok("a\n".into()), "{script}");
+    }
+}
+
+#[tokio::test]
+async fn background_process_that_runs_between_polls_is_not_idle() {
+    let program =
+        "import time\nend = time.monotonic() + 25\nwhile time.monotonic() < end: time.sleep(0.01)\nprint(1)";
+    let execution =
+        run_script(&format!("python3 -c '{program}' &"), |run| run.limits.time_ms = 600_000).await;
+    assert_eq!(execution.output, Ok("1\n".into()));
+}
+
+#[tokio::test]
+async fn polling_processes_do_not_starve_a_traced_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = "bash -c 'for index in {1..16}; do (until [ -e ready ]; do :; done) & done
+        for index in {1..2000}; do [ -e /input ]; done; : >ready; wait; echo a'";
+    let execution = run_script(script, |invocation| {
+        invocation.mounts.push((directory.path().into(), "/input"));
+        invocation.mounted_files.0.push(MountIndex::scan_directory(directory.path()).unwrap().into());
+        invocation.limits.time_ms = 600_000;
+    });
+    assert_eq!(execution.await.output, Ok("a\n".into()));
+}
+
+#[tokio::test]
 async fn output_after_a_short_background_sleep_is_returned() {
     for script in ["sleep 600 & echo a | (sleep 2; cat) &", "(sleep 2 && echo a) &"] {
         assert_eq!(run_script(script, |_| {}).await.output, Ok("a\n".into()), "{script}");
