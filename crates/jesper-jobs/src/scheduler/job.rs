@@ -122,7 +122,7 @@ async fn complete_job(
         store.client.records().clone(),
         summary.options.max_parallel,
         store.list_excluded_labs(id).await?,
-        has_reruns.then(|| scheduler.candidates.clone()),
+        has_reruns.then(|| (scheduler.candidates.clone(), id)),
     );
     let disputed_indexes = HashSet::from_iter(store.list_indexes(JobRecord::Dispute(id, 0)).await?);
     let run = Arc::new(JobRun {

@@ -156,8 +156,11 @@ impl Scheduler {
         };
         let previous = std::mem::replace(queue, current.clone());
         self.running_jobs.lock().retain(|&job, running| current.contains(&(job, running.queue_version)));
-        self.candidates
-            .remove_tasks(|task| current.binary_search_by_key(&task.job, |entry| entry.0).is_err());
+        // A new queue version is a resubmission, which another scheduler may run.
+        self.candidates.remove_tasks(|task| {
+            let index = current.binary_search_by_key(&task.job, |entry| entry.0);
+            !index.is_ok_and(|index| previous.binary_search(&current[index]).is_ok())
+        });
         {
             let mut suspension_times = self.suspension_times.lock();
             suspension_times.retain(|job, _| current.binary_search_by_key(job, |entry| entry.0).is_ok());

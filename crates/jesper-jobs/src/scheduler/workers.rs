@@ -13,7 +13,7 @@ use std::{
 };
 
 use jesper_client::RecordClient;
-use jesper_types::{LabId, NodeId};
+use jesper_types::{JobId, LabId, NodeId};
 use parking_lot::{Mutex, MutexGuard};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -92,7 +92,7 @@ struct PoolState {
     lease_counts: HashMap<LabId, u32>,
     excluded_labs: HashSet<LabId>,
     /// Present if a result of this job can need a rerun.
-    candidate_table: Option<Arc<CandidateTable>>,
+    candidate_table: Option<(Arc<CandidateTable>, JobId)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,7 +118,7 @@ impl WorkerPool {
         client: RecordClient,
         max_parallel: u32,
         excluded_labs: Vec<LabId>,
-        candidate_table: Option<Arc<CandidateTable>>,
+        candidate_table: Option<(Arc<CandidateTable>, JobId)>,
     ) -> Self {
         let state = Mutex::new(PoolState {
             excluded_labs: excluded_labs.into_iter().collect(),
@@ -222,7 +222,8 @@ impl PoolState {
         let is_rerun = !placement.forbidden_labs.is_empty();
         !placement.forbidden_labs.contains(&node.lab)
             && !self.excluded_labs.contains(&node.lab)
-            && (is_rerun || !self.candidate_table.as_ref().is_some_and(|table| table.is_at_limit(node)))
+            && (is_rerun
+                || !self.candidate_table.as_ref().is_some_and(|(table, job)| table.is_at_limit(node, *job)))
     }
 
     /// Returns the best health that is worth waiting for, or `None` if only avoided labs have available nodes.
