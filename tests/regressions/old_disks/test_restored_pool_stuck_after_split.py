@@ -43,3 +43,5 @@ def test_restored_pool_stuck_after_split(is_control):
             return pool.get_value("lab-00:data/early/file-0", pool.create_client("lab-00")) == (0, "value")
 
         assert measure_wait(repair_and_read, 60) is not None, "a key that five replicas hold is unreadable"
+        incarnation_counts = [pool.read_log(node).count("rejoining as a learner") for node in replicas]
+        assert max(incarnation_counts) <= 1, f"the replicas took {incarnation_counts} new incarnations"

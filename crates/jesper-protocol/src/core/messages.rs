@@ -178,7 +178,11 @@ impl Core {
             incarnation = context.me.incarnation,
             "the data directory is older than this node's own statements; rejoining as a learner"
         );
-        self.shards.values_mut().for_each(|local| local.resign(context));
+        for local in self.shards.values_mut() {
+            // Every pending proof concerns the previous incarnation.
+            local.take_rollback_proof();
+            local.resign(context);
+        }
         self.gossip = Gossip::new(context);
     }
 }
