@@ -2,13 +2,14 @@
 
 import os
 import signal
+import time
 
 import jesper
 import pytest
 
 from regressions.harness.disk_faults import count_occurrences, fill_file_system, mount_tmpfs, set_disk_limit
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB, require_within, wait_until
+from regressions.harness.support import MIB, describe_result, require_within, wait_until
 
 MARKER = b"PURGED-VALUE-MARKER"
 DISK_LIMIT_BYTES = 40_000_000
@@ -33,6 +34,11 @@ def fill_replicas(pool, nodes):
     return client
 
 
+def put_values(client, prefix, byte_count):
+    for index in range(byte_count // VALUE_BYTES):
+        client.put(f"lab-00:raw/{prefix}/{index}", os.urandom(VALUE_BYTES))
+
+
 def check_purge(pool, node):
     assert wait_until(lambda: count_occurrences(pool, node, MARKER) == 0, 45, 3), (
         f"expected no purged value on {node}, got {count_occurrences(pool, node, MARKER)}"
@@ -46,8 +52,7 @@ def check_missed_purge(full_node_count, new_bytes):
         client = fill_replicas(pool, nodes)
         pool.stop_nodes(nodes, signal.SIGTERM)
         pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
-        for index in range(new_bytes // VALUE_BYTES):
-            client.put(f"lab-00:raw/new/{index}", os.urandom(VALUE_BYTES))
+        put_values(client, "new", new_bytes)
         pool.start_nodes(nodes)
         for node in nodes:
             check_purge(pool, node)
@@ -87,6 +92,49 @@ def test_purge_frees_nothing_on_filled_file_system(is_control):
             fill_file_system(pool, node, is_root=True)
         pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
         check_purge(pool, node)
+
+
+def test_erased_replica_blocks_failover(is_control):
+    """The shard outgrows a full replica that missed a purge. It must keep its copy, and so sign a promise later.
+
+    `--control` omits the purge.
+    """
+    with Pool() as pool:
+        owner, stopped_node, full_node = pool.nodes[0], pool.nodes[1], pool.nodes[-1]
+        client = fill_replicas(pool, [full_node])
+        pool.signal_nodes([full_node], signal.SIGSTOP)
+        # Exceeds the connections' timeout, so the replica does not find the purge in a socket buffer.
+        time.sleep(15)
+        if not is_control:
+            pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
+        put_values(client, "new", DISK_LIMIT_BYTES // 2)
+        # No erasure is permitted while this node is down, however slow the writes are.
+        pool.stop_node(stopped_node, signal.SIGTERM)
+        pool.signal_nodes([full_node], signal.SIGCONT)
+        time.sleep(7)
+        put_values(client, "more", DISK_LIMIT_BYTES * 5 // 8)
+        pool.start_node(stopped_node)
+        has_erased = wait_until(lambda: "erasing an outdated" in pool.read_log(full_node), 25, 1)
+        assert not has_erased, f"expected {full_node} to keep its copy, because the current state exceeds its limit"
+        pool.stop_nodes([owner, stopped_node], signal.SIGTERM)
+        pool.erase_disk(owner)
+        pool.start_node(owner)
+        result = pool.put_value("lab-00:raw/key", "value", timeout="60s")
+        assert result.returncode == 0, f"expected a saved put, got {describe_result(result)}"
+
+
+@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+def test_full_survivor_blocks_repair(is_control):
+    """Two replicas lose their disks while a third is full and behind. `--control` sets no disk limit."""
+    with Pool() as pool:
+        fill_replicas(pool, [] if is_control else pool.nodes[-1:])
+        lost_nodes = pool.nodes[1:3]
+        pool.stop_nodes(lost_nodes)
+        for node in lost_nodes:
+            pool.erase_disk(node)
+        pool.start_nodes(lost_nodes)
+        result = pool.put_value("lab-00:raw/key", "value", timeout="60s")
+        assert result.returncode == 0, f"expected a saved put, got {describe_result(result)}"
 
 
 def test_unverified_full_replica_never_votes(is_control):

@@ -20,8 +20,10 @@ const MAX_RETRY_DELAY: u64 = 3600 * SECOND;
 const SIZE_POLL_INTERVAL: u64 = SECOND;
 /// A full candidate leaves the shard to the owner's other nodes for this long, because it could only save removals.
 const FULL_CANDIDATE_DELAY: u64 = 15 * SECOND;
-/// A replica erases its copy only this long after a failed transfer, and with reports that are at most this old.
+/// A replica erases its copy only this long after a failed transfer.
 const ERASURE_DELAY: u64 = 5 * SECOND;
+/// An older report does not justify an erasure, because the shard may have grown since.
+const MAX_ERASURE_REPORT_AGE: u64 = SECOND;
 
 #[derive(Default)]
 pub(super) struct ImportSpace {
@@ -127,14 +129,16 @@ impl LocalShard {
     /// Erases this replica's copy if a smaller state does not fit beside it. A transfer frees space only when it is
     /// complete, so the copy would keep purged values and stay outdated permanently.
     ///
-    /// All four other replicas must hold that certified state, which is one more than a saved write needs.
+    /// All four other replicas must hold that certified state, which is one more than a saved write needs. None may
+    /// hold a later head: its size is unknown, and a replica that cannot fetch it would stay empty and sign no promise.
     pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
         let space = &self.disk_space.import;
         let (Some(failed), Some(target)) = (&space.failed_import, space.target_counter) else { return };
         let is_blocked = self.is_shrinking_import(context)
             && context.has_elapsed(failed.failed_at, ERASURE_DELAY)
             && !context.ledger.may_reclaim_space()
-            && !failed.has_space(context);
+            && !failed.has_space(context)
+            && context.ledger.has_space_after_erasure(&self.shard.id, space.get_target_bytes());
         // A fork's branch and a forced seal's abandoned writes are not part of the later state.
         let is_obsolete = self.get_last_counter(context).is_some_and(|last| last < target)
             && self.forks.is_empty()
@@ -149,9 +153,10 @@ impl LocalShard {
             return;
         }
         let holds_target = |replica: &Member| {
-            let report = self.get_report_since(replica, context.now.saturating_sub(ERASURE_DELAY));
-            report.is_some_and(|report| report.get_certified_counter() >= Some(target))
-                && !context.is_down(&replica.node)
+            let report = self.get_report_since(replica, context.now.saturating_sub(MAX_ERASURE_REPORT_AGE));
+            report.is_some_and(|report| {
+                report.get_certified_counter() == Some(target) && report.get_last_counter() == Some(target)
+            }) && !context.is_down(&replica.node)
                 && !is_permanently_removed(context, replica)
         };
         if self.descriptor().replicas.iter().all(|replica| *replica == context.me || holds_target(replica)) {
@@ -185,13 +190,20 @@ impl LocalShard {
             && !context.has_elapsed(self.disk_space.import.started_at, SIZE_POLL_INTERVAL)
     }
 
-    /// Returns the size below which a fetch's target must be, if [`Self::admit_page`] would refuse any other.
+    /// Returns the size below which a fetch's target must be, if neither [`Self::admit_page`] nor
+    /// [`Self::erase_obsolete_copy`] could use any other.
     pub(super) fn start_size_poll(&mut self, context: &Context) -> Option<u64> {
         if self.role.is_candidate() || !self.is_import_delayed(context) {
             return None;
         }
         self.disk_space.import.started_at = context.now;
-        self.disk_space.import.failed_import.as_ref().map(|failed| failed.target_bytes)
+        let space = &self.disk_space.import;
+        let retry_limit = space.failed_import.as_ref()?.target_bytes;
+        if self.list_nodes_ahead_of(space.target_counter).is_empty() {
+            return Some(retry_limit);
+        }
+        // An erasure needs the summary of the current head.
+        Some(retry_limit.max(context.ledger.get_summary(&self.shard.id).byte_count.saturating_add(1)))
     }
 
     /// Returns the other node that placement allows in the lab of the first full one among `learners`.

@@ -10,6 +10,7 @@ use super::{
     Roles,
     quarantine::put_value,
     rejoins::{get_first_shard, mark_unverified},
+    seals::split_first_shard,
 };
 use crate::{
     checkers::{CheckResult, ensure},
@@ -82,22 +83,11 @@ pub fn restart_full_replica_after_purge(
     simulation: &mut Simulation,
     Roles { replicas, .. }: Roles,
 ) -> CheckResult {
-    fill_replicas(simulation, &replicas[..1])?;
-    simulation.crash_node(replicas[0], false);
-    purge_values(simulation)?;
-    (0..10).try_for_each(|_| put_value(simulation, vec![1; PURGED_VALUE.len()]))?;
-    simulation.run_for(12 * SECOND)?;
-    simulation.crash_node(replicas[1], false);
-    simulation.start_node(replicas[0])?;
-    simulation.run_for(15 * SECOND)?;
+    miss_purge(simulation, replicas[0], replicas[1])?;
     let has_copy = simulation.nodes[replicas[0]].disk.contains_bytes(&PURGED_VALUE);
     ensure!(has_copy, Durability, "the full replica erased its copy while only three others were up");
     simulation.start_node(replicas[1])?;
-    let shard = get_first_shard(simulation);
-    simulation.wait_until(SECOND / 4, 20 * SECOND, |simulation| {
-        let ledger = simulation.get_core(replicas[0]).expect("the node runs").ledger();
-        Ok((ledger.get_summary(&shard).byte_count > 0).then_some("the full replica keeps its copy"))
-    })?;
+    wait_for_empty_copy(simulation, replicas[0])?;
     simulation.restart_immediately(replicas[0])?;
     wait_for_erasure(simulation, &replicas[..1])?;
     simulation.run_for(15 * SECOND)?;
@@ -105,6 +95,35 @@ pub fn restart_full_replica_after_purge(
     ensure!(incarnation == 0, Convergence, "expected incarnation 0, got {incarnation}");
     replicas[3..].iter().for_each(|&index| simulation.crash_node(index, true));
     simulation.require_put()?;
+    simulation.finish_run()
+}
+
+/// The shard grows beyond the replica's capacity after the failed transfer. The replica must keep its copy.
+pub fn grow_shard_after_missed_purge(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    miss_purge(simulation, replicas[0], replicas[1])?;
+    (0..100).try_for_each(|_| put_value(simulation, vec![2; PURGED_VALUE.len()]))?;
+    simulation.start_node(replicas[1])?;
+    simulation.run_for(40 * SECOND)?;
+    let byte_count = count_held_bytes(simulation, replicas[0]);
+    ensure!(byte_count > 0, Durability, "the full replica erased its copy for a state that does not fit");
+    simulation.finish_run()
+}
+
+/// The shard splits while the replica's copy is erased. The replica must keep its incarnation.
+pub fn split_shard_after_erasure(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    miss_purge(simulation, replicas[0], replicas[1])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_empty_copy(simulation, replicas[0])?;
+    split_first_shard(simulation, writers[0])?;
+    simulation.run_for(30 * SECOND)?;
+    let incarnation = simulation.get_core(replicas[0]).expect("the node runs").ledger().incarnation();
+    ensure!(incarnation == 0, Convergence, "expected incarnation 0, got {incarnation}");
     simulation.finish_run()
 }
 
@@ -136,6 +155,29 @@ pub fn fail_over_with_two_restarted_full_replicas(simulation: &mut Simulation, r
     simulation.crash_node(roles.writers[0], true);
     simulation.require_put()?;
     simulation.finish_run()
+}
+
+/// Makes the replica `full_index` miss a purge and fail a transfer. `stopped_index` stays down, which prevents an erasure.
+fn miss_purge(simulation: &mut Simulation, full_index: usize, stopped_index: usize) -> CheckResult {
+    fill_replicas(simulation, &[full_index])?;
+    simulation.crash_node(full_index, false);
+    purge_values(simulation)?;
+    (0..10).try_for_each(|_| put_value(simulation, vec![1; PURGED_VALUE.len()]))?;
+    simulation.run_for(12 * SECOND)?;
+    simulation.crash_node(stopped_index, false);
+    simulation.start_node(full_index)?;
+    simulation.run_for(15 * SECOND)
+}
+
+fn count_held_bytes(simulation: &Simulation, index: usize) -> u64 {
+    let ledger = simulation.get_core(index).expect("the node runs").ledger();
+    ledger.get_summary(&get_first_shard(simulation)).byte_count
+}
+
+fn wait_for_empty_copy(simulation: &mut Simulation, index: usize) -> CheckResult {
+    simulation.wait_until(SECOND / 4, 20 * SECOND, |simulation| {
+        Ok((count_held_bytes(simulation, index) > 0).then_some("the full replica keeps its copy"))
+    })
 }
 
 fn purge_values(simulation: &mut Simulation) -> CheckResult {

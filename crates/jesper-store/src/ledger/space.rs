@@ -3,6 +3,7 @@
 //! Freeing a value first takes space: for its key's tombstones, and then for a checkpoint. Each stored key reserves both.
 
 use jesper_tree::LeafTotals;
+use jesper_types::ShardId;
 
 use super::{Ledger, TransferItem, TransferPage};
 use crate::log::parity::count_charged_parity_bytes;
@@ -71,6 +72,16 @@ impl Ledger {
         // A compaction cannot use the reserve. The margin is for a segment's last batch and the space allocated ahead.
         let compaction_bytes = config.segment_bytes * 3 / 2;
         self.is_within_reserve_limit(byte_count) && self.log.has_free_bytes(needed_bytes + compaction_bytes)
+    }
+
+    /// Estimates whether a state whose summary has `byte_count` fits within the disk limit once the shard is erased.
+    pub fn has_space_after_erasure(&self, shard_id: &ShardId, byte_count: u64) -> bool {
+        let add_parity = |bytes: u64| bytes.saturating_add(count_charged_parity_bytes(bytes));
+        let (removal_bytes, _) = self.count_removal_bytes();
+        (self.disk_bytes() + removal_bytes.saturating_sub(self.unreserved_bytes))
+            .saturating_sub(add_parity(self.get_summary(shard_id).byte_count))
+            .saturating_add(add_parity(byte_count))
+            <= self.log.config().disk_limit_bytes
     }
 
     /// Returns whether an import is unfinished, or recent entries may still free space.
