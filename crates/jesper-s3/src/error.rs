@@ -37,7 +37,9 @@ fn convert_error(error: ObjectError) -> S3Error {
             error.set_status_code(StatusCode::FORBIDDEN);
             return error;
         }
-        ObjectError::Record(_) | ObjectError::VersionRemoved { .. } => S3ErrorCode::ServiceUnavailable,
+        ObjectError::Record(_) | ObjectError::VersionRemoved { .. } | ObjectError::LostChunk { .. } => {
+            S3ErrorCode::ServiceUnavailable
+        }
         _ => S3ErrorCode::InternalError,
     };
     if code.status_code().is_some_and(|status| status.is_server_error()) {

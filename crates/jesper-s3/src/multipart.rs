@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use hyper::HeaderMap;
-use jesper_client::{Metadata, Part, PutOptions, Upload, UploadId};
+use jesper_client::{Metadata, ObjectError, Part, PutOptions, Upload, UploadId};
 use s3s::dto::{
     self, CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, CopyPartResult,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
@@ -180,9 +180,11 @@ impl Gateway {
     ) -> S3Result<Option<Attributes>> {
         let (key, id) =
             (self.build_own_key(&input.bucket, &input.key).await?, parse_upload_id(&input.upload_id)?);
-        let Some(info) = self.client.find_completed_upload(&key, id).await.map_s3_error()? else {
-            return Ok(None);
-        };
+        let result = self.client.find_completed_upload(&key, id).await;
+        if let Err(ObjectError::LostChunk { .. }) = result {
+            return Err(s3_error!(InvalidPart, "a part of upload {id} has lost a chunk; start a new upload"));
+        }
+        let Some(info) = result.map_s3_error()? else { return Ok(None) };
         let decode_etag = |part: &CompletedPart| hex::decode(part.e_tag.as_ref()?.as_strong()?).ok();
         let digests: Option<Vec<_>> = get_requested_parts(input)?.iter().map(decode_etag).collect();
         let attributes = info.metadata.system;

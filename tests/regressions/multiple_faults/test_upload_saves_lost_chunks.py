@@ -1,16 +1,21 @@
 """A large put that ends after an accepted loss of its chunks must fail, or else its value must be readable.
 
 The control keeps the two surviving replicas up during the upload, so the possible loss loses no chunk.
+A user without `read` cannot verify that, so that control has no loss. Both require a successful put.
 """
 
 import os
+import re
 import subprocess
 import time
 
 from regressions.harness.pool import Pool
+from regressions.harness.possible_loss import erase_disks_and_accept_loss
 from regressions.harness.support import MIB, describe_result, require_within
 
 ADDRESS, CHUNK_COUNT = "lab-00:raw/scan", 2
+# By exit code. If a lost chunk shares the marker's shard, the session's watermark detects the loss first.
+ERROR_PATTERNS = {4: "can have removed one of its chunks", 6: "does not extend the watermark"}
 
 
 def test_upload_saves_lost_chunks(is_control):
@@ -25,7 +30,8 @@ def check_upload(is_control, permissions):
     with Pool("--labs", 6, "--nodes-per-lab", 1, "--limit", "split_record_count=4", is_text=False) as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
-        pool.run_checked("user", "add", "alice", "--lab-dir", pool.get_lab_directory(), "--allow", permissions)
+        for user in ("alice", "bob"):
+            pool.run_checked("user", "add", user, "--lab-dir", pool.get_lab_directory(), "--allow", permissions)
         # Splits then separate `_chunks` from `_uploads`, as in any lab with more than a few shards.
         pool.run_checked("put", "-", ADDRESS, input_bytes=os.urandom(30 * MIB))
         time.sleep(8)
@@ -48,23 +54,18 @@ def check_upload(is_control, permissions):
             pool.stop_nodes(survivors)
         send_chunks(CHUNK_COUNT)
         time.sleep(0.5 * is_control)
-        pool.stop_nodes(lost_nodes)
-        for node in lost_nodes:
-            pool.erase_disk(node)
-        pool.start_nodes([node for node in pool.nodes if node not in pool.processes])
-        require_within(lambda: pool.list_problems("possible_loss"), 60, "the possible loss")
-
-        def accept_loss():
-            result = pool.run_command("accept-loss", config=pool.create_client("lab-00"))
-            return result.returncode == 0 and not result.stderr
-
-        require_within(accept_loss, 60, "the acceptance")
-        _, error = put.communicate(b"", 120)
-        if is_control and "read" in permissions:
-            assert put.returncode == 0, error
-        # If a lost chunk shares the marker's shard, the session's watermark detects the loss first (exit code 6).
-        assert put.returncode in (0, 4, 6), error
+        if not is_control or "read" in permissions:
+            erase_disks_and_accept_loss(pool, lost_nodes)
+        error = put.communicate(b"", 120)[1].decode()
+        if put.returncode != 0:
+            assert not is_control, error
+            assert put.returncode in ERROR_PATTERNS and re.search(ERROR_PATTERNS[put.returncode], error), error
         result = pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"))
         assert result.returncode == 0, (
             f"expected a readable value after a put with exit code {put.returncode}; got {describe_result(result)}"
         )
+
+        # A loss that precedes a put does not fail it. Alice's state directory can have watermarks of lost heads.
+        value = os.urandom(CHUNK_COUNT * MIB)
+        pool.run_checked("put", "-", ADDRESS, input_bytes=value, config=pool.get_config(user="bob"), timeout="120s")
+        assert pool.run_checked("get", ADDRESS, config=pool.create_client("lab-00"), is_json=False).stdout == value

@@ -59,6 +59,20 @@ impl Client {
         Ok(self.records().list_possible_losses(&shards).iter().map(|loss| loss.get_id()).collect())
     }
 
+    /// As [`Upload::require_saved_chunks`], for a version whose chunks were confirmed by unknown shards.
+    pub(super) async fn require_no_lost_chunk(&self, header: &RecordHeader) -> ObjectResult<()> {
+        if self.list_chunk_losses().await?.is_empty() {
+            return Ok(());
+        }
+        // The watermarks of this session can be lost heads.
+        match self.new_session().require_complete_values(vec![header.clone()]).await {
+            Err(ObjectError::Malformed { .. }) => {
+                Err(ObjectError::LostChunk { key: header.key.clone(), cause: None })
+            }
+            result => result,
+        }
+    }
+
     /// Fails with [`ObjectError::Malformed`] if a value of this lab's `headers` has lost a chunk.
     pub(crate) async fn require_complete_values(&self, headers: Vec<RecordHeader>) -> ObjectResult<()> {
         let check_value = |header| async move {

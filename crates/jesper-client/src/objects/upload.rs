@@ -110,7 +110,9 @@ impl Client {
     async fn has_ended(&self, marker: &Marker) -> ObjectResult<bool> {
         Ok(match marker.state {
             State::Open => false,
-            State::Closed(_) => Box::pin(self.find_completed_upload(&marker.key, marker.id)).await?.is_some(),
+            State::Closed(_) => {
+                find_manifest(&Box::pin(self.read_saved_history(&marker.key)).await?, marker.id).is_some()
+            }
             State::Aborted => true,
         })
     }

@@ -24,9 +24,10 @@ impl<E: Environment> RecordClient<E> {
         losses.into_values().collect()
     }
 
-    /// Returns the ranges that may have lost a write that the known shard `id` has confirmed, also after an acceptance.
+    /// Returns the ranges that may have lost a write that shard `id` has confirmed, also after an acceptance.
     pub(crate) async fn list_ranges_with_later_loss(&self, id: ShardId) -> Result<Vec<KeyRange>> {
-        let shard = self.view().get_shard(&id).expect("a shard that has confirmed a write is known");
+        // Another client can have received the confirmation. Without the lineage, no range is known to be intact.
+        let Some(shard) = self.view().get_shard(&id) else { return Ok(vec![KeyRange::full()]) };
         self.fetch_descendants(&shard).await?;
         let find_last_loss = |id| {
             let loss = list_possible_losses(&self.get_lineage(id)).pop();
@@ -131,5 +132,23 @@ impl<E: Environment> RecordClient<E> {
     fn create_loss_error(&self, loss: &PossibleLoss) -> Error {
         let owner = self.get_membership().get_lab_name(&loss.succession.seal.successors[0].owner);
         Error::PossibleLoss { owner, loss_id: loss.get_id() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jesper_types::{GeneratedPool, PoolSettings, SecretKey};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_write_to_an_unknown_shard_can_be_lost_in_any_range() {
+        let pool = GeneratedPool::new(1, &[1; 6], PoolSettings::default());
+        let records =
+            RecordClient::new(pool.membership.clone(), pool.labs[0].id, &SecretKey::from_seed([2; 32]));
+        assert_eq!(
+            records.list_ranges_with_later_loss(ShardId::default()).await.unwrap(),
+            [KeyRange::full()]
+        );
     }
 }

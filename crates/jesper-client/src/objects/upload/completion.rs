@@ -12,6 +12,7 @@ use jesper_types::{Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, Reques
 
 use super::{Marker, OPEN_VERSION, State, Upload};
 use crate::objects::Envelope;
+use crate::objects::part::SavedChunk;
 use crate::{
     Client, Error, Metadata, ObjectError, ObjectInfo, ObjectResult, Part, ProvedPage, PutOptions, Saved,
     UploadId, WriteOptions,
@@ -49,7 +50,8 @@ impl Upload {
         let (request_id, is_retry) = match Box::pin(self.close()).await? {
             CloseOutcome::Pending { request_id, is_retry } => (request_id, is_retry),
             CloseOutcome::Completed(header) => {
-                return Box::pin(self.confirm_completion(*header, manifest, &options.metadata)).await;
+                return Box::pin(self.confirm_completion(*header, manifest, &chunks, &options.metadata))
+                    .await;
             }
         };
         if let Err(error) = Box::pin(self.require_saved_chunks(&chunks)).await {
@@ -75,8 +77,13 @@ impl Upload {
             Err(Error::InvalidArgument(_)) => {
                 let history = self.client.read_saved_history(self.key()).await?;
                 if let Some(header) = find_manifest(&history, self.id()) {
-                    return Box::pin(self.confirm_completion(header.clone(), manifest, &options.metadata))
-                        .await;
+                    return Box::pin(self.confirm_completion(
+                        header.clone(),
+                        manifest,
+                        &chunks,
+                        &options.metadata,
+                    ))
+                    .await;
                 }
                 if has_request(&history, request_id) {
                     // Another process has cancelled this attempt, to abort the upload or to complete it.
@@ -121,11 +128,12 @@ impl Upload {
         }
     }
 
-    /// Returns the proof of the version `header` of this upload, if it has `manifest` and `metadata`.
+    /// Returns the proof of the version `header` of this upload, if it has `manifest` and `metadata`, and `chunks` exist.
     async fn confirm_completion(
         &self,
         header: RecordHeader,
         manifest: Bytes,
+        chunks: &[SavedChunk],
         metadata: &Metadata,
     ) -> ObjectResult<Saved> {
         // Each encryption of the metadata has another nonce, so the envelopes of two calls differ.
@@ -136,6 +144,7 @@ impl Upload {
         let operation = Operation::Put { value: manifest, metadata: header.metadata };
         let saved = self.client.records.confirm_write(header.key, operation, header.request_id).await?;
         let _ = self.clean_up(self.marker.is_multipart).await;
+        Box::pin(self.require_saved_chunks(chunks)).await?;
         Ok(saved)
     }
 
@@ -151,9 +160,12 @@ impl Upload {
 
 impl Client {
     /// Returns the version of `key` that upload `id` has saved, also if it has since been replaced or removed.
+    /// Fails with [`ObjectError::LostChunk`] if a possible loss has removed a chunk of that version.
     pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
         let history = self.read_saved_history(key).await?;
-        Ok(find_manifest(&history, id).map(|header| self.describe_header(self.lab(), header.clone())))
+        let Some(header) = find_manifest(&history, id) else { return Ok(None) };
+        Box::pin(self.require_no_lost_chunk(header)).await?;
+        Ok(Some(self.describe_header(self.lab(), header.clone())))
     }
 
     /// Makes sure that no further manifest follows for the closed `marker`, whose record has the history `page`.
