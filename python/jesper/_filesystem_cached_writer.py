@@ -8,6 +8,8 @@ import uuid
 from jesper._filesystem_files import TransactionalWriter
 from jesper._native import CHUNK_BYTES, Writer
 from jesper._types import BytesLike
+from jesper.errors import InvalidArgumentError, JesperError
+from jesper.files import _writers
 
 
 class CachedWriter(TransactionalWriter):
@@ -24,6 +26,19 @@ class CachedWriter(TransactionalWriter):
     @property
     def size(self) -> int:
         return os.path.getsize(self.name)
+
+    def require_no_concurrent_writer(self, transaction_entries: list[object]) -> None:
+        """Each writer has its own local file, so the later save would drop the other writer's changes."""
+        for other in list(_writers):
+            if (
+                isinstance(other, CachedWriter)
+                and (other.path, other._cache_path, other._pid) == (self.path, self._cache_path, self._pid)
+                and not (other is self or other._is_aborted or (other.closed and other in transaction_entries))
+                and os.path.exists(other.name)
+            ):
+                raise InvalidArgumentError(
+                    f"cannot open {self.path!r} with mode {self.mode!r} while another writer of it is unsaved"
+                )
 
     def readable(self) -> bool:
         return "+" in self.mode
@@ -72,12 +87,19 @@ class CachedWriter(TransactionalWriter):
                     os.remove(self._cache_path)
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
+        # A forked child shares the descriptor, and flushes its copies of all buffers when it exits.
+        if self._pid != os.getpid():
+            raise JesperError(f"cannot write {self.path!r}, because it was opened before the fork")
         self._file.write(data)
+        self._file.flush()
 
     def _send_buffer(self, writer: Writer) -> None:
         self._file.flush()
         self._position, offset = self._file.tell(), 0
         # fsspec removes a temporary cache directory before the interpreter finalizes this file.
+        with contextlib.suppress(FileNotFoundError), open(self.name, "rb") as current_file:
+            # The program can have replaced the file at `name`.
+            os.dup2(current_file.fileno(), self._file.fileno(), inheritable=False)
         while piece := os.pread(self._file.fileno(), CHUNK_BYTES, offset):
             writer.write(piece).wait()
             offset += len(piece)

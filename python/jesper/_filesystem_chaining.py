@@ -15,7 +15,7 @@ from fsspec.implementations.cached import (
 
 from jesper._callers import has_omitting_mapper
 from jesper._filesystem_cached_writer import CachedWriter
-from jesper._filesystem_transaction import complete_entries
+from jesper._filesystem_transaction import KeyChange, complete_entries, create_order_error
 
 Method = Callable[..., Any]
 
@@ -27,8 +27,10 @@ def register_cache_overrides() -> None:
     for name, entry_types in ENTRY_TYPES_BY_PREDICATE.items():
         override_method(CachingFileSystem, name, functools.partial(has_entry_type, entry_types))
     override_method(WholeFileCacheFileSystem, "cat", read_files)
-    override_method(WholeFileCacheFileSystem, "_open", open_file)
-    override_method(SimpleCacheFileSystem, "_open", open_file)
+    for owner in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
+        override_method(owner, "_open", open_file)
+        override_method(owner, "_check_file", find_local_copy)
+        override_method(owner, "info", get_info)
     override_method(WholeFileCacheFileSystem, "open_many", open_many_files)
     override_method(WholeFileCacheFileSystem, "commit_many", commit_many_files)
     override_method(WriteCachedTransaction, "complete", complete_transaction)
@@ -74,6 +76,59 @@ def read_files(
     return omit_missing_files(result) if on_error == "omit" else result
 
 
+def list_pending_entries(cache: Any, path: str) -> list[Any]:
+    """Returns the changes of `path` in the transactions of `cache` and its target, oldest first."""
+    target = find_target(cache)
+    address = target._parse_path(cache._strip_protocol(path)).address
+    entries = [
+        entry
+        for filesystem in (cache, target)
+        if filesystem._intrans
+        for entry in list(filesystem.transaction.files)
+        if (entry if isinstance(entry, KeyChange) else target._parse_path(entry.path)).address == address
+        and (isinstance(entry, KeyChange) or not (entry._is_discarded or entry._failure))
+    ]
+    return sorted(entries, key=lambda entry: entry.sequence_number)
+
+
+def find_pending_writer(cache: Any, path: str) -> CachedWriter | None:
+    """Returns the last finished change of `path` in a transaction, if it has a local file."""
+    entries = [entry for entry in list_pending_entries(cache, path) if isinstance(entry, KeyChange) or entry.closed]
+    return entries[-1] if entries and isinstance(entries[-1], CachedWriter) else None
+
+
+def find_local_copy(original: Method, cache: Any, path: str) -> Any:
+    if (file := find_pending_writer(cache, path)) is None:
+        return original(cache, path)
+    if isinstance(cache, SimpleCacheFileSystem):
+        return file.name
+    return {"original": file.path, "fn": file.name, "blocks": True}, file.name
+
+
+def get_info(original: Method, cache: Any, path: str, **options: Any) -> Any:
+    """The original describes the transaction's first writer of `path`, even if that is discarded."""
+    path = cache._strip_protocol(path)
+    if (entries := list_pending_entries(cache, path)) and isinstance(entries[-1], CachedWriter):
+        return {"name": path, "size": entries[-1].size, "type": "file"}
+    if cache._intrans and any(file.path == path for file in list(cache.transaction.files)):
+        return cache.fs.info(path, **options)
+    return original(cache, path, **options)
+
+
+def copy_current_value(cache: Any, file: CachedWriter) -> None:
+    target, entries = find_target(cache), list_pending_entries(cache, file.path)
+    file.require_no_concurrent_writer(entries)
+    if entries and not isinstance(entries[-1], KeyChange):
+        if not (isinstance(entries[-1], CachedWriter) and entries[-1].closed):
+            raise create_order_error(file.path)
+        with open(entries[-1].name, "rb") as source:
+            shutil.copyfileobj(source, file)
+    elif "r" in file.mode or target.exists(file.path):
+        # The cached copy can be stale.
+        with target.open(file.path, "rb") as source:
+            shutil.copyfileobj(source, file)
+
+
 def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
     """The original's writable file is uploaded by every `close`, and ignores the mode `x`."""
     if "r" in mode and "+" not in mode:
@@ -85,17 +140,18 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
     writer = target._open_writer(path, "x" in mode, not target._intrans)
     file = CachedWriter(writer, path, autocommit and not target._intrans, cache_path, mode)
     try:
-        if "r" in mode or ("a" in mode and target.exists(path)):
-            # The cached copy can be stale.
-            with target.open(path, "rb") as source:
-                shutil.copyfileobj(source, file)
-            if "r" in mode:
-                file.seek(0)
+        if "r" in mode or "a" in mode:
+            copy_current_value(cache, file)
+        if "r" in mode:
+            file.seek(0)
     except BaseException:
         file.discard()
         raise
     if autocommit and target._intrans:
         target.transaction.files.append(file)
+    elif not autocommit and "r" in mode and cache._intrans:
+        # fsspec queues no file whose mode contains `r`.
+        cache.transaction.files.append(file)
     return file
 
 

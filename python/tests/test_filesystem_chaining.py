@@ -3,6 +3,8 @@
 import contextlib
 import gzip
 import json
+import subprocess
+import sys
 
 import fsspec
 import pytest
@@ -106,3 +108,53 @@ def test_a_transaction_behind_a_cache_saves_only_finished_files(cache, client, r
                 file.write({"a": b"1"}[name])
         assert list(client.list(f"{root}/")) == []
     assert cache.fs.cat(f"{root}/*") == {f"{root}/a": b"1"}
+
+
+@pytest.mark.parametrize("is_target", [False, True])
+def test_a_transaction_behind_a_cache_continues_its_own_writes(cache, client, root, is_target):
+    path = f"{root}/a"
+    client.put(path, b"old")
+    with (cache.fs if is_target else cache).transaction:
+        for mode, value, expected in [("wb", b"1", b"1"), ("ab", b"2", b"12"), ("r+b", b"3", b"32")]:
+            with contextlib.suppress(KeyError), cache.open(path, "wb"):
+                raise KeyError
+            assert cache.exists(path)
+            with cache.open(path, mode) as file:
+                file.write(value)
+            with cache.open(path) as file:
+                assert file.read() == cache.cat(path) == expected
+            assert cache.info(path)["size"] == len(expected)
+        assert client.get(path).value == b"old"
+    assert client.get(path).value == cache.cat(path) == b"32"
+
+
+def test_a_replaced_local_file_is_saved(cache, client, root, tmp_path):
+    with cache.open(f"{root}/a", "wb") as file:
+        (tmp_path / "output").write_bytes(b"new")
+        (tmp_path / "output").replace(file.name)
+    assert client.get(f"{root}/a").value == b"new"
+
+
+def test_an_overlapping_append_is_refused(cache, client, root):
+    with cache.open(f"{root}/a", "ab") as file:
+        file.write(b"1")
+        with pytest.raises(jesper.InvalidArgumentError, match="unsaved"):
+            cache.open(f"{root}/a", "ab")
+    with cache.open(f"{root}/a", "ab") as second_file:
+        second_file.write(b"2")
+    assert client.get(f"{root}/a").value == b"12"
+
+
+@pytest.mark.parametrize(("mode", "value"), [("w", "new"), ("wb", b"new")])
+def test_a_forked_child_does_not_duplicate_buffered_contents(client, root, tmp_path, mode, value):
+    program = f"""
+import fsspec, os, sys
+cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("jesper", timeout=60), cache_storage=sys.argv[2])
+file = cache.open(sys.argv[1], {mode!r})
+file.write({value!r})
+if os.fork():
+    os.wait()
+    file.close()
+"""
+    subprocess.run([sys.executable, "-c", program, f"{root}/a", tmp_path], check=True)
+    assert client.get(f"{root}/a").value == b"new"
