@@ -3,9 +3,11 @@
 - **Found by** a model acting as tester.
 - **Symptom:** after `user revoke alice --offline` and `lab publish` in a copy from before `user rotate alice`, she read a later private value.
 - **Cause:** an outdated `lab.toml` kept its revocations only by key.
-- **Fix:** the adopted list also omits each user whom the file's unpublished key ring revokes and the directory's `pool.updates` still lists.
-- **Failed attempt:** the first version lost the name if a command such as `user list` refreshed `pool.updates` in between. Commands now keep the old file until `lab.toml` revokes the present key.
+- **Fix:** `lab.toml` records each revoked name with the generation that the revocation starts. An adopted or merged list omits the name unless the published list's ring has that generation.
+- **Failed attempts:** the first version derived the names from `pool.updates`, and lost them when `user list` refreshed it. The second kept the old file. Between them they had three bugs:
+  [a missed user](revocation-misses-user-added-offline.md), [a wrongly revoked one](offline-revocation-removes-readded-user.md) and [a refused publication](kept-updates-block-offline-publication.md).
 - **Rejected:** a rule on the ring alone. It cannot distinguish a new revocation from an old one of a user who was added again.
-- **Cost:** until then, each command fetches the newer updates again.
-- **Remaining, by reading:** the name is still lost if a current `pool.updates` is copied into the directory by hand between the two commands. The revocation must then be repeated.
-- **Tests:** `an_offline_revocation_in_an_old_copy_covers_a_rotated_key` and `an_offline_revocation_covers_a_rotated_key_after_a_membership_refresh` in `crates/jesper/tests/cli/key_rotation.rs`.
+- **Cost:** version 3 of `lab.toml`, while it holds such a record.
+- **Open:** a file of version 2 has no record, so its names come from the users that `pool.updates` still lists. That misses a rotated key if a current `pool.updates` is copied in first
+  (`test_copied_updates_hide_rotated_key_from_version_2`, an expected failure). By reading, it also does if `pool.updates` lacks the user, or an earlier revocation that is published.
+- **Tests:** `test_copied_updates_hide_rotated_key` and `test_version_2_revocation_covers_rotated_key`; `an_offline_revocation_in_an_old_copy_covers_a_rotated_key` and `an_offline_revocation_covers_a_rotated_key_after_a_membership_refresh` in `crates/jesper/tests/cli/key_rotation.rs`.

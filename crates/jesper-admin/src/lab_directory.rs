@@ -25,7 +25,7 @@ use jesper_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::key_rotation::list_user_keys;
-use crate::public_files::{LAB_FILE_VERSION, compute_list_hash};
+use crate::public_files::{compute_list_hash, select_lab_file_version};
 use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 
 /// The unrestricted user whose config is `client.toml`.
@@ -50,8 +50,8 @@ pub struct LabDirectory {
     adopted_list: Option<NodeList>,
     /// The user keys of every list that this value has held. Those that `list` omits are revoked.
     pub(crate) issued_user_keys: BTreeMap<PublicKey, String>,
-    /// The users whom `file` has revoked while `pool.updates` listed them. An adopted list omits them under any key.
-    revoked_user_names: Vec<String>,
+    /// The users that [`Self::revoke_user`] has removed since `file` was written.
+    pub(crate) revoked_user_names: Vec<String>,
     pub(crate) recovered_generations: Vec<Generation>,
     /// The nodes whose directories have no pool files yet.
     pub(crate) added_node_names: Vec<String>,
@@ -114,13 +114,7 @@ impl LabDirectory {
         let create_placeholder = || NodeList::new(secrets.lab.to_string(), PublicKey::default());
         let list = file.as_ref().map_or_else(create_placeholder, |file| file.lab.clone());
         let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
-        let users = lab.find_published_lab().into_iter().flat_map(|lab| &lab.get_current_list().users);
-        let ring = lab.file.as_ref().and_then(|file| file.key_ring.as_ref());
-        let revoked_users = users.filter(|user| {
-            ring.is_some_and(|ring| ring.revoked_keys.contains_key(&user.key))
-                && lab.has_revoked_user(&user.name)
-        });
-        lab.revoked_user_names = revoked_users.map(|user| user.name.clone()).collect();
+        lab.infer_user_revocations();
         lab.adopt_published_list();
         Ok(lab)
     }
@@ -199,13 +193,8 @@ impl LabDirectory {
         }
         self.membership = Some(membership);
         self.adopt_published_list();
-        // Until `lab.toml` revokes such a user's present key, the next command needs the old `pool.updates` to find the name.
-        let needs_old_updates = self.has_outdated_file()
-            && self.revoked_user_names.iter().any(|name| self.has_unpublished_revocation(name));
-        if !needs_old_updates {
-            self.get_membership()?.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?;
-        }
-        Ok(())
+        self.save_inferred_revocations()?;
+        Ok(self.get_membership()?.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?)
     }
 
     /// Returns whether `lab.toml` has a change that the last known membership lacks.
@@ -310,12 +299,8 @@ impl LabDirectory {
             self.list = published.get_current_list().clone();
             self.issued_user_keys.extend(list_user_keys(&self.list));
             self.adopted_list = Some(self.list.clone());
-            // After the publication of a revocation, another copy can add a user of that name.
-            if let Some(ring) = self.file.as_ref().and_then(|file| file.key_ring.as_ref())
-                && !published.key_rings.iter().any(|other| other.supersedes(ring))
-            {
-                self.list.users.retain(|user| !self.revoked_user_names.contains(&user.name));
-            }
+            let users = self.list.users.iter().filter(|user| !self.is_revoked_by_name(user));
+            self.list.users = users.cloned().collect();
         }
     }
 
@@ -345,11 +330,14 @@ impl LabDirectory {
         ancestors.dedup();
         let (pool, root_key) =
             (self.membership.as_ref().map_or(NO_POOL, Membership::pool_id), self.get_root_key()?);
+        let user_revocations =
+            key_ring.as_ref().map(|ring| self.build_user_revocations(ring)).unwrap_or_default();
         let file = LabFile {
-            format_version: Some(LAB_FILE_VERSION),
+            format_version: Some(select_lab_file_version(&user_revocations)),
             pool,
             signature: root_key.sign(&pool, self.list.clone()).signature,
             ancestors,
+            user_revocations,
             key_ring: key_ring.map(|ring| Arc::new(root_key.sign(&pool, ring))),
             lab: self.list.clone(),
         };

@@ -124,7 +124,10 @@ impl LabDirectory {
     /// Removes a user from the list and returns its scope.
     pub fn revoke_user(&mut self, name: &str) -> Result<Scope, AdminError> {
         match self.list.users.iter().position(|user| user.name == name) {
-            Some(index) => Ok(self.list.users.remove(index).scope),
+            Some(index) => {
+                self.revoked_user_names.push(name.into());
+                Ok(self.list.users.remove(index).scope)
+            }
             None => {
                 Err(AdminError::NotFound { lab: self.list.name.clone(), kind: "user", name: name.into() })
             }

@@ -11,6 +11,7 @@ mod pool_files;
 mod public_files;
 mod root_key_file;
 mod tied_lists;
+mod user_revocations;
 
 pub use dev::{
     DevHosts, DevLayout, DevNode, DevPool, attach_to_parent, compute_uneven_node_counts,

@@ -1,19 +1,21 @@
 //! The public files that labs exchange: a lab's signed node list, and a certificate that sponsors sign in turn.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jesper_types::{
-    ConfigError, FileMode, Hash, KeyRing, Lab, LabSites, MembershipError, MembershipUpdate, NO_POOL,
-    NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate, Verifier,
-    read_toml, write_toml,
+    ConfigError, FileMode, GenerationId, Hash, KeyRing, Lab, LabSites, MembershipError, MembershipUpdate,
+    NO_POOL, NodeList, PoolConfig, PoolId, PoolSettings, Signable, Signature, Signed, SponsorCertificate,
+    Verifier, read_toml, write_toml,
 };
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::AdminError;
 
-pub(crate) const LAB_FILE_VERSION: u8 = 2;
+const MIN_EXPLICIT_LAB_FILE_VERSION: u8 = 2;
+const LAB_FILE_VERSION: u8 = 3;
 
 /// The contents of `lab.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +31,9 @@ pub struct LabFile {
     /// version 1, or at a list that was adopted from the pool.
     #[serde(default, with = "jesper_types::hex_encoding")]
     pub ancestors: Vec<(u64, Hash)>,
+    /// The generation that each user's revocation has started, by name, until it is known to be published. Since version 3.
+    #[serde(default, with = "jesper_types::hex_encoding", skip_serializing_if = "BTreeMap::is_empty")]
+    pub user_revocations: BTreeMap<String, GenerationId>,
     #[serde(default, with = "jesper_types::hex_encoding", skip_serializing_if = "Option::is_none")]
     pub key_ring: Option<Arc<Signed<KeyRing>>>,
     pub lab: NodeList,
@@ -78,8 +83,11 @@ impl LabFile {
     /// Reads `path` and verifies the lab's signature.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: Self = read_toml(path)?;
-        if let Some(version) = file.format_version.filter(|&version| version != LAB_FILE_VERSION) {
-            let reason = format!("it has format version {version}; expected {LAB_FILE_VERSION}");
+        let versions = MIN_EXPLICIT_LAB_FILE_VERSION..=LAB_FILE_VERSION;
+        if let Some(version) = file.format_version.filter(|version| !versions.contains(version)) {
+            let reason = format!(
+                "it has format version {version}; expected {MIN_EXPLICIT_LAB_FILE_VERSION} to {LAB_FILE_VERSION}"
+            );
             return Err(ConfigError::new_invalid(path, reason));
         }
         file.verify_signatures().map_err(|error| {
@@ -157,6 +165,11 @@ impl CertificateFile {
             FileMode::Public,
         )
     }
+}
+
+/// Returns the lowest version of `lab.toml` that can hold `user_revocations`.
+pub(crate) fn select_lab_file_version(user_revocations: &BTreeMap<String, GenerationId>) -> u8 {
+    if user_revocations.is_empty() { MIN_EXPLICIT_LAB_FILE_VERSION } else { LAB_FILE_VERSION }
 }
 
 pub(crate) fn compute_list_hash(list: &NodeList) -> Hash {

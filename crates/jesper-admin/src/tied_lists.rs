@@ -30,7 +30,7 @@ impl LabDirectory {
         let (Some(published), [current, others @ ..]) = (self.find_published_lab(), &lists[..]) else {
             return;
         };
-        let is_valid = |user: &UserEntry| !published.is_revoked(&user.key);
+        let is_valid = |user: &UserEntry| !published.is_revoked(&user.key) && !self.is_revoked_by_name(user);
         let mut users = self.list.users.clone();
         users.retain(is_valid);
         for user in others.iter().flat_map(|list| &list.users) {
