@@ -282,3 +282,44 @@ fn a_resumption_continues_in_the_successors_of_a_sealed_shard() {
     result.unwrap();
     assert_eq!(resumed_ids, [1, 2].map(|index| pool.shards[index].descriptor.compute_id()));
 }
+
+#[test]
+fn reports_of_an_unreachable_writer_reach_the_node_that_can_take_over() {
+    // In the last case, the third node is unreachable too, so the write must return to the second.
+    for (successor_index, delay_us, unreachable_indexes) in
+        [(2, 2_000_000, &[0][..]), (1, 6_000_000, &[0, 2])]
+    {
+        for is_silent in [true, false] {
+            let mut pool = FakePool::with_lab_size(0, 3);
+            let writers = pool.keys.membership.list_writers(&pool.shards[0].descriptor);
+            let (client, mut first_report_at, mut has_taken_over) = (create_client(&pool), None, false);
+            let react = |node, request: &Request| {
+                if unreachable_indexes.iter().any(|&index| writers[index] == node) {
+                    return if is_silent {
+                        Reaction::Ignore
+                    } else {
+                        Reaction::Disconnect { is_unsent: true }
+                    };
+                }
+                let (is_successor, now) = (node == writers[successor_index], client.environment().get_time());
+                Reaction::from(match request {
+                    Request::ReportUnreachableWriter { .. } => {
+                        has_taken_over |=
+                            is_successor && now >= *first_report_at.get_or_insert(now) + delay_us;
+                        Response::Done
+                    }
+                    Request::Write(_) if !(is_successor && has_taken_over) => {
+                        Response::Refused(Refusal::NotWriter { hint: Some(writers[0]) })
+                    }
+                    _ => pool.respond(request),
+                })
+            };
+            let result = run_operation(&client, client.put(create_key("a"), "value"), react);
+            assert!(
+                result.is_ok(),
+                "successor_index {successor_index}, is_silent {is_silent}: {:?}",
+                result.err()
+            );
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use jesper_types::{
     KeyRange, NodeId, Timestamp,
-    wire::{MAX_PROBED_WRITERS, Request},
+    wire::{MAX_PROBED_WRITERS, Refusal, Request},
 };
 
 use super::{Purpose, Submission};
@@ -22,6 +22,16 @@ pub(super) const SILENCE_TIMEOUT_US: u64 = 500_000;
 const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 /// The probe and attempt timeouts grow by their own length per this many KiB of value.
 const TIMEOUT_SCALE_KIB: u64 = 1024;
+/// A node takes over after 2 s of reports. One that still redirects after reports for this time cannot take over.
+const MAX_REPORT_DURATION_US: u64 = 2_250_000;
+
+/// One write's reports to `node` that the writer is unreachable.
+pub(super) struct ReportSeries {
+    node: NodeId,
+    started_at: Timestamp,
+    reported_at: Timestamp,
+    is_declined: bool,
+}
 
 impl<E: Environment> Submission<'_, E> {
     /// Returns when `node` must be probed, or `None` if a probe is outstanding.
@@ -49,15 +59,13 @@ impl<E: Environment> Submission<'_, E> {
 
     /// Returns when the latest open attempt on `node` times out.
     pub(super) fn get_failover_time(&self, node: NodeId) -> Option<Timestamp> {
-        let scale_timeout =
-            |timeout: u64| timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB;
         let (probe_at, sent_at) = (self.get_probe_time(node)?, self.get_send_time(node, Purpose::Attempt)?);
         let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time >= probe_at);
         // An attempt on a node that is already silent follows a redirect or has no alternative.
         let silent_at = self.exchange.client.view().get_health(node).write_liveness.get_silence_time();
         let timeouts = [
-            Some(sent_at + scale_timeout(MAX_ATTEMPT_TIME_US)),
-            probed_at.map(|time| time + scale_timeout(PROBE_TIMEOUT_US)),
+            Some(sent_at + self.scale_timeout(MAX_ATTEMPT_TIME_US)),
+            probed_at.map(|time| time + self.scale_timeout(PROBE_TIMEOUT_US)),
             silent_at.filter(|&time| time > sent_at && !self.is_large_transfer()),
         ];
         timeouts.into_iter().flatten().min()
@@ -72,6 +80,7 @@ impl<E: Environment> Submission<'_, E> {
     }
 
     /// Selects the next node in failover order. It skips silent nodes while another one has not failed this write.
+    /// It skips nodes that have declined a takeover while another one may accept it.
     pub(super) fn select_next_target(&mut self) {
         let mut writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
         let next_index =
@@ -81,6 +90,9 @@ impl<E: Environment> Submission<'_, E> {
             Some(node) != self.target && !self.is_silent(node) && self.attempts.find_failure(node).is_none()
         };
         self.target = match writers.first() {
+            Some(&next) if self.has_declined_takeover(next) => {
+                writers.iter().copied().find(|&node| self.may_take_over(node)).or(Some(next))
+            }
             Some(&next) if self.is_silent(next) => {
                 writers.iter().find(is_alternative).copied().or(Some(next))
             }
@@ -90,13 +102,54 @@ impl<E: Environment> Submission<'_, E> {
 
     /// Tells `node`, which has redirected the write to `writer`, if this client cannot reach `writer`.
     pub(super) fn report_unreachable_writer(&mut self, node: NodeId, writer: NodeId) {
-        let failure = self.attempts.find_failure(writer);
-        if self.is_silent(writer)
-            || failure.is_some_and(|failure| matches!(failure.answer, Answer::Unreachable(_)))
-        {
-            let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect: writer };
-            self.exchange.send_request(node, request, Purpose::Probe);
+        if !self.is_unreachable(writer) {
+            self.report_series.retain(|series| series.node != node);
+            return;
         }
+        let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect: writer };
+        self.exchange.send_request(node, request, Purpose::Probe);
+        let now = self.exchange.now;
+        if let Some(series) = self.report_series.iter_mut().find(|series| series.node == node) {
+            // The redirect reflects only the earlier reports.
+            series.is_declined = series.reported_at >= series.started_at + MAX_REPORT_DURATION_US;
+            series.reported_at = now;
+        } else {
+            self.report_series.push(ReportSeries {
+                node,
+                started_at: now,
+                reported_at: now,
+                is_declined: false,
+            });
+        }
+    }
+
+    /// A large transfer never marks a node silent, so its own probe counts too. A probe uses another connection than
+    /// the value, and its age excludes the time of transfers, so a slow upload does not expire it.
+    fn is_unreachable(&self, node: NodeId) -> bool {
+        let replied_at = self.exchange.client.view().get_health(node).write_liveness.get_reply_time();
+        let probed_at = self.get_send_time(node, Purpose::Probe).filter(|&time| time > replied_at);
+        let failure = self.attempts.find_failure(node);
+        self.is_silent(node)
+            || probed_at.is_some_and(|time| time + self.scale_timeout(PROBE_TIMEOUT_US) <= self.exchange.now)
+            || failure.is_some_and(|failure| matches!(failure.answer, Answer::Unreachable(_)))
+    }
+
+    fn has_declined_takeover(&self, node: NodeId) -> bool {
+        self.report_series.iter().any(|series| series.node == node && series.is_declined)
+    }
+
+    /// Returns whether `node` has not declined a takeover and has answered all its attempts, the last with a redirect.
+    fn may_take_over(&self, node: NodeId) -> bool {
+        let failure = self.attempts.find_failure(node);
+        !self.has_declined_takeover(node)
+            && !self.is_unreachable(node)
+            && self.get_send_time(node, Purpose::Attempt).is_none()
+            && failure
+                .is_none_or(|failure| matches!(failure.answer, Answer::Refused(Refusal::NotWriter { .. })))
+    }
+
+    fn scale_timeout(&self, timeout: u64) -> u64 {
+        timeout + timeout * (self.get_value_size() / 1024) / TIMEOUT_SCALE_KIB
     }
 
     fn is_silent(&self, node: NodeId) -> bool {

@@ -15,7 +15,10 @@ use jesper_types::{
 };
 
 pub(super) use self::queue_time::SaveProgress;
-use self::{failover::SILENCE_TIMEOUT_US, queue_time::QueueTimer};
+use self::{
+    failover::{ReportSeries, SILENCE_TIMEOUT_US},
+    queue_time::QueueTimer,
+};
 use super::{
     Environment, RecordClient, SaveProof, SavedWrite,
     circuit_breaker::OutageGuard,
@@ -62,6 +65,7 @@ pub(super) struct Submission<'a, E: Environment> {
     /// The earliest time of the next attempt on any node.
     resend_at: Timestamp,
     redirect_count: u32,
+    report_series: Vec<ReportSeries>,
     /// The attempts only locate the writer: see [`Self::build_attempt`].
     is_preflight: bool,
     queue_timer: QueueTimer,
@@ -120,6 +124,7 @@ impl<'a, E: Environment> Submission<'a, E> {
             is_refused_for_overload: false,
             resend_at: 0,
             redirect_count: 0,
+            report_series: Vec::new(),
             is_preflight: false,
             queue_timer: QueueTimer::default(),
             outage: None,
