@@ -313,7 +313,7 @@ class ObjectWriter(io.BufferedIOBase):
     def _finish_upload(self, writer: Writer) -> None:
         try:
             if self._commits_at_exit:
-                writer.commit().defer_until_exit()
+                writer.prepare_deferred_commit().wait().defer_until_exit()
             else:
                 self.saved = writer.commit().wait()
         except BaseException as error:

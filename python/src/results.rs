@@ -29,7 +29,7 @@ pub struct ObjectInfo {
     #[pyo3(get)]
     size: u64,
     #[pyo3(get)]
-    version: u64,
+    pub version: u64,
     #[pyo3(get)]
     counter: (u64, u64, u64),
     modified_at: u64,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use jesper_client::{Address, ExportSummary, Object, PutOptions, Snapshot, StagedValue};
 use jesper_local_files::output_file::OutputFile;
+use jesper_types::wire::Condition;
 use pyo3::prelude::*;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OnceCell, mpsc};
@@ -16,7 +17,7 @@ use tokio_util::io::StreamReader;
 
 use crate::arguments::Value;
 use crate::connection::Connection;
-use crate::error::{Failure, Result};
+use crate::error::{ErrorClass, Failure, Result};
 use crate::operation::Operation;
 use crate::results::{Extended, ObjectInfo, Pieces, ReadInfo};
 use crate::runtime::{ProcessLocal, lock_mutex, spawn_task};
@@ -36,6 +37,7 @@ pub struct Writer(ProcessLocal<Arc<Upload>>);
 
 struct Upload {
     connection: Arc<Connection>,
+    address: Address,
     options: PutOptions,
     receipt_path: Option<PathBuf>,
     /// `None` marks the end of the value.
@@ -100,19 +102,21 @@ impl Writer {
         let ((pieces, mut receiver), failure) = (mpsc::channel(1), Arc::new(OnceCell::new()));
         let (client, task_options, task_failure) =
             (connection.client.clone(), options.clone(), failure.clone());
+        let key = address.key.clone();
         let stage_value = async move {
             let convert_message = |message: Option<Option<Bytes>>| {
                 message.ok_or_else(|| io::Error::other("the upload was discarded")).transpose()
             };
             let pieces = stream::poll_fn(|context| receiver.poll_recv(context).map(convert_message));
             let reader = StreamReader::new(futures::StreamExt::fuse(pieces));
-            let result = client.stage_stream(&address.key, reader, &task_options).await;
+            let result = client.stage_stream(&key, reader, &task_options).await;
             result.map_err(Failure::from).inspect_err(|failure| _ = task_failure.set(failure.clone()))
         };
         // The task outlives a dropped writer, so that it removes the uploaded chunks.
         let task = Mutex::new(Some(spawn_task(py, Box::pin(stage_value))?.detach()));
         Ok(Self(ProcessLocal::new(Arc::new(Upload {
             connection,
+            address,
             options,
             receipt_path,
             pieces,
@@ -130,17 +134,38 @@ impl Writer {
     }
 
     fn commit(&self) -> Result<Operation> {
+        let upload = self.0.get()?;
+        upload.clone().create_commit(upload.options.clone())
+    }
+
+    /// Reads the key's version, and returns a commit that fails if the key has changed since.
+    fn prepare_deferred_commit(&self) -> Result<Operation> {
         let upload = self.0.get()?.clone();
-        let task = lock_mutex(&upload.task).take().ok_or_else(create_committed_error)?;
         Ok(Operation::new(async move {
-            upload.send_piece(None).await?;
-            let saved = task.await??.commit(upload.options.clone()).await?;
-            upload.connection.finish_write(saved.into_inner(), upload.receipt_path.clone()).await
+            let mut options = upload.options.clone();
+            if matches!(options.condition, Condition::Always) {
+                let version = match upload.connection.get_info(upload.address.clone(), None).await {
+                    Ok(info) => info.version,
+                    Err(Failure { class: ErrorClass::NotFound { version, .. }, .. }) => version,
+                    Err(failure) => return Err(failure),
+                };
+                options.condition = Condition::Version(version);
+            }
+            upload.create_commit(options)
         }))
     }
 }
 
 impl Upload {
+    fn create_commit(self: Arc<Self>, options: PutOptions) -> Result<Operation> {
+        let task = lock_mutex(&self.task).take().ok_or_else(create_committed_error)?;
+        Ok(Operation::new(async move {
+            self.send_piece(None).await?;
+            let saved = task.await??.commit(options).await?;
+            self.connection.finish_write(saved.into_inner(), self.receipt_path.clone()).await
+        }))
+    }
+
     async fn send_piece(&self, piece: Option<Bytes>) -> Result<()> {
         let result = self.pieces.send(piece).await;
         result.map_err(|_| self.failure.get().cloned().unwrap_or_else(create_committed_error))

@@ -197,3 +197,31 @@ def test_a_failing_async_exit_stack_saves_nothing(client, root):
     with pytest.raises(KeyError):
         asyncio.run(write_text())
     assert list(client.list(f"{root}/")) == []
+
+
+@pytest.mark.parametrize("setup", ["pass", "client.delete(sys.argv[1])"])
+@pytest.mark.parametrize(("handler", "expected"), [("None", b"new"), ("client.put(sys.argv[1], b'later')", b"later")])
+def test_a_commit_at_exit_overwrites_no_later_write(client, root, setup, handler, expected):
+    program = (
+        f"import atexit, jesper\nclient = jesper.Client(timeout=60)\n{setup}\natexit.register(lambda: {handler})\n"
+        "def main():\n file = open_file(); file.write('new'); sys.exit(0)\nmain()"
+    )
+    assert run_program(client, f"{root}/a", program)[0] == expected
+
+
+@pytest.mark.xfail(sys.version_info < (3, 14), reason="open bug", strict=False)
+def test_a_text_file_in_a_deep_stored_traceback_is_not_saved(client, root):
+    program = (
+        "def call_nested(depth): call_nested(depth - 1) if depth else write_rows()\n"
+        "for depth in range(40, 50):\n try: call_nested(depth)\n"
+        " except KeyError as error: errors = [error]\n del errors"
+    )
+    assert run_program(client, f"{root}/a", program)[0] == b"old"
+
+
+@pytest.mark.xfail(sys.version_info >= (3, 12), reason="open bug", strict=False)
+def test_a_global_gzip_text_file_is_saved_at_exit(client, root):
+    program = (
+        "file = fsspec.filesystem('jesper', timeout=60).open(sys.argv[1], 'w', compression='gzip')\nfile.write('new')"
+    )
+    assert run_program(client, f"{root}/a", program)[0].startswith(b"\x1f\x8b")
