@@ -296,3 +296,15 @@ Models acting as testers wrote and ran their own recorder and checker, which det
   The cause is unknown. The check now prints that status.
 - Testers judged two restore tests weaker than before: where clocks disagree, they require a refusal instead of a restoration.
   `test_old_disks_trust_former_writer` repeats its set-up after any failed put, and by reading `test_old_disks_forget_promise` no longer reaches its trigger.
+
+## Release 0.4.0
+
+Models acting as testers ran the same checker, with more kinds of faults.
+
+- At ac96637, 17 runs had 1.36 million operations. One run reported 18 wrong record counts of snapshots; the three that were printed match a namespace that the tester had added.
+- At 6a1b0ec, 11 runs with 1.04 million operations had no violation, and the checker again detected its 12 planted errors.
+- At c2d7119, 999 of 1,000 random simulator seeds and 300 of 300 with `--mass-loss` passed. Seed 20238 does not converge; several replicas stay
+  catching up, as in `bugs/power-loss-stalls-minimal-quorum.md`, but that cause is not confirmed.
+- `test_monitor_pipeline_fails_task` and `test_skipped_sleeps_fail_finished_task` required success, and now require a failure that names the cause.
+  A tester judged that a weaker promise: those two bugs were redefined, so that no output is lost, and not fixed.
+- The simulator runs without parity files, and its power losses do not count as reboots, so it overstates availability.
