@@ -97,7 +97,8 @@ class CachedWriter(TransactionalWriter):
         self._file.flush()
         self._position, offset = self._file.tell(), 0
         # fsspec removes a temporary cache directory before the interpreter finalizes this file.
-        with contextlib.suppress(FileNotFoundError), open(self.name, "rb") as current_file:
+        # The builtin `open` no longer exists by then.
+        with contextlib.suppress(FileNotFoundError), io.FileIO(self.name) as current_file:
             # The program can have replaced the file at `name`.
             os.dup2(current_file.fileno(), self._file.fileno(), inheritable=False)
         while piece := os.pread(self._file.fileno(), CHUNK_BYTES, offset):

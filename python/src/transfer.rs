@@ -147,6 +147,10 @@ impl Writer {
                 let version = match upload.connection.get_info(upload.address.clone(), None).await {
                     Ok(info) => info.version,
                     Err(Failure { class: ErrorClass::NotFound { version, .. }, .. }) => version,
+                    // A user without the read permission cannot learn the version.
+                    Err(Failure { class: ErrorClass::PermissionDenied, .. }) => {
+                        return upload.create_commit(options);
+                    }
                     Err(failure) => return Err(failure),
                 };
                 options.condition = Condition::Version(version);

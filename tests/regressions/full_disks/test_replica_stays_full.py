@@ -116,11 +116,35 @@ def test_erased_replica_blocks_failover(is_control):
         pool.start_node(stopped_node)
         has_erased = wait_until(lambda: "erasing an outdated" in pool.read_log(full_node), 25, 1)
         assert not has_erased, f"expected {full_node} to keep its copy, because the current state exceeds its limit"
-        pool.stop_nodes([owner, stopped_node], signal.SIGTERM)
-        pool.erase_disk(owner)
-        pool.start_node(owner)
-        result = pool.put_value("lab-00:raw/key", "value", timeout="60s")
-        assert result.returncode == 0, f"expected a saved put, got {describe_result(result)}"
+        check_failover(pool, owner, stopped_node)
+
+
+@pytest.mark.xfail(reason="the space that an erasure frees is not reserved", strict=False)
+def test_other_shard_takes_erased_space(is_control):
+    """A full replica erases its copy, and another lab's shard takes the space. `--control` omits that lab's writes."""
+    with Pool() as pool:
+        owner, stopped_node, full_node = pool.nodes[0], pool.nodes[1], pool.nodes[-1]
+        client = fill_replicas(pool, [full_node])
+        other_client = jesper.Client(str(pool.get_config("lab-03")), timeout=60)
+        other_client.create_namespace("raw", shared=True)
+        for index in range(0 if is_control else 30):
+            other_client.put(f"lab-03:raw/{index}", os.urandom(VALUE_BYTES))
+        pool.signal_nodes([full_node], signal.SIGSTOP)
+        time.sleep(15)
+        pool.run_checked("rm", "--recursive", "--purge", "lab-00:raw/old", timeout="60s")
+        put_values(client, "new", 32_000_000)
+        pool.signal_nodes([full_node], signal.SIGCONT)
+        wait_until(lambda: "erasing an outdated" in pool.read_log(full_node), 25, 1)
+        time.sleep(20)
+        check_failover(pool, owner, stopped_node)
+
+
+def check_failover(pool, owner, stopped_node):
+    pool.stop_nodes([owner, stopped_node], signal.SIGTERM)
+    pool.erase_disk(owner)
+    pool.start_node(owner)
+    result = pool.put_value("lab-00:raw/key", "value", timeout="60s")
+    assert result.returncode == 0, f"expected a saved put, got {describe_result(result)}"
 
 
 @pytest.mark.xfail(reason="open bug that depends on timing", strict=False)

@@ -104,3 +104,17 @@ def test_version_2_revocation_covers_rotated_key(is_control):
 @pytest.mark.xfail(reason="a lab.toml of version 2 does not record which revocations are unpublished")
 def test_copied_updates_hide_rotated_key_from_version_2(is_control):
     check_rotated_key(is_version_2=True, copies_updates=not is_control)
+
+
+@pytest.mark.xfail(reason="the copy takes its first revocation for unpublished, and records no second one")
+def test_repeated_offline_revocation_records_nothing(is_control):
+    with Pool() as pool:
+        original, copy = start_with_users(pool, "alice")
+        require_lab_success(pool, copy, "user", "revoke", "alice", "--offline")
+        pool.run_checked("pool", "publish", copy / "lab.toml")
+        require_lab_success(pool, original, "user", "add", "alice")
+        if is_control:
+            require_lab_success(pool, copy, "user", "list")
+        require_lab_success(pool, copy, "user", "revoke", "alice", "--offline")
+        require_lab_success(pool, copy, "lab", "publish")
+        require_exit_code(pool, "alice", REVOKED_EXIT_CODE)

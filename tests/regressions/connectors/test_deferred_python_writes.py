@@ -1,0 +1,58 @@
+"""Python programs whose write of "new" is deferred to their exit or to the end of a transaction."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from regressions.harness.pool import Pool
+
+ADDRESS = "lab-00:raw/a"
+
+
+def check_program(program, is_control, permissions="read,write"):
+    with Pool(timeout="60s") as pool:
+        pool.start_all()
+        pool.run_checked("namespace", "create", "raw")
+        pool.save_value(ADDRESS, "old")
+        pool.run_checked("user", "add", "alice", "--allow", permissions, "--lab-dir", pool.get_lab_directory())
+        environment = os.environ | {"JESPER_CONFIG": str(pool.get_config(user="alice"))}
+        source = f"import contextlib, fsspec, jesper\nPATH, IS_CONTROL = {ADDRESS!r}, {is_control}\n{program}"
+        subprocess.run([sys.executable, "-c", source], check=True, timeout=120, cwd=pool.root, env=environment)
+        assert (answer := pool.get_value(ADDRESS, None, "60s")) == (0, "new"), answer
+
+
+def test_cached_global_file_lost_at_exit(is_control):
+    """A function makes the globals a cycle, which only the last collection frees. The control closes the file."""
+    program = """
+file = fsspec.filesystem("simplecache", target_protocol="jesper", cache_storage="cache").open(PATH, "w")
+def write_row(text):
+    file.write(text)
+write_row("new")
+if IS_CONTROL:
+    file.close()
+"""
+    check_program(program, is_control)
+
+
+def test_write_only_user_loses_file_at_exit(is_control):
+    program = 'file = fsspec.filesystem("jesper").open(PATH, "w")\nfile.write("new")'
+    check_program(program, is_control, "read,write" if is_control else "write")
+
+
+@pytest.mark.xfail(reason="a cache's own transaction does not include its target's mv, cp, put and rm")
+def test_cache_transaction_moves_old_value(is_control):
+    """A refusal of the move is correct too. The control has no transaction."""
+    program = """
+cache = fsspec.filesystem("filecache", target_protocol="jesper", cache_storage="cache")
+cache.pipe(PATH + ".tmp", b"previous run")
+with contextlib.nullcontext() if IS_CONTROL else cache.transaction:
+    with cache.open(PATH + ".tmp", "w") as file:
+        file.write("new")
+    try:
+        cache.mv(PATH + ".tmp", PATH)
+    except jesper.InvalidArgumentError:
+        jesper.Client().put(PATH, b"new")
+"""
+    check_program(program, is_control, "read,write,delete")
