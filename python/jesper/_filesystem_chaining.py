@@ -10,11 +10,12 @@ from fsspec.implementations.cached import (
     CachingFileSystem,
     SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
+    WriteCachedTransaction,
 )
 
 from jesper._callers import has_omitting_mapper
 from jesper._filesystem_cached_writer import CachedWriter
-from jesper._filesystem_transaction import KeyChange, create_order_error
+from jesper._filesystem_transaction import KeyChange, complete_entries, create_order_error
 
 Method = Callable[..., Any]
 
@@ -32,18 +33,12 @@ def register_cache_overrides() -> None:
         override_method(owner, "info", get_info)
     override_method(WholeFileCacheFileSystem, "open_many", open_many_files)
     override_method(WholeFileCacheFileSystem, "commit_many", commit_many_files)
-    override_method(CachingFileSystem, "start_transaction", lambda _, cache: find_target(cache).start_transaction())
-    override_method(CachingFileSystem, "end_transaction", lambda _, cache: find_target(cache).end_transaction())
-    original = CachingFileSystem.transaction.fget
-    CachingFileSystem.transaction = property(wrap_method(original, get_target_transaction))
+    override_method(WriteCachedTransaction, "complete", complete_transaction)
 
 
 def override_method(owner: type, name: str, override: Method) -> None:
-    setattr(owner, name, wrap_method(getattr(owner, name), override))
-
-
-def wrap_method(original: Method, override: Method) -> Method:
     """`override` receives the original method before the arguments."""
+    original = getattr(owner, name)
 
     @functools.wraps(original)
     def call_method(instance: Any, /, *arguments: Any, **options: Any) -> Any:
@@ -51,12 +46,7 @@ def wrap_method(original: Method, override: Method) -> Method:
             return override(original, instance, *arguments, **options)
         return original(instance, *arguments, **options)
 
-    return call_method
-
-
-def get_target_transaction(_: Method, cache: Any) -> Any:
-    """A cache passes `mv`, `cp`, `put` and `rm` to its target, so its own transaction could not order them."""
-    return find_target(cache).transaction
+    setattr(owner, name, call_method)
 
 
 def find_target(instance: Any) -> Any:
@@ -87,12 +77,14 @@ def read_files(
 
 
 def list_pending_entries(cache: Any, path: str) -> list[Any]:
-    """Returns the changes of `path` in the transaction of the target of `cache`, oldest first."""
+    """Returns the changes of `path` in the transactions of `cache` and its target, oldest first."""
     target = find_target(cache)
     address = target._parse_path(cache._strip_protocol(path)).address
     entries = [
         entry
-        for entry in list(target.transaction.files if target._intrans else [])
+        for filesystem in (cache, target)
+        if filesystem._intrans
+        for entry in list(filesystem.transaction.files)
         if (entry if isinstance(entry, KeyChange) else target._parse_path(entry.path)).address == address
         and (isinstance(entry, KeyChange) or not (entry._is_discarded or entry._failure))
     ]
@@ -114,9 +106,12 @@ def find_local_copy(original: Method, cache: Any, path: str) -> Any:
 
 
 def get_info(original: Method, cache: Any, path: str, **options: Any) -> Any:
+    """The original describes the transaction's first writer of `path`, even if that is discarded."""
     path = cache._strip_protocol(path)
     if (entries := list_pending_entries(cache, path)) and isinstance(entries[-1], CachedWriter):
         return {"name": path, "size": entries[-1].size, "type": "file"}
+    if cache._intrans and any(file.path == path for file in list(cache.transaction.files)):
+        return cache.fs.info(path, **options)
     return original(cache, path, **options)
 
 
@@ -154,6 +149,9 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
         raise
     if autocommit and target._intrans:
         target.transaction.files.append(file)
+    elif not autocommit and "r" in mode and cache._intrans:
+        # fsspec queues no file whose mode contains `r`.
+        cache.transaction.files.append(file)
     return file
 
 
@@ -167,6 +165,14 @@ def commit_many_files(_: Method, cache: Any, open_files: list[Any]) -> None:
     for file in open_files:
         if not file.closed:
             file.close()
+
+
+def complete_transaction(_: Method, transaction: Any, commit: bool = True) -> None:
+    """The original uploads the local files, including discarded ones."""
+    files = list(transaction.files)
+    transaction.files.clear()
+    transaction.fs._intrans, transaction.fs._transaction, transaction.fs = False, None, None
+    complete_entries(files, commit)
 
 
 def omit_missing_files(result: object) -> object:
