@@ -119,7 +119,6 @@ def test_erased_replica_blocks_failover(is_control):
         check_failover(pool, owner, stopped_node)
 
 
-@pytest.mark.xfail(reason="the space that an erasure frees is not reserved", strict=False)
 def test_other_shard_takes_erased_space(is_control):
     """A full replica erases its copy, and another lab's shard takes the space. `--control` omits that lab's writes."""
     with Pool() as pool:

@@ -9,6 +9,7 @@ use crate::{MILLISECOND, context::Context, message::Report};
 const PROBE_INTERVAL: u64 = 400 * MILLISECOND;
 
 pub(super) struct DiskSpace {
+    shard_id: ShardId,
     owner: LabId,
     /// The size of the last commit that this replica tried to replay.
     needed_bytes: u64,
@@ -21,9 +22,10 @@ pub(super) struct DiskSpace {
 }
 
 impl DiskSpace {
-    pub fn new(owner: LabId) -> Self {
+    pub fn new(shard: &Shard) -> Self {
         Self {
-            owner,
+            shard_id: shard.id,
+            owner: shard.descriptor.owner,
             needed_bytes: 0,
             may_use_reserve: false,
             import: ImportSpace::default(),
@@ -47,7 +49,8 @@ impl DiskSpace {
 
     /// Returns whether `byte_count` bytes fit on the disk, and the owner is within its limit on this node.
     pub fn has_space(&self, context: &Context, byte_count: u64) -> bool {
-        context.ledger.has_space(byte_count) && !context.owner_loads.is_past_limit(&self.owner)
+        context.ledger.has_shard_space(&self.shard_id, byte_count)
+            && !context.owner_loads.is_past_limit(&self.owner)
     }
 }
 
@@ -58,7 +61,7 @@ impl LocalShard {
             self.disk_space.import.failed_import.as_ref().map_or(0, |failed| failed.byte_count);
         self.get_replica_index(context).is_some()
             && !self.catch_up.is_importing()
-            && !context.ledger.has_space(self.disk_space.needed_bytes.max(import_bytes))
+            && !context.ledger.has_shard_space(&self.shard.id, self.disk_space.needed_bytes.max(import_bytes))
     }
 
     /// Returns whether this node reports a full disk to the shard's members.

@@ -6,7 +6,7 @@
 
 use jesper_store::{Ledger, TransferPage};
 use jesper_tree::{Summary, verify_proof};
-use jesper_types::{Counter, Hash, Member, NodeId, Query, Timestamp};
+use jesper_types::{Counter, Hash, Member, NodeId, Query, ShardId, Timestamp};
 
 use super::{LocalShard, placement::is_permanently_removed, quota::measure_tree_load};
 use crate::{SECOND, context::Context, unlogged_heads::HeadSource};
@@ -53,8 +53,8 @@ pub(super) struct FailedImport {
 }
 
 impl FailedImport {
-    fn has_space(&self, context: &Context) -> bool {
-        context.ledger.has_space(self.byte_count)
+    fn has_space(&self, context: &Context, shard_id: &ShardId) -> bool {
+        context.ledger.has_shard_space(shard_id, self.byte_count)
             || self.is_shrinking && context.ledger.has_shrinking_import_space(self.byte_count)
     }
 }
@@ -120,7 +120,7 @@ impl LocalShard {
         {
             return true;
         }
-        if !context.ledger.has_space(needed_bytes) {
+        if !context.ledger.has_shard_space(&self.shard.id, needed_bytes) {
             self.disk_space.import.record_failure(context.now, is_shrinking);
         }
         false
@@ -131,13 +131,17 @@ impl LocalShard {
     ///
     /// All four other replicas must hold that certified state, which is one more than a saved write needs. None may
     /// hold a later head: its size is unknown, and a replica that cannot fetch it would stay empty and sign no promise.
+    /// For the same reason, the freed space stays reserved until the log is verified.
     pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
+        if !self.is_rejoining(context) {
+            context.ledger.release_reservation(&self.shard.id);
+        }
         let space = &self.disk_space.import;
         let (Some(failed), Some(target)) = (&space.failed_import, space.target_counter) else { return };
         let is_blocked = self.is_shrinking_import(context)
             && context.has_elapsed(failed.failed_at, ERASURE_DELAY)
             && !context.ledger.may_reclaim_space()
-            && !failed.has_space(context)
+            && !failed.has_space(context, &self.shard.id)
             && context.ledger.has_space_after_erasure(&self.shard.id, space.get_target_bytes());
         // A fork's branch and a forced seal's abandoned writes are not part of the later state.
         let is_obsolete = self.get_last_counter(context).is_some_and(|last| last < target)
@@ -221,7 +225,8 @@ impl LocalShard {
 
     fn is_import_delayed(&self, context: &Context) -> bool {
         self.disk_space.import.failed_import.as_ref().is_some_and(|failed| {
-            let delay = if failed.has_space(context) { failed.retry_delay } else { MAX_RETRY_DELAY };
+            let delay =
+                if failed.has_space(context, &self.shard.id) { failed.retry_delay } else { MAX_RETRY_DELAY };
             !context.has_elapsed(failed.failed_at, delay)
         })
     }

@@ -116,7 +116,7 @@ impl LocalShard {
             anti_entropy: AntiEntropy::new(context.now),
             catch_up: CatchUp::default(),
             unfinished_replays: UnfinishedReplays::default(),
-            disk_space: full_disk::DiskSpace::new(shard.descriptor.owner),
+            disk_space: full_disk::DiskSpace::new(&shard),
             exports: Exports::default(),
             waiting_reads: WaitingReads::default(),
             forks: Vec::new(),

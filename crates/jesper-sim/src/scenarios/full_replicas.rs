@@ -1,6 +1,6 @@
 //! Scenarios for a replica that lags because its disk is full.
 
-use jesper_protocol::message::{FetchReply, ShardMessage};
+use jesper_protocol::message::{FetchReply, PeerMessage, ShardMessage};
 use jesper_types::{
     KeyRange, Operation,
     wire::{Request, Response},
@@ -15,6 +15,7 @@ use super::{
 use crate::{
     checkers::{CheckResult, ensure},
     client::{Action, Write},
+    network::{Endpoint, Payload},
     scheduler::SECOND,
     simulation::Simulation,
     workload::create_key,
@@ -124,6 +125,51 @@ pub fn split_shard_after_erasure(
     simulation.run_for(30 * SECOND)?;
     let incarnation = simulation.get_core(replicas[0]).expect("the node runs").ledger().incarnation();
     ensure!(incarnation == 0, Convergence, "expected incarnation 0, got {incarnation}");
+    simulation.finish_run()
+}
+
+/// Another lab's shard must not take the space that an erasure has freed, also after a restart.
+pub fn write_other_shard_after_erasure(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let (shard_id, full_node) = (get_first_shard(simulation), simulation.nodes[replicas[0]].id);
+    let other_owner = simulation
+        .membership
+        .list_first_descriptors()
+        .find(|descriptor| descriptor.compute_id() != shard_id && descriptor.has_replica_node(&full_node))
+        .expect("the node is a replica of two labs")
+        .owner;
+    let lab_index = simulation.pool.labs.iter().position(|lab| lab.id == other_owner);
+    let client_index = simulation.add_client(lab_index.expect("the owner is a founder"));
+    miss_purge(simulation, replicas[0], replicas[1])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_empty_copy(simulation, replicas[0])?;
+    simulation.network.filter = Some(Box::new(move |packet| {
+        packet.source == Endpoint::Node(replicas[0])
+            && matches!(&packet.payload, Payload::Peer(PeerMessage::Shard(id, ShardMessage::Fetch(_))) if *id == shard_id)
+    }));
+    wait_for_erasure(simulation, &replicas[..1])?;
+    for _ in 0..2 {
+        for _ in 0..50 {
+            let operation =
+                Operation::Put { value: vec![3; PURGED_VALUE.len()].into(), metadata: Vec::new() };
+            let put = Write { operation, ..simulation.create_put(create_key(0)) };
+            simulation.run_call(client_index, other_owner, Action::Write(put))?;
+        }
+        simulation.run_for(5 * SECOND)?;
+        restart_process(simulation, replicas[0])?;
+    }
+    simulation.heal_network();
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok((count_held_bytes(simulation, replicas[0]) == 0).then_some("the erased replica stays empty"))
+    })?;
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let ledger = simulation.get_core(replicas[0]).expect("the node runs").ledger();
+        let is_reserved =
+            |byte_count| ledger.has_shard_space(&shard_id, byte_count) != ledger.has_space(byte_count);
+        Ok((0..150_000).step_by(1000).any(is_reserved).then_some("the reservation outlasts the transfer"))
+    })?;
     simulation.finish_run()
 }
 

@@ -33,8 +33,10 @@ impl Ledger {
     }
 
     /// Removes a shard that is held. Background work erases its values, however little space that returns.
+    /// The caller must create the shard again. Its space stays reserved until [`Self::release_reservation`].
     pub fn erase_shard(&mut self, shard_id: &ShardId) {
         self.abort_import(shard_id);
+        self.reserve_shard_space(shard_id);
         self.record_event(Event::EraseShard { shard_id: *shard_id });
     }
 
@@ -53,6 +55,7 @@ impl Ledger {
         if self.get_shard(parent_id).is_some() {
             self.abort_import(parent_id);
             self.record_event(Event::ReplaceShard { parent_id: *parent_id, successors: successors.to_vec() });
+            self.divide_reservation(parent_id, successors);
         }
     }
 

@@ -27,6 +27,7 @@ mod read_queue;
 mod record;
 mod recovery;
 mod release;
+mod reservation;
 mod resumption;
 mod scrub;
 mod shard;
@@ -72,6 +73,7 @@ pub struct Ledger {
     next_export_id: u64,
     /// The part of the space for removals that an upgraded store does not set aside.
     unreserved_bytes: u64,
+    reservations: reservation::Reservations,
     background: background::Background,
     scrubber: scrub::Scrubber,
     deferred_reads: deferral::DeferredReads,

@@ -75,6 +75,7 @@ impl Ledger {
             exports: Default::default(),
             next_export_id: 0,
             unreserved_bytes: 0,
+            reservations: Default::default(),
             background: Background::new(checkpoint, identity.salt),
             scrubber: Default::default(),
             deferred_reads: Default::default(),
@@ -87,10 +88,12 @@ impl Ledger {
         ledger.replay_events(checkpoint.position, &mut damaged)?;
         ledger.rebuild_tails(&mut damaged)?;
         ledger.load_relocations()?;
+        ledger.load_reservations()?;
         ledger.read_archive().try_for_each(|entry| entry.map(drop))?;
         ledger.log.finish_recovery(recovery)?;
         let importing_ids = Vec::from_iter(ledger.state.import_extents.keys().copied());
         importing_ids.iter().for_each(|shard_id| ledger.abort_import(shard_id));
+        ledger.release_orphaned_reservations();
         if !damaged.is_empty() {
             ledger.quarantine_damaged_shards(&damaged)?;
             disk.create_file(ROLLBACK_FILE)?;
@@ -180,6 +183,10 @@ impl Ledger {
             }
             Event::ReplaceShard { parent_id, successors } => {
                 damaged.replace_shard(parent_id, successors);
+                self.insert_leaves(std::mem::take(pending))?;
+            }
+            Event::EraseShard { shard_id } => {
+                damaged.replace_shard(shard_id, &[]);
                 self.insert_leaves(std::mem::take(pending))?;
             }
             _ => {}

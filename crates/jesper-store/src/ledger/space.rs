@@ -18,8 +18,20 @@ const UNRESERVED_BYTES_KEY: &[u8] = b"unreserved-bytes";
 
 impl Ledger {
     /// Returns whether `byte_count` more bytes fit within both the disk limit and the file system, besides the
-    /// space that the removal of all stored keys needs.
+    /// space that the removal of all stored keys needs, and the reservations of erased shards.
     pub fn has_space(&self, byte_count: u64) -> bool {
+        self.has_space_ignoring_reservations(byte_count.saturating_add(self.sum_unused_reservations()))
+    }
+
+    /// As [`Self::has_space`], but a shard with an unused reservation ignores all reservations, so two cannot block each other.
+    pub fn has_shard_space(&self, shard_id: &ShardId, byte_count: u64) -> bool {
+        match self.count_unused_reservation(shard_id) {
+            0 => self.has_space(byte_count),
+            _ => self.has_space_ignoring_reservations(byte_count),
+        }
+    }
+
+    fn has_space_ignoring_reservations(&self, byte_count: u64) -> bool {
         let (limit_bytes, file_system_bytes) = self.count_removal_bytes();
         let add_removal_bytes = |removal_bytes: u64| {
             byte_count.saturating_add(removal_bytes.saturating_sub(self.unreserved_bytes))
@@ -76,11 +88,11 @@ impl Ledger {
 
     /// Estimates whether a state whose summary has `byte_count` fits within the disk limit once the shard is erased.
     pub fn has_space_after_erasure(&self, shard_id: &ShardId, byte_count: u64) -> bool {
-        let add_parity = |bytes: u64| bytes.saturating_add(count_charged_parity_bytes(bytes));
         let (removal_bytes, _) = self.count_removal_bytes();
         (self.disk_bytes() + removal_bytes.saturating_sub(self.unreserved_bytes))
-            .saturating_sub(add_parity(self.get_summary(shard_id).byte_count))
-            .saturating_add(add_parity(byte_count))
+            .saturating_add(self.sum_unused_reservations() - self.count_unused_reservation(shard_id))
+            .saturating_sub(add_parity_bytes(self.get_summary(shard_id).byte_count))
+            .saturating_add(add_parity_bytes(byte_count))
             <= self.log.config().disk_limit_bytes
     }
 
@@ -117,6 +129,16 @@ impl Ledger {
             .into()
     }
 
+    /// Returns the space that the shard's keys set aside for their tombstones and their leaves in a checkpoint.
+    pub(super) fn count_shard_removal_bytes(&self, shard_id: &ShardId) -> u64 {
+        let leaves = self.forest.iter_from(self.state.shards[shard_id].get_last_root(), &[], None);
+        let byte_counts = leaves.map(|(key, leaf)| {
+            let totals = LeafTotals { leaf_count: 1, key_bytes: key.len() as u64 };
+            count_tombstone_bytes(totals, leaf.is_live) + count_checkpoint_bytes(totals)
+        });
+        byte_counts.sum()
+    }
+
     /// A checkpoint is written beside the previous one.
     fn get_min_checkpoint_space(&self) -> u64 {
         2 * self.background.last_checkpoint.byte_count
@@ -143,6 +165,10 @@ impl TransferPage {
         }
         count_tombstone_bytes(leaves, true) + count_checkpoint_bytes(leaves)
     }
+}
+
+pub(super) fn add_parity_bytes(byte_count: u64) -> u64 {
+    byte_count.saturating_add(count_charged_parity_bytes(byte_count))
 }
 
 /// A live key can be deleted and then purged. A leaf does not show whether its tombstone is already the purge.

@@ -226,3 +226,61 @@ fn an_erased_shard_leaves_no_value_among_live_ones_after_a_restart() {
     assert!((0..20).all(|index| !node.disk.contains_bytes(&generate_value(index, 16))));
     assert_eq!(node.read_latest_value(&other_id, "key").unwrap(), generate_value(119, 7000));
 }
+
+#[test]
+fn a_replayed_erasure_covers_the_commits_after_the_checkpoint() {
+    let ((mut node, shard_id), value) = (TestNode::with_shard(true), generate_value(0, 16));
+    node.commit(&shard_id, vec![create_put("key", value.clone())]);
+    node.ledger.erase_shard(&shard_id);
+    node.create_shard(0, true);
+    node.write_batch().unwrap();
+    node.restart_after_power_loss();
+    assert_eq!(node.ledger.get_summary(&shard_id).leaf_count, 0);
+    node.run_for_seconds(5);
+    assert!(!node.disk.contains_bytes(&value));
+}
+
+#[test]
+fn an_erasure_leaves_other_shards_their_free_space_and_no_more() {
+    for (key_count, value_bytes) in [(100, 10_000), (700, 10)] {
+        let mut node = TestNode::new(0);
+        let config = StoreConfig { disk_limit_bytes: CAPACITY, ..StoreConfig::for_simulation() };
+        let open_ledger =
+            |node: &TestNode| Ledger::open(Arc::new(node.disk.clone()), config.clone()).unwrap();
+        node.ledger = open_ledger(&node);
+        let shard_id = node.create_shard(0, true);
+        for index in 0..key_count {
+            node.commit(&shard_id, vec![create_put(&index.to_string(), vec![1; value_bytes])]);
+            node.flush();
+        }
+        node.run_for_seconds(5);
+        let measure_free_bytes =
+            |node: &TestNode| (0..).step_by(1000).find(|bytes| !node.ledger.has_space(*bytes)).unwrap();
+        let check_free_bytes = |node: &TestNode, expected: u64| {
+            let actual = measure_free_bytes(node);
+            assert!(
+                actual.abs_diff(expected) < CAPACITY / 25,
+                "expected about {expected} free bytes, got {actual}"
+            );
+        };
+        let (free_bytes, successors) = (measure_free_bytes(&node), node.plan_split(&shard_id).unwrap());
+        node.ledger.erase_shard(&shard_id);
+        node.create_shard(0, true);
+        while node.ledger.run_background_step(node.now) {}
+        check_free_bytes(&node, free_bytes);
+        node.run_for_seconds(5);
+        node.ledger = open_ledger(&node);
+        check_free_bytes(&node, free_bytes);
+        assert!(node.ledger.has_shard_space(&shard_id, CAPACITY * 9 / 10));
+
+        node.ledger.derive_successors(&shard_id, &successors);
+        check_free_bytes(&node, free_bytes);
+        let [first_id, second_id] = successors.map(|successor| successor.compute_id());
+        assert!(node.ledger.has_shard_space(&first_id, CAPACITY * 9 / 10));
+        node.ledger.release_reservation(&first_id);
+        node.ledger.drop_shard(&second_id);
+        node.flush();
+        node.ledger = open_ledger(&node);
+        check_free_bytes(&node, CAPACITY);
+    }
+}
