@@ -20,7 +20,7 @@ use crate::{
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
     store::{JobOutcome, JobRecord, JobStore, JobSummary, QueueState},
-    submit::build_spec,
+    submit::prepare_job,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -98,10 +98,10 @@ impl JobClient {
 
     /// Returns `None`, without queueing the job, if the deletion of another job has removed one of its files.
     async fn queue_job(&self, request: &JobRequest) -> Result<Option<JobId>> {
-        let spec = build_spec(&self.store, request).await?;
-        let header = spec.create_header(&self.store.get_namespace_key()?);
+        let job = prepare_job(&self.store, request).await?;
+        let header = self.store.resolve_header(&job.spec).await?;
         let id = header.compute_job_id();
-        match self.get_status(id).await {
+        let has_current_spec = match self.get_status(id).await {
             Ok(JobStatus { state: JobState::Failed | JobState::Cancelled, .. }) => {
                 // An empty log is not saved, so a task that now succeeds would keep the log of its failure.
                 // A job can end between a task's log and its failure record.
@@ -119,18 +119,18 @@ impl JobClient {
                     .map(Ok)
                     .try_for_each_concurrent(MAX_CONCURRENT_READS, clear_log)
                     .await?;
+                self.store.has_current_spec(id).await?
             }
             Ok(JobStatus { state: JobState::Deleted, .. }) => return Err(create_deleted_error()),
             Ok(_) => return Ok(Some(id)),
-            Err(JobError::NotFound(_)) => {
-                if !self.store.save_spec(id, &spec).await? {
-                    return Ok(None);
-                }
-            }
+            Err(JobError::NotFound(_)) => false,
             Err(error) => return Err(error),
+        };
+        if !has_current_spec && !self.store.save_spec(id, &job.upload_files(&self.store).await?).await? {
+            return Ok(None);
         }
         let summary = JobSummary {
-            name: spec.name,
+            name: job.spec.name,
             header,
             options: request.options,
             submitted_at: get_system_time(),

@@ -55,12 +55,31 @@ impl JobClient {
 impl JobStore {
     /// Saves `spec`, which protects its files. Returns false if a deletion can have removed one of them.
     pub async fn save_spec(&self, id: JobId, spec: &JobSpec) -> Result<bool> {
-        // The first check avoids a spec without a job, which would keep its other files from being purged.
-        if !self.are_files_current(spec).await? {
-            return Ok(false);
+        loop {
+            // A concurrent submission of the job can pin later versions, which this one must not replace.
+            let header = self.read_header(&JobRecord::Spec(id).to_key()).await?;
+            let condition = Condition::Version(header.map_or(0, |header| header.version));
+            // The first check avoids a spec without a job, which would keep its other files from being purged.
+            if !self.are_files_current(spec).await? {
+                return Ok(false);
+            }
+            match self.write_record(JobRecord::Spec(id), spec, condition).await {
+                Ok(()) => return self.are_files_current(spec).await,
+                Err(JobError::Pool(ObjectError::Record(Error::Conflict { .. }))) => {}
+                Err(error) => return Err(error),
+            }
+            if self.has_current_spec(id).await? {
+                return Ok(true);
+            }
         }
-        self.write_record(JobRecord::Spec(id), spec, Condition::Always).await?;
-        self.are_files_current(spec).await
+    }
+
+    /// Returns whether job `id` has a specification that pins the current version of each uploaded file.
+    pub async fn has_current_spec(&self, id: JobId) -> Result<bool> {
+        match self.read_record(JobRecord::Spec(id)).await? {
+            Some((spec, _)) => self.are_files_current(&spec).await,
+            None => Ok(false),
+        }
     }
 
     /// Purges what a scheduler, which has just stopped running job `id`, has saved after the job's deletion.
@@ -164,7 +183,10 @@ impl JobStore {
 
     async fn are_files_current(&self, spec: &JobSpec) -> Result<bool> {
         for file in list_uploaded_files(spec) {
-            if self.read_header(&file.key).await?.is_none_or(|header| header.version != file.version) {
+            let header = self.read_header(&file.key).await?;
+            if header
+                .is_none_or(|header| (header.version, header.value_hash) != (file.version, file.value_hash))
+            {
                 return Ok(false);
             }
         }
@@ -172,7 +194,7 @@ impl JobStore {
     }
 }
 
-fn list_uploaded_files(spec: &JobSpec) -> Vec<&PinnedFile> {
+pub(crate) fn list_uploaded_files(spec: &JobSpec) -> Vec<&PinnedFile> {
     let mut files = Vec::from_iter(&spec.definition.program.files);
     files.extend(spec.definition.environment.as_ref().map(|archive| &archive.file));
     if let AcceptancePolicy::Validator(validator) = &spec.policy {

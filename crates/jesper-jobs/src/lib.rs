@@ -16,6 +16,7 @@ mod dispatch;
 mod environment;
 mod error;
 mod failover;
+mod identity;
 mod names;
 mod program;
 pub mod protocol;

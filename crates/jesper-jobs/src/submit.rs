@@ -1,4 +1,4 @@
-//! Turns a user's request into a job specification: it pins the inputs and uploads local files.
+//! Turns a user's request into a job specification: it pins the inputs, and hashes and uploads local files.
 
 use std::{
     future::ready,
@@ -9,6 +9,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt};
 use jesper_client::{Address, Error, ObjectError, ObjectInfo, PutOptions};
 use jesper_types::{Key, KeyRange, wire::Condition};
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     JobError, PinnedArchive, PinnedFile, Program, Result, Runtime, SchedulingOptions, TaskArray,
@@ -104,28 +105,68 @@ impl JobRequest {
     }
 }
 
-/// Builds the specification of `request`. It writes only content-addressed files.
-pub(crate) async fn build_spec(store: &JobStore, request: &JobRequest) -> Result<JobSpec> {
+/// A job whose local files are not uploaded yet.
+pub(crate) struct PreparedJob {
+    /// Of each local file it holds only the path, owner and key, which no upload or purge changes.
+    pub spec: JobSpec,
+    local_files: Vec<LocalFile>,
+}
+
+struct LocalFile {
+    hash: blake3::Hash,
+    path: PathBuf,
+    /// Keeps `path` if that is a converted copy.
+    _copy: Option<TempPath>,
+}
+
+impl PreparedJob {
+    /// Returns the specification with the current version of each local file, which it uploads if necessary.
+    pub async fn upload_files(&self, store: &JobStore) -> Result<JobSpec> {
+        let mut spec = self.spec.clone();
+        for local_file in &self.local_files {
+            spec.pin_uploaded_file(&upload_file(store, local_file).await?);
+        }
+        spec.definition.validate()?;
+        Ok(spec)
+    }
+}
+
+impl JobSpec {
+    /// Makes each uploaded file with the key of `info` refer to that version.
+    pub fn pin_uploaded_file(&mut self, info: &ObjectInfo) {
+        let mut files = Vec::from_iter(&mut self.definition.program.files);
+        files.extend(self.definition.environment.as_mut().map(|archive| &mut archive.file));
+        if let AcceptancePolicy::Validator(validator) = &mut self.policy {
+            files.extend(&mut validator.files);
+        }
+        for file in files.into_iter().filter(|file| file.key == *info.key()) {
+            *file = create_pinned_file(file.path.clone(), info.clone());
+        }
+    }
+}
+
+/// Builds the specification of `request`, and writes no record.
+pub(crate) async fn prepare_job(store: &JobStore, request: &JobRequest) -> Result<PreparedJob> {
     request.validate()?;
-    let builder = SpecBuilder { store, request };
+    let mut builder = SpecBuilder { store, request, local_files: Vec::new() };
     let (array, task_inputs) = builder.pin_task_inputs().await?;
     builder.check_job_size(array.count_tasks()).await?;
     let mut inputs = Vec::new();
     for address in &request.inputs {
         inputs.extend(builder.pin_input(address).await?);
     }
-    let program = builder.upload_program(&request.program, &request.arguments).await?;
+    let program = builder.add_program(&request.program, &request.arguments).await?;
     let (environment, activation_variables) = match &request.environment {
         Some(path) => {
-            builder.upload_environment(path).await.map(|(archive, variables)| (Some(archive), variables))?
+            builder.add_environment(path).await.map(|(archive, variables)| (Some(archive), variables))?
         }
         None => (None, Vec::new()),
     };
     let policy = match &request.verification {
         Verification::Rerun { percent } => AcceptancePolicy::Rerun { percent: *percent },
-        Verification::Validator(path) => AcceptancePolicy::Validator(
-            builder.upload_program(&ProgramSource::File(path.clone()), &[]).await?,
-        ),
+        Verification::Validator(path) => {
+            AcceptancePolicy::Validator(builder.add_program(&ProgramSource::File(path.clone()), &[]).await?)
+        }
     };
     let definition = TaskDefinition {
         program,
@@ -135,12 +176,14 @@ pub(crate) async fn build_spec(store: &JobStore, request: &JobRequest) -> Result
         limits: request.limits,
     };
     definition.validate()?;
-    Ok(JobSpec { name: request.name.clone(), array, definition, task_inputs, policy })
+    let spec = JobSpec { name: request.name.clone(), array, definition, task_inputs, policy };
+    Ok(PreparedJob { spec, local_files: builder.local_files })
 }
 
 struct SpecBuilder<'a> {
     store: &'a JobStore,
     request: &'a JobRequest,
+    local_files: Vec<LocalFile>,
 }
 
 impl SpecBuilder<'_> {
@@ -252,7 +295,7 @@ impl SpecBuilder<'_> {
         Ok(create_pinned_file(path, info))
     }
 
-    async fn upload_program(&self, source: &ProgramSource, extra_arguments: &[String]) -> Result<Program> {
+    async fn add_program(&mut self, source: &ProgramSource, extra_arguments: &[String]) -> Result<Program> {
         let mut program = match source {
             ProgramSource::Shell(command) => {
                 let command = convert_script(command.as_bytes())
@@ -264,7 +307,7 @@ impl SpecBuilder<'_> {
             ProgramSource::File(path) => {
                 let (runtime, interpreter) =
                     detect_runtime(path).map_err(|error| describe_file_error(path, error))?;
-                let file = self.upload_job_file(path, true).await?;
+                let file = self.add_job_file(path, true).await?;
                 let arguments = interpreter
                     .map(String::from)
                     .into_iter()
@@ -275,13 +318,13 @@ impl SpecBuilder<'_> {
         };
         program.arguments.extend_from_slice(extra_arguments);
         for path in &self.request.files {
-            program.files.push(self.upload_job_file(path, false).await?);
+            program.files.push(self.add_job_file(path, false).await?);
         }
         Ok(program)
     }
 
     /// Returns the archive, and the variables that activate it.
-    async fn upload_environment(&self, path: &Path) -> Result<(PinnedArchive, Vec<(String, String)>)> {
+    async fn add_environment(&mut self, path: &Path) -> Result<(PinnedArchive, Vec<(String, String)>)> {
         let source = path.to_owned();
         let describe_error = |error| {
             JobError::Invalid(format!(
@@ -291,52 +334,72 @@ impl SpecBuilder<'_> {
         };
         let PreparedEnvironment { archive, unpacked_bytes, variables } =
             run_blocking(move || prepare_environment(&source)).await.map_err(describe_error)?;
-        let file =
-            self.upload_file(archive.as_ref().map_or(path, |archive| archive.path()), "environment").await?;
+        let file = self.add_file(path, archive, "environment".into()).await?;
         Ok((PinnedArchive { file, unpacked_bytes }, variables))
     }
 
-    /// Uploads a file for `/job`. A script gets LF line endings and no byte order mark.
-    async fn upload_job_file(&self, path: &Path, is_program: bool) -> Result<PinnedFile> {
+    /// Adds a file for `/job`. A script gets LF line endings and no byte order mark.
+    async fn add_job_file(&mut self, path: &Path, is_program: bool) -> Result<PinnedFile> {
         let source = path.to_owned();
         let convert_file = move || {
             let Some(script) = convert_script_file(&source, is_program)? else { return Ok(None) };
-            let mut copy = tempfile::NamedTempFile::new()?;
+            let mut copy = NamedTempFile::new()?;
             copy.write_all(&script).map(|()| Some(copy))
         };
         let copy = run_blocking(convert_file).await.map_err(|error| describe_file_error(path, error))?;
         let name = decode_file_name(path.file_name().unwrap_or_default().as_encoded_bytes())?;
-        self.upload_file(copy.as_ref().map_or(path, |copy| copy.path()), &name).await
+        self.add_file(path, copy, name).await
     }
 
-    /// Saves the file under its keyed hash, unless the lab already has it.
-    async fn upload_file(&self, path: &Path, name: &str) -> Result<PinnedFile> {
-        let client = &self.store.client;
-        let hash = self.hash_file(path).await?;
-        let key = JobRecord::File(hash).to_key();
-        if matches!(client.get_info(client.lab(), &key).await, Err(ObjectError::Missing { .. })) {
-            let options = PutOptions { condition: Condition::NotLive, ..Default::default() };
-            let staged = client.stage_stream(&key, tokio::fs::File::open(path).await?, &options).await?;
-            if self.hash_file(path).await? != hash {
-                return Err(JobError::Invalid(format!("{} changed during the upload", path.display())));
-            }
-            match staged.commit(options).await {
-                Ok(_) | Err(ObjectError::Record(Error::Conflict { .. })) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(create_pinned_file(name.into(), client.get_info(client.lab(), &key).await?))
+    /// Adds the contents of `copy`, or else of `path`, and returns a file without a version.
+    async fn add_file(
+        &mut self,
+        path: &Path,
+        copy: Option<NamedTempFile>,
+        name: String,
+    ) -> Result<PinnedFile> {
+        let copy = copy.map(NamedTempFile::into_temp_path);
+        let path = copy.as_deref().unwrap_or(path).to_owned();
+        let hash = hash_file(self.store, &path).await?;
+        self.local_files.push(LocalFile { hash, path, _copy: copy });
+        Ok(PinnedFile {
+            path: name,
+            owner: self.store.client.lab(),
+            key: JobRecord::File(hash).to_key(),
+            version: 0,
+            value_hash: [0; 32],
+            size: 0,
+            record_key: None,
+        })
     }
+}
 
-    async fn hash_file(&self, path: &Path) -> Result<blake3::Hash> {
-        let mut hasher = blake3::Hasher::new_keyed(
-            self.store.get_namespace_key()?.derive_child("job file", &[]).as_bytes(),
-        );
-        let source = path.to_owned();
-        let hash =
-            run_blocking(move || Ok(hasher.update_reader(open_regular_file(&source)?)?.finalize())).await;
-        hash.map_err(|error| describe_file_error(path, error))
+/// Saves the file under its keyed hash, unless the lab already has it.
+async fn upload_file(store: &JobStore, LocalFile { hash, path, .. }: &LocalFile) -> Result<ObjectInfo> {
+    let client = &store.client;
+    let key = JobRecord::File(*hash).to_key();
+    match client.get_info(client.lab(), &key).await {
+        Err(ObjectError::Missing { .. }) => {}
+        result => return Ok(result?),
     }
+    let options = PutOptions { condition: Condition::NotLive, ..Default::default() };
+    let staged = client.stage_stream(&key, tokio::fs::File::open(path).await?, &options).await?;
+    if hash_file(store, path).await? != *hash {
+        return Err(JobError::Invalid(format!("{} changed during the upload", path.display())));
+    }
+    match staged.commit(options).await {
+        Ok(_) | Err(ObjectError::Record(Error::Conflict { .. })) => {}
+        Err(error) => return Err(error.into()),
+    }
+    Ok(client.get_info(client.lab(), &key).await?)
+}
+
+async fn hash_file(store: &JobStore, path: &Path) -> Result<blake3::Hash> {
+    let mut hasher =
+        blake3::Hasher::new_keyed(store.get_namespace_key()?.derive_child("job file", &[]).as_bytes());
+    let source = path.to_owned();
+    let hash = run_blocking(move || Ok(hasher.update_reader(open_regular_file(&source)?)?.finalize())).await;
+    hash.map_err(|error| describe_file_error(path, error))
 }
 
 /// A specification stores the names of mounted files as UTF-8.

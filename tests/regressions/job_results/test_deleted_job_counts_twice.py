@@ -3,12 +3,9 @@
 `--control` submits another job, which keeps the program's record.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 
-@pytest.mark.xfail(reason="the job id depends on the record version of the program", strict=False)
 def test_deleted_job_counts_twice(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s") as pool:
         pool.start_all()
