@@ -18,7 +18,8 @@ use futures::{
 };
 use jesper_client::{Consistency, ReadOptions, RecordClient};
 use jesper_types::{
-    LabId, NodeId, SecretKey, Signable, SignatureChain, Signed, TaskId, WorkResult, WorkerSettings,
+    LabId, NodeId, SecretKey, Signable, SignatureChain, Signed, WorkResult, WorkerSettings, encode,
+    hash_value,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -28,7 +29,7 @@ use tokio::{
 
 pub(crate) use executor::Executor;
 
-use self::credit::CreditAccount;
+use self::credit::{CreditAccount, WorkId};
 use crate::{
     JobError, Result,
     protocol::{LEASE_DURATION, LEASE_POLL_INTERVAL, Lease, LeaseReply, LeaseState, OUTPUT_PAGE_BYTES},
@@ -183,18 +184,16 @@ impl Worker {
         Ok(())
     }
 
-    async fn check_receipt(self: Arc<Self>, task: TaskId) {
+    async fn check_receipt(self: Arc<Self>, sample @ WorkId { task, .. }: WorkId) {
         let options =
             ReadOptions { consistency: Consistency::AllowStale, headers_only: true, ..Default::default() };
         // A watermark adds nothing to a proof of existence, and a forced seal can abandon its head.
-        if self
-            .client
-            .new_session()
-            .get(task.requester, &task.get_receipt_key(), options)
-            .await
-            .is_ok_and(|page| page.get_live().is_some())
+        if let Ok(page) =
+            self.client.new_session().get(task.requester, &task.get_receipt_key(), options).await
+            && let Some(record) = page.get_live()
         {
-            self.update_account(task.requester, |account| account.settle_sample(task));
+            let created_at = record.header.request_id.created_at;
+            self.update_account(task.requester, |account| account.settle_sample(sample, created_at));
         }
     }
 
@@ -221,9 +220,9 @@ impl Worker {
         slot: OwnedSemaphorePermit,
     ) -> Arc<FinishedRun> {
         let (task, started_at) = (lease.get_task_id(requester), Instant::now());
-        let record_run = |task| {
+        let record_run = |work| {
             self.update_account(requester, |account| {
-                account.record_run(task, started_at.elapsed(), Instant::now())
+                account.record_run(work, started_at.elapsed(), Instant::now())
             })
         };
         let (state, output) = match self.executor.execute_task(&lease, Bytes::new()).await {
@@ -233,7 +232,8 @@ impl Worker {
                 (LeaseState::Failed { error, log }, Bytes::new())
             }
             Ok(Execution { output: Ok(output), log }) => {
-                record_run(Some(task));
+                let definition_hash = hash_value(&encode(&(&lease.definition, &lease.task_input)));
+                record_run(Some(WorkId { task, definition_hash }));
                 let result = WorkResult {
                     task,
                     worker: NodeId { lab: self.client.lab(), key: self.key.public_key() },

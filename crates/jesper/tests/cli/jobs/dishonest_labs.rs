@@ -1,8 +1,11 @@
 //! Forged receipts, a worker that returns garbage, and a requester that never countersigns.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicI32, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI32, Ordering},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,7 +19,7 @@ use jesper_net::{
     Endpoint, Handler, Identity, NetError, PeerId, Rejection, Responder, Session, bind_listener,
 };
 use jesper_types::{
-    LabId, NodeId, PoolId, SecretKey, WorkReceipt, WorkResult, decode, encode,
+    LabId, NodeId, PoolId, SecretKey, Signed, WorkReceipt, WorkResult, decode, encode,
     wire::{Refusal, Request, Response},
 };
 
@@ -157,39 +160,71 @@ fn worker_declines_oversized_jobs_and_a_requester_that_never_countersigns() {
     assert!(start_lease(32, 99).is_err());
 }
 
-/// An open bug: a worker cannot check that a lease's program belongs to its task id.
-#[test]
-#[should_panic(expected = "one receipt has settled")]
-fn one_receipt_settles_unlimited_work() {
-    let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
-    let (requester, worker) = (&pool.node_configs[0], pool.node_configs[1].get_node_id());
-    let client =
-        RecordClient::new(requester.load_membership().unwrap(), requester.lab, &requester.secret_key);
-    let run_lease = |lease_id: u64| {
-        let job = JobHeader { array: TaskArray::from_last_index(0), secret: [0; 32] };
-        let mut definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
-        definition.variables.push(("INPUT".into(), lease_id.to_string()));
-        let request = ServiceRequest::StartLease(Box::new(Lease {
-            lease_id,
-            job,
-            index: 0,
-            definition,
-            task_input: None,
-        }));
-        match pool.runtime.block_on(call_node::<LeaseReply>(&client, worker, &request)).ok()?.state {
-            LeaseState::Succeeded { result, .. } => Some(*result),
-            _ => None,
-        }
-    };
+fn create_requester_client(pool: &JobPool) -> RecordClient {
+    let requester = &pool.node_configs[0];
+    RecordClient::new(requester.load_membership().unwrap(), requester.lab, &requester.secret_key)
+        .with_timeout(Duration::from_secs(120))
+}
+
+fn save_receipt(pool: &JobPool, client: &RecordClient, result: Signed<WorkResult>) {
     let receipt =
-        WorkReceipt::countersign(run_lease(0).unwrap(), false, &requester.secret_key, pool.get_pool_id());
+        WorkReceipt::countersign(result, false, &pool.node_configs[0].secret_key, pool.get_pool_id());
     let (key, operation) =
         (receipt.result().task.get_receipt_key(), receipt.create_put(&client.get_membership()));
     pool.runtime.block_on(client.write(key, operation, Default::default())).unwrap();
-    for lease_id in 1..100 {
-        wait_until("the worker runs another lease", || run_lease(lease_id).is_some());
+}
+
+/// Runs task `index` on lab 1, with another definition for each `lease_id`. Returns `None` if the credit is exhausted.
+fn run_lease(pool: &JobPool, client: &RecordClient, index: u32, lease_id: u64) -> Option<Signed<WorkResult>> {
+    let worker = pool.node_configs[1].get_node_id();
+    let job = JobHeader { array: TaskArray::from_last_index(99), secret: [0; 32] };
+    let mut definition = TaskDefinition::from_module(Attempt::new_trivial("", worker.lab).module);
+    definition.variables.push(("INPUT".into(), lease_id.to_string()));
+    let request =
+        ServiceRequest::StartLease(Box::new(Lease { lease_id, job, index, definition, task_input: None }));
+    let call_worker =
+        |request| pool.runtime.block_on(call_node::<LeaseReply>(client, worker, &request)).unwrap().state;
+    let mut state = call_worker(request);
+    loop {
+        match state {
+            LeaseState::Running => state = call_worker(ServiceRequest::RenewLease { lease_id }),
+            LeaseState::Succeeded { result, .. } => return Some(*result),
+            LeaseState::Declined(reason) if reason.contains("unaccepted work") => return None,
+            state => panic!("unexpected lease state {state:?}"),
+        }
     }
-    panic!("one receipt has settled 100 different runs, although max_unaccepted_results is 32");
+}
+
+/// `max_unaccepted_results` is 32, so each batch has one result.
+#[test]
+fn one_receipt_settles_unlimited_work() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
+    let client = create_requester_client(&pool);
+    save_receipt(&pool, &client, run_lease(&pool, &client, 0, 0).unwrap());
+    let is_served = |&lease_id: &u64| {
+        // The worker reads receipts at most every 500 ms.
+        std::thread::sleep(Duration::from_millis(50));
+        run_lease(&pool, &client, 0, lease_id).is_some()
+    };
+    let run_count = (1..=100).filter(is_served).count();
+    assert!((31..=32).contains(&run_count), "expected at most 32 unaccepted runs; got {run_count}");
+}
+
+/// An open bug: a worker cannot tell an honest rerun from a run whose receipt goes to an accomplice.
+#[test]
+#[should_panic(expected = "without a receipt of its own")]
+fn receipt_for_another_lab_settles_batch() {
+    let pool = JobPool::start(|layout| layout.node_options.jobs.max_unaccepted_results = 32);
+    let (client, accomplice) = (create_requester_client(&pool), &pool.node_configs[2]);
+    for index in 0..64 {
+        wait_until("the worker runs another lease", || {
+            let Some(result) = run_lease(&pool, &client, index, index.into()) else { return false };
+            let result = WorkResult { worker: accomplice.get_node_id(), ..result.payload };
+            save_receipt(&pool, &client, accomplice.secret_key.sign(pool.get_pool_id(), result));
+            true
+        });
+    }
+    panic!("the worker has run 64 tasks without a receipt of its own, although max_unaccepted_results is 32");
 }
 
 /// Answers every lease of `requester` at once with a wrong output, signed with `signing_key`.
