@@ -11,3 +11,4 @@ Such a task cannot succeed safely. It now fails early, by a documented rule.
 - **Change:** The task fails after 10 idle seconds instead of at `--time`. The error names the cause and a redirection that works
   (`skipped-watchdog-hides-lost-output.md`).
 - **Test:** `test_monitor_pipeline_fails_task` required a success. It now requires that failure, and a success after the redirection.
+- **Earlier releases:** The docs of 0.3.0 already say that this pipeline fails. See also `idle-timeout-fails-finite-background-process.md`.

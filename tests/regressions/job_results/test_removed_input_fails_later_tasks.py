@@ -1,6 +1,7 @@
-"""A task must read its pinned input after that record is replaced or deleted. `--control` leaves the record alone."""
+"""A task must read its pinned input after that record is replaced or deleted, and must fail visibly after a purge.
 
-import pytest
+`--control` leaves the record alone.
+"""
 
 from regressions.harness.jobs import set_job_setting, wait_for_job
 from regressions.harness.pool import Pool
@@ -9,28 +10,34 @@ from regressions.harness.support import MIB
 ADDRESS = "lab-00:raw/a"
 
 
-def check_job_after(remove_input, is_control):
+def check_job_after(removal_flags, is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--allow-native", timeout="60s", is_json=False) as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "raw", "--shared")
         pool.save_value(ADDRESS, "pinned")
         # No node offers this much memory yet, so the task starts after the removal.
-        pool.run_checked("job", "submit", "--wrap=cat /input/a", f"--input={ADDRESS}", "--mem=8G", "--verify=none")
+        submission = ["job", "submit", "--wrap=cat /input/a", f"--input={ADDRESS}", "--mem=8G", "--verify=none"]
+        pool.run_checked(*submission)
         if not is_control:
             pool.save_value(ADDRESS, "later")
-            remove_input(pool)
+            pool.run_checked("rm", *removal_flags, ADDRESS)
         pool.stop_node("lab-01.n00")
         set_job_setting(pool, "lab-01.n00", "max_memory_bytes", 8192 * MIB)
         pool.start_node("lab-01.n00")
         status = wait_for_job(pool, "wrap", 300)
+        if "--purge" in removal_flags and not is_control:
+            assert (status["state"], status["accepted_count"]) == ("failed", 0), status
+            assert "raw/a" in status["first_failure"]["cause"], status
+            pool.save_value(ADDRESS, "pinned")
+            pool.run_checked(*submission)
+            status = wait_for_job(pool, "wrap", 300)
         assert status["state"] == "completed", pool.run_command("job", "status", "wrap").stdout
         assert pool.run_checked("job", "results", "wrap").stdout == "pinned"
 
 
 def test_deleted_input_fails_later_tasks(is_control):
-    check_job_after(lambda pool: pool.run_checked("rm", ADDRESS), is_control)
+    check_job_after([], is_control)
 
 
-@pytest.mark.xfail(reason="open bug")
 def test_purged_input_fails_later_tasks(is_control):
-    check_job_after(lambda pool: pool.run_checked("rm", "--purge", ADDRESS), is_control)
+    check_job_after(["--purge"], is_control)

@@ -10,7 +10,7 @@ use std::{
         unix::fs::{FileTypeExt, MetadataExt},
     },
     path::Path,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use super::{
@@ -19,8 +19,8 @@ use super::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// 10 s in total. Polls are counted instead of time, so that a paused node gives the task no less time.
-const MAX_IDLE_POLLS: u32 = 100;
+/// 10 s. Polls are counted instead of time, so that a paused node gives the task no less time.
+const MIN_IDLE_POLLS: u32 = 100;
 const SLEEP_PROGRAM_PATH: &str = "/bin/sleep";
 /// The supervisor is a child of the sandbox's process 1, which is a child of bubblewrap.
 const SUPERVISOR_DEPTH: usize = 2;
@@ -54,10 +54,19 @@ impl BackgroundMonitor {
         })
     }
 
-    /// Returns once the task has neither run nor written output in [`MAX_IDLE_POLLS`] polls since its program succeeded.
+    /// Returns once the task has neither run nor written output, since its program succeeded, in [`MIN_IDLE_POLLS`]
+    /// more polls than the program took. An earlier failure would be followed by a retry that costs more than the wait.
     pub async fn wait_until_idle(self, get_output_length: impl Fn() -> usize) {
+        let started_at = Instant::now();
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if tokio::task::spawn_blocking(move || self.has_program_succeeded()).await.unwrap_or(false) {
+                break;
+            }
+        }
+        let max_idle_polls = MIN_IDLE_POLLS + started_at.elapsed().div_duration_f64(POLL_INTERVAL) as u32;
         let (mut idle_poll_count, mut previous_counts) = (0, None);
-        while idle_poll_count < MAX_IDLE_POLLS {
+        while idle_poll_count < max_idle_polls {
             tokio::time::sleep(POLL_INTERVAL).await;
             let poll = move || {
                 let usage = self.measure_sleeping_processes()?;

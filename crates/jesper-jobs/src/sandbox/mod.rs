@@ -4,6 +4,7 @@
 mod background;
 mod compiler;
 mod file_status;
+mod kernel_memory;
 mod listing;
 mod module_cache;
 mod native;

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use super::{
     AppendFunction, Capture, Execution, FIXED_FILE_TIME_SECONDS, Invocation, TaskError, TaskLimits,
     background::BackgroundMonitor,
+    kernel_memory::measure_kernel_memory,
     process_tree::measure_process_tree,
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
@@ -41,6 +42,7 @@ const SYSTEM_PATHS: [&str; 12] = [
     "/etc/alternatives",
     "/etc/ld.so.cache",
 ];
+pub(super) const WRITABLE_PATHS: [&str; 2] = ["/tmp", "/dev/shm"];
 
 const ISOLATION_ARGUMENTS: &str = "--unshare-all --unshare-user --disable-userns --uid 65534 --gid 65534 \
     --cap-drop ALL --die-with-parent --new-session --hostname task --proc /proc --dev /dev \
@@ -176,7 +178,7 @@ impl NativeSandbox {
         for (host_path, guest_path) in &invocation.mounts {
             command.arg("--ro-bind").arg(host_path).arg(guest_path);
         }
-        for path in ["/tmp", "/dev/shm"] {
+        for path in WRITABLE_PATHS {
             command.args(["--size", &memory_bytes, "--tmpfs", path]);
         }
         command.args(["--remount-ro", "/dev", "--remount-ro", "/", "--chdir", "/tmp"]);
@@ -218,11 +220,16 @@ async fn copy_pipe(
 }
 
 async fn wait_for_excess_usage(pid: u32, memory_limit: u64) -> TaskError {
+    let mut previous_kernel_bytes = 0;
     loop {
         tokio::time::sleep(USAGE_POLL_INTERVAL).await;
-        let usage = tokio::task::spawn_blocking(move || measure_process_tree(pid, MAX_SANDBOX_THREADS))
-            .await
-            .unwrap_or_default();
+        let measure_usage = move || {
+            let usage = measure_process_tree(pid, MAX_SANDBOX_THREADS);
+            (measure_kernel_memory(&usage.pids), usage)
+        };
+        let (kernel_bytes, mut usage) = tokio::task::spawn_blocking(measure_usage).await.unwrap_or_default();
+        // One measurement overestimates the sockets that are opened, closed or inherited during it.
+        usage.memory_bytes += kernel_bytes.min(std::mem::replace(&mut previous_kernel_bytes, kernel_bytes));
         if usage.thread_count > MAX_SANDBOX_THREADS {
             return TaskError::ThreadLimit;
         }

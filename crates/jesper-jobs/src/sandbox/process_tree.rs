@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 
 #[derive(Default)]
 pub(super) struct TreeUsage {
-    /// Anonymous and shared memory, with each page counted once.
+    /// Anonymous and shared memory, with each page counted once, and page tables.
     pub memory_bytes: u64,
     pub thread_count: usize,
     /// Whether a thread is neither sleeping nor a zombie.
@@ -20,7 +20,7 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
     let mut usage = TreeUsage::default();
     let mut pending = vec![root_pid];
     while let Some(pid) = pending.pop().filter(|_| usage.thread_count <= max_threads) {
-        let mut memory_bytes = 0;
+        let (mut memory_bytes, mut page_table_bytes) = (0, 0);
         // A process can exit at any moment, so a missing file means no usage.
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
             let read_file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
@@ -31,6 +31,7 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
                 .rsplit_once(") ")
                 .is_some_and(|(_, fields)| fields.starts_with(['S', 'Z']));
             let status = read_file("status");
+            page_table_bytes = page_table_bytes.max(sum_fields(&status, &["VmPTE"]) << 10);
             usage.context_switch_count += sum_fields(&status, &["voluntary_ctxt_switches"]);
             if memory_bytes == 0 {
                 memory_bytes =
@@ -41,7 +42,7 @@ pub(super) fn measure_process_tree(root_pid: u32, max_threads: usize) -> TreeUsa
                 memory_bytes = sum_fields(&status, &["RssAnon", "RssShmem", "VmSwap"]) << 10;
             }
         }
-        usage.memory_bytes += memory_bytes;
+        usage.memory_bytes += memory_bytes + page_table_bytes;
         usage.pids.push(pid);
     }
     usage

@@ -322,13 +322,13 @@ pub(super) fn kill_process_if(pid: u32, is_expected: impl FnOnce() -> bool) {
     }
 }
 
-fn open_pidfd(pid: pid_t) -> io::Result<OwnedFd> {
+pub(super) fn open_pidfd(pid: pid_t) -> io::Result<OwnedFd> {
     // SAFETY: The call takes no pointer, and returns a new descriptor.
     unsafe { Ok(OwnedFd::from_raw_fd(check_result(libc::syscall(libc::SYS_pidfd_open, pid, 0))? as c_int)) }
 }
 
 /// Returns a descriptor of the open file that the process `pidfd` has as `descriptor`.
-fn duplicate_descriptor(pidfd: &OwnedFd, descriptor: c_int) -> io::Result<OwnedFd> {
+pub(super) fn duplicate_descriptor(pidfd: &OwnedFd, descriptor: c_int) -> io::Result<OwnedFd> {
     // SAFETY: The call takes no pointer, and returns a new descriptor.
     unsafe {
         let duplicate = check_result(libc::syscall(libc::SYS_pidfd_getfd, pidfd.as_raw_fd(), descriptor, 0))?;

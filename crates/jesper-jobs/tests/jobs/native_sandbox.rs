@@ -304,3 +304,66 @@ while records:
     let execution = run_script("python3", |invocation| invocation.stdin = program.into()).await;
     assert_eq!(execution.output, Ok(". 4 .. 4 aaaaa 4 b 4 cccc 4 ".into()), "{:?}", execution.log);
 }
+
+/// The leftover `sleep` keeps `tee` idle for at most 13 s after a program that has run for 20 s.
+#[tokio::test]
+async fn killed_monitor_behind_a_filter_does_not_fail_a_longer_task() {
+    let script = "bash -c 'exec > >(tee log); (while :; do sleep 33; done) & sleep 20; kill $!; echo a'";
+    assert_eq!(run_script(script, |run| run.limits.time_ms = 600_000).await.output, Ok("a\n".into()));
+}
+
+#[tokio::test]
+async fn memory_limit_covers_the_buffers_of_open_and_closed_sockets() {
+    for statement in ["pass", "sender.close()"] {
+        let program = format!(
+            "
+import os, socket, time
+for _ in range(10):
+    pairs = [socket.socketpair() for _ in range(100)]
+    for sender, _ in pairs:
+        sender.send(bytes(128 << 10), socket.MSG_DONTWAIT)
+        {statement}
+    if os.fork() == 0:
+        break
+    del pairs
+time.sleep(60)"
+        );
+        let execution =
+            run_script("python3", |run| (run.stdin, run.limits.time_ms) = (program.into(), 600_000)).await;
+        assert_eq!(execution.output, Err(TaskError::MemoryLimit), "{statement}: {:?}", execution.log);
+    }
+}
+
+/// Eight processes share 200 sockets with about 13 MiB of data. Together they also have 320 empty ones.
+#[tokio::test]
+async fn shared_and_empty_sockets_do_not_exceed_the_memory_limit() {
+    let program = "
+import os, socket, time
+pairs = [socket.socketpair() for _ in range(100)]
+for sender, _ in pairs:
+    sender.send(bytes(128 << 10), socket.MSG_DONTWAIT)
+for _ in range(3):
+    os.fork()
+pairs += [socket.socketpair() for _ in range(20)]
+time.sleep(2)
+del pairs
+os._exit(0)";
+    let execution =
+        run_script("python3", |run| (run.stdin, run.limits.time_ms) = (program.into(), 600_000)).await;
+    assert_eq!(execution.output, Ok("".into()), "{:?}", execution.log);
+}
+
+#[tokio::test]
+async fn memory_limit_covers_inodes_and_page_tables() {
+    let create_files = "for index in range(100_000): os.mknod(str(index))";
+    // Each read maps the shared zero page, and allocates a page table of 4 KiB.
+    let read_sparse_pages = "pages = mmap.mmap(-1, 64 << 30, mmap.MAP_PRIVATE, mmap.PROT_READ)
+with contextlib.suppress(OSError): pages.madvise(mmap.MADV_NOHUGEPAGE)
+pages[::2 << 20]";
+    for statements in [create_files, read_sparse_pages] {
+        let program = format!("import contextlib, mmap, os, time\n{statements}\ntime.sleep(60)");
+        let execution =
+            run_script("python3", |run| (run.stdin, run.limits.time_ms) = (program.into(), 600_000)).await;
+        assert_eq!(execution.output, Err(TaskError::MemoryLimit), "{statements}: {:?}", execution.log);
+    }
+}
