@@ -3,6 +3,5 @@
 - **Found by** a model that checked two unreleased fixes. Both cases gave a warning and exit status 0.
 - **Causes:** a file behind a cache called the builtin `open` after the interpreter had removed it. The commit at exit read the key's version, which a write-only user cannot.
 - **Fix:** the first uses `io.FileIO`, and the second commits unconditionally if the read is denied.
-- **Cost:** for such a user, that commit can replace a later put of the same process, and the older of two unclosed files of one key wins.
-  An unclosed cached `r+` file is saved even if it was only read. A tester reproduced all three; they have no test.
+- **Cost:** it caused the regressions in `exit-commit-replaces-later-write.md`.
 - **Tests:** `test_cached_global_file_lost_at_exit`, `test_write_only_user_loses_file_at_exit`.

@@ -1,9 +1,13 @@
 """The writable file behind `simplecache::` and `filecache::`."""
 
 import contextlib
+import hashlib
 import io
 import os
+import shutil
 import uuid
+from collections.abc import Iterator
+from typing import BinaryIO
 
 from jesper._filesystem_files import TransactionalWriter
 from jesper._native import CHUNK_BYTES, Writer
@@ -15,12 +19,14 @@ from jesper.files import _writers
 class CachedWriter(TransactionalWriter):
     """A seekable writer, whose contents are in the local file `name`. That replaces `cache_path` once it is saved."""
 
-    def __init__(self, writer: Writer, path: str, autocommit: bool, cache_path: str, mode: str) -> None:
+    def __init__(self, writer: Writer, path: str, address: str, autocommit: bool, cache_path: str, mode: str) -> None:
         self.name = f"{cache_path}.{uuid.uuid4().hex}"
         self.mode = mode
         self._cache_path = cache_path
         self._pid = os.getpid()
-        super().__init__(writer, path, autocommit)
+        # The hash of the loaded value, until the file is known to be modified.
+        self._unmodified_digest: bytes | None = None
+        super().__init__(writer, path, address, autocommit)
         self._file = open(self.name, "a+b" if "a" in mode else "w+b")  # noqa: SIM115  # It outlives this call.
 
     @property
@@ -32,13 +38,19 @@ class CachedWriter(TransactionalWriter):
         for other in list(_writers):
             if (
                 isinstance(other, CachedWriter)
-                and (other.path, other._cache_path, other._pid) == (self.path, self._cache_path, self._pid)
+                and (other.address, other._pid) == (self.address, self._pid)
+                and os.path.dirname(other.name) == os.path.dirname(self.name)
                 and not (other is self or other._is_aborted or (other.closed and other in transaction_entries))
                 and os.path.exists(other.name)
             ):
                 raise InvalidArgumentError(
                     f"cannot open {self.path!r} with mode {self.mode!r} while another writer of it is unsaved"
                 )
+
+    def load_contents(self, source: BinaryIO) -> None:
+        """Starts from the key's value. Unless the file is modified, its `close` then saves nothing."""
+        shutil.copyfileobj(source, self)
+        self._unmodified_digest = self._compute_digest()
 
     def readable(self) -> bool:
         return "+" in self.mode
@@ -83,25 +95,51 @@ class CachedWriter(TransactionalWriter):
                     os.replace(self.name, self._cache_path)
                 else:
                     # The commit is deferred until the process exits.
-                    os.remove(self.name)
-                    os.remove(self._cache_path)
+                    self._remove_local_copies()
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
         # A forked child shares the descriptor, and flushes its copies of all buffers when it exits.
         if self._pid != os.getpid():
             raise JesperError(f"cannot write {self.path!r}, because it was opened before the fork")
+        if view.nbytes:
+            self._unmodified_digest = None
         self._file.write(data)
         self._file.flush()
 
     def _send_buffer(self, writer: Writer) -> None:
         self._file.flush()
-        self._position, offset = self._file.tell(), 0
+        self._position = self._file.tell()
         # fsspec removes a temporary cache directory before the interpreter finalizes this file.
         # The builtin `open` no longer exists by then.
         with contextlib.suppress(FileNotFoundError), io.FileIO(self.name) as current_file:
             # The program can have replaced the file at `name`.
             os.dup2(current_file.fileno(), self._file.fileno(), inheritable=False)
-        while piece := os.pread(self._file.fileno(), CHUNK_BYTES, offset):
-            writer.write(piece).wait()
-            offset += len(piece)
+        # The program can also have written through `name` or `fileno`.
+        if self._unmodified_digest is None or self._unmodified_digest != self._compute_digest():
+            self._unmodified_digest = None
+            for piece in self._iterate_pieces():
+                writer.write(piece).wait()
         self._file.close()
+
+    def _finish_upload(self, writer: Writer) -> None:
+        if self._unmodified_digest is None:
+            super()._finish_upload(writer)
+        else:
+            self._remove_local_copies()
+
+    def _remove_local_copies(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(self.name)
+            os.remove(self._cache_path)
+
+    def _compute_digest(self) -> bytes:
+        digest = hashlib.sha256()
+        for piece in self._iterate_pieces():
+            digest.update(piece)
+        return digest.digest()
+
+    def _iterate_pieces(self) -> Iterator[bytes]:
+        offset = 0
+        while piece := os.pread(self._file.fileno(), CHUNK_BYTES, offset):
+            yield piece
+            offset += len(piece)

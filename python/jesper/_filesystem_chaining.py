@@ -2,24 +2,49 @@
 
 import functools
 import os
-import shutil
 from collections.abc import Callable
 from typing import Any
 
-from fsspec.implementations.cached import (
-    CachingFileSystem,
-    SimpleCacheFileSystem,
-    WholeFileCacheFileSystem,
-    WriteCachedTransaction,
-)
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
+from fsspec.spec import AbstractFileSystem
 
 from jesper._callers import has_omitting_mapper
 from jesper._filesystem_cached_writer import CachedWriter
-from jesper._filesystem_transaction import KeyChange, complete_entries, create_order_error
+from jesper._filesystem_files import close_writers, create_exists_error
+from jesper._filesystem_overlay import overlay_files
+from jesper._filesystem_transaction import FileTransaction, KeyChange, create_order_error
 
 Method = Callable[..., Any]
 
 ENTRY_TYPES_BY_PREDICATE = {"exists": {"file", "directory"}, "isfile": {"file"}}
+# A cache passes these reads to its target, which lacks the pending files.
+VALUE_READS = {"get_file", "read_bytes", "read_text"}
+METADATA_READS = {"du", "expand_path", "find", "glob", "info", "listdir", "ls", "size", "sizes", "stat", "walk"}
+OVERRIDDEN_ATTRIBUTES = VALUE_READS | METADATA_READS | {"transaction_type", "_intrans"}
+
+
+class CacheTransaction(FileTransaction):
+    """Defers the files that a cache opens. The target runs the other calls, and refuses to change those files."""
+
+    def __init__(self, cache: Any, **options: object) -> None:
+        super().__init__(cache, **options)
+        self._target = find_target(cache)
+        self._target._cache_transactions[id(self)] = self
+
+    def list_closed_addresses(self) -> list[str]:
+        """A file that is still open follows every call so far, so its commit cannot reorder them."""
+        if (cache := self.fs) is None or not cache._intrans:
+            return []
+        return [file.address for file in list(self.files) if file.closed and file.is_pending]
+
+    def _commit_entries(self, entries: list[Any]) -> None:
+        if self._target._intrans:
+            # The enclosing transaction orders these files among its own changes.
+            close_writers(entries)
+            self._target._deferred_changes.opened_addresses.update(file.address for file in entries)
+            self._target.transaction.files.extend(entries)
+        else:
+            super()._commit_entries(entries)
 
 
 def register_cache_overrides() -> None:
@@ -31,9 +56,73 @@ def register_cache_overrides() -> None:
         override_method(owner, "_open", open_file)
         override_method(owner, "_check_file", find_local_copy)
         override_method(owner, "info", get_info)
+        override_method(owner, "pipe_file", pipe_file)
     override_method(WholeFileCacheFileSystem, "open_many", open_many_files)
     override_method(WholeFileCacheFileSystem, "commit_many", commit_many_files)
-    override_method(WriteCachedTransaction, "complete", complete_transaction)
+    override_method(CachingFileSystem, "start_transaction", start_transaction)
+    override_method(CachingFileSystem, "_open", open_block_cache_file)
+    override_attributes()
+
+
+def override_attributes() -> None:
+    """A cache resolves these names in `__getattribute__`, where a method or property of its class has no effect."""
+    original = CachingFileSystem.__getattribute__
+
+    def get_attribute(cache: Any, name: str) -> Any:
+        value = original(cache, name)
+        if name not in OVERRIDDEN_ATTRIBUTES or "fs" not in object.__getattribute__(cache, "__dict__"):
+            return value
+        if getattr(find_target(cache), "protocol", None) != "jesper":
+            return value
+        if name == "transaction_type":
+            return CacheTransaction
+        if name == "_intrans":
+            # A forked process is outside its parent's transaction, which could never commit its writes.
+            return value and getattr(cache._transaction, "pid", None) == os.getpid()
+        return functools.update_wrapper(functools.partial(forward_read, cache, name, value), value)
+
+    CachingFileSystem.__getattribute__ = get_attribute
+
+
+def list_overlay_files(cache: Any) -> list[CachedWriter]:
+    """Returns the closed files that are the last change of their keys in a transaction."""
+    # In its own transaction, fsspec defines these reads of `simplecache::` to return the previous values.
+    owners = [find_target(cache)] if isinstance(cache, SimpleCacheFileSystem) else [cache, find_target(cache)]
+    entries = [entry for owner in owners if owner._intrans for entry in list(owner.transaction.files)]
+    last_changes = {
+        entry.address: entry
+        for entry in sorted(entries, key=lambda entry: entry.sequence_number)
+        if isinstance(entry, KeyChange) or (entry.closed and entry.is_pending)
+    }
+    return [entry for entry in last_changes.values() if isinstance(entry, CachedWriter)]
+
+
+def forward_read(cache: Any, name: str, original: Method, /, *arguments: Any, **options: Any) -> Any:
+    """Calls the method `name` so that it sees the files of `list_overlay_files`."""
+    if not (files := list_overlay_files(cache)):
+        return original(*arguments, **options)
+    path = arguments[0] if arguments else options.get("path", options.get("rpath", ""))
+    if name == "walk" or (name in VALUE_READS and options.get("version") is None and find_pending_writer(cache, path)):
+        # The generic method uses `ls` or `open` of `cache`.
+        return getattr(AbstractFileSystem, name)(cache, *arguments, **options)
+    with overlay_files(files):
+        return original(*arguments, **options)
+
+
+def start_transaction(original: Method, cache: Any) -> Any:
+    """The original drops the files of a current transaction."""
+    return cache.transaction if cache._intrans else original(cache)
+
+
+def pipe_file(
+    original: Method, cache: Any, path: str, value: Any = None, mode: str = "overwrite", **options: Any
+) -> None:
+    """For the mode `create`, the original writes unconditionally, in fsspec 2026.6 even without a check."""
+    if mode == "create":
+        with cache.open(path, "xb", **options) as file:
+            file.write(value)
+    else:
+        original(cache, path, value, mode=mode, **options)
 
 
 def override_method(owner: type, name: str, override: Method) -> None:
@@ -85,8 +174,7 @@ def list_pending_entries(cache: Any, path: str) -> list[Any]:
         for filesystem in (cache, target)
         if filesystem._intrans
         for entry in list(filesystem.transaction.files)
-        if (entry if isinstance(entry, KeyChange) else target._parse_path(entry.path)).address == address
-        and (isinstance(entry, KeyChange) or not (entry._is_discarded or entry._failure))
+        if entry.address == address and (isinstance(entry, KeyChange) or entry.is_pending)
     ]
     return sorted(entries, key=lambda entry: entry.sequence_number)
 
@@ -122,11 +210,11 @@ def copy_current_value(cache: Any, file: CachedWriter) -> None:
         if not (isinstance(entries[-1], CachedWriter) and entries[-1].closed):
             raise create_order_error(file.path)
         with open(entries[-1].name, "rb") as source:
-            shutil.copyfileobj(source, file)
+            file.load_contents(source)
     elif "r" in file.mode or target.exists(file.path):
         # The cached copy can be stale.
         with target.open(file.path, "rb") as source:
-            shutil.copyfileobj(source, file)
+            file.load_contents(source)
 
 
 def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
@@ -134,11 +222,14 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
     if "r" in mode and "+" not in mode:
         return original(cache, path, mode, **options)
     path, target = cache._strip_protocol(path), find_target(cache)
+    if "x" in mode and find_pending_writer(cache, path) is not None:
+        raise create_exists_error(path)
     cache._mkcache()
     cache_path = os.path.join(cache.storage[-1], cache._mapper(path))
     autocommit = options.get("autocommit", True)
-    writer = target._open_writer(path, "x" in mode, not target._intrans)
-    file = CachedWriter(writer, path, autocommit and not target._intrans, cache_path, mode)
+    writer = target._open_writer(path, "x" in mode, None if autocommit else cache._transaction)
+    address = target._parse_path(path).address
+    file = CachedWriter(writer, path, address, autocommit and not target._intrans, cache_path, mode)
     try:
         if "r" in mode or "a" in mode:
             copy_current_value(cache, file)
@@ -147,12 +238,20 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
     except BaseException:
         file.discard()
         raise
+    target._deferred_changes.opened_addresses.add(address)
     if autocommit and target._intrans:
         target.transaction.files.append(file)
     elif not autocommit and "r" in mode and cache._intrans:
         # fsspec queues no file whose mode contains `r`.
         cache.transaction.files.append(file)
     return file
+
+
+def open_block_cache_file(original: Method, cache: Any, *arguments: Any, **options: Any) -> Any:
+    """The target opens the file, which joins the transaction of `cache`."""
+    if not options.get("autocommit", True):
+        options.setdefault("cache_transaction", cache._transaction)
+    return original(cache, *arguments, **options)
 
 
 def open_many_files(original: Method, cache: Any, open_files: Any, **options: Any) -> Any:
@@ -165,14 +264,6 @@ def commit_many_files(_: Method, cache: Any, open_files: list[Any]) -> None:
     for file in open_files:
         if not file.closed:
             file.close()
-
-
-def complete_transaction(_: Method, transaction: Any, commit: bool = True) -> None:
-    """The original uploads the local files, including discarded ones."""
-    files = list(transaction.files)
-    transaction.files.clear()
-    transaction.fs._intrans, transaction.fs._transaction, transaction.fs = False, None, None
-    complete_entries(files, commit)
 
 
 def omit_missing_files(result: object) -> object:

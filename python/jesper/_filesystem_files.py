@@ -28,12 +28,22 @@ sequence_numbers = itertools.count()
 class TransactionalWriter(ObjectWriter):
     """Without `autocommit`, the value is saved when the fsspec transaction ends. Each file is saved separately."""
 
-    def __init__(self, writer: Writer, path: str, autocommit: bool) -> None:
+    def __init__(self, writer: Writer, path: str, address: str, autocommit: bool) -> None:
         super().__init__(writer)
         self.path = path
+        self.address = address
         self.autocommit = autocommit
         self.sequence_number = next(sequence_numbers)
         self._closed_writer: Writer | None = None
+
+    @property
+    def is_pending(self) -> bool:
+        """Whether `commit` would still save a value."""
+        return self._writer is not None or self._closed_writer is not None
+
+    def discard(self) -> None:
+        self._closed_writer = None
+        super().discard()
 
     def commit(self) -> None:
         self._save_contents()

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -75,6 +76,12 @@ class DeferredChanges:
             raise create_order_error(address)
 
 
+class EntryQueue(deque[Any]):
+    def append(self, entry: Any, /) -> None:
+        """fsspec 2026.6 queues a compressor instead of its file."""
+        super().append(entry._writer if isinstance(entry, CompressedWriter) else entry)
+
+
 class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
     """A nested `with` block is a part of the outer transaction."""
 
@@ -117,11 +124,24 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
         if self.fs is not None:
             self.aborted_filesystem = None if commit else self.fs
             self.fs._intrans, self.fs._transaction, self.fs = False, None, None
-        queue, self.files = self.files, deque()
-        complete_entries(list(queue), commit)
+        queue, self.files = self.files, EntryQueue()
+        self._complete_entries(list(queue), commit)
+
+    def _complete_entries(self, entries: list[Any], commit: bool) -> None:
+        try:
+            if commit:
+                self._commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
+                entries.clear()
+        finally:
+            for entry in entries:
+                entry.discard()
+
+    def _commit_entries(self, entries: list[Any]) -> None:
+        commit_entries(entries)
 
     def _reset_state(self) -> None:
-        self.files = deque()
+        self.pid = os.getpid()
+        self.files = EntryQueue()
         self.changes = DeferredChanges()
         self._depth = 0
         self._has_failed = False
@@ -134,18 +154,6 @@ def require_no_aborted_transaction(filesystem: object) -> None:
     """After Ctrl-C, a blocking call continues on the I/O thread, with a copy of its caller's context."""
     if any(transaction.aborted_filesystem is filesystem for transaction in _entered_transactions.get()):
         raise JesperError("the write is not saved, because the transaction in which it started has failed")
-
-
-def complete_entries(queue: list[Any], commit: bool) -> None:
-    # fsspec 2025.3 queues a compressor instead of its file.
-    entries: list[Any] = [entry._writer if isinstance(entry, CompressedWriter) else entry for entry in queue]
-    try:
-        if commit:
-            commit_entries(sorted(entries, key=lambda entry: entry.sequence_number))
-            entries.clear()
-    finally:
-        for entry in entries:
-            entry.discard()
 
 
 def commit_entries(entries: list[Any]) -> None:

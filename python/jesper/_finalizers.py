@@ -8,7 +8,7 @@ import threading
 from types import TracebackType
 
 from jesper._callers import get_package, iterate_frames
-from jesper._native import is_collecting_cycles, is_deallocating, record_collection_phase
+from jesper._native import is_collecting_cycles, is_deallocating, is_deallocation_postponed, record_collection_phase
 
 # Most exceptions use the deallocator of one of these classes. `SystemExit` has its own.
 ERROR_CLASSES: list[type] = [BaseException, AttributeError, ImportError, OSError, UnicodeEncodeError]
@@ -32,7 +32,7 @@ def find_drop_cause() -> DropCause:
         return DropCause.FAILURE
     if sys.is_finalizing():
         return DropCause.EXIT
-    if is_deallocating([TracebackType]):
+    if is_deallocating([TracebackType]) or is_deallocation_postponed():
         return DropCause.EXIT if has_script_ended() else DropCause.FAILURE
     return DropCause.FAILURE if is_collecting_cycles() else DropCause.PROGRAM
 

@@ -14,7 +14,7 @@ import warnings
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from types import TracebackType
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from jesper._callers import find_aborting_exception, find_finalized_wrapper, has_program_finalizer
 from jesper._decompressors import list_decompressor_calls
@@ -37,6 +37,16 @@ def release_unclosed_files(_: BaseException | None) -> None:
     release_log_streams()
     if not all(writer.closed for writer in list(_writers)):
         release_aborted_frames()
+        pin_gzip_files()
+
+
+def pin_gzip_files() -> None:
+    """Since Python 3.12, a `GzipFile` writes through a weak reference to itself, which the last collection clears."""
+    for writer in list(_writers):
+        compressor = getattr(writer.compressor and writer.compressor(), "_compressor", None)
+        stream: Any = getattr(getattr(compressor, "_buffer", None), "raw", None)
+        if not writer.closed and isinstance(getattr(stream, "gzip_file", None), weakref.ref):
+            stream.gzip_file = itertools.repeat(compressor).__next__
 
 
 def release_log_streams() -> None:

@@ -7,11 +7,14 @@ A directory below a namespace exists exactly while it contains a key.
 import asyncio
 import contextlib
 import glob
+import inspect
+import itertools
 import os
 import re
 import warnings
+import weakref
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from datetime import datetime
 from glob import has_magic
@@ -31,11 +34,13 @@ from jesper._filesystem_files import (
     create_exists_error,
     register_closing_codecs,
 )
+from jesper._filesystem_overlay import describe_overlay
 from jesper._filesystem_sources import escape_local_path, pair_local_source, pair_local_sources
 from jesper._filesystem_transaction import (
     DeferredChanges,
     FileTransaction,
     KeyChange,
+    create_order_error,
     group_changes,
     require_no_aborted_transaction,
 )
@@ -48,6 +53,9 @@ from jesper.files import ObjectReader, ObjectWriter
 
 Entry = dict[str, Any]
 Paths = str | list[str]
+
+# Before fsspec 2027.1, a recursive `cat` also reads each directory.
+CAT_SKIPS_DIRECTORIES = "withdirs" in inspect.signature(AsyncFileSystem._expand_path).parameters
 
 _are_paths_literal = ContextVar("are_paths_literal", default=False)
 
@@ -93,6 +101,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self._timeout = timeout
         self._snapshot = snapshot
         self._client: AsyncClient | None = None
+        # Unlike a `WeakSet`, it can be copied while another thread adds an entry.
+        self._cache_transactions: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
     @property
     def client(self) -> AsyncClient:
@@ -162,6 +172,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if version is not None:
             return describe_file(path, (await self._open_version(parts, version)).info)
+        if entry := describe_overlay(path, parts.prefix_address).get(path):
+            return entry
         if info := await self._find_object(parts):
             return describe_file(path, info)
         if await self._is_directory(parts):
@@ -196,6 +208,9 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
                 describe_file(f"{path}/{name}", info) for info in directory.objects if (name := info.key[offset:])
             ]
             entries += [describe_directory(f"{path}/{name}") for key in directory.prefixes if (name := key[offset:-1])]
+            overlay = describe_overlay(path, parts.prefix_address, prefix)
+            entries = [entry for entry in entries if entry["name"] not in overlay]
+            entries += [entry for name, entry in overlay.items() if name.rpartition("/")[0] == path]
         else:
             entries = [describe_directory(f"{path}/{name}".lstrip("/")) for name in await self._list_names(parts.owner)]
         if not entries and not prefix and (entry := await self._info(path))["type"] == "file":
@@ -229,6 +244,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
                     entries[name] = describe_directory(name)
         if own_info := await self._find_object(parts):
             entries[path] = describe_file(path, own_info)
+        overlay = describe_overlay(path, parts.prefix_address, prefix)
+        entries |= {name: entry for name, entry in overlay.items() if withdirs or entry["type"] == "file"}
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
     async def _glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
@@ -269,9 +286,25 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self, path: Paths, recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any
     ) -> Any:
         """With `on_error="omit"`, it omits only missing files."""
+        if recursive and not CAT_SKIPS_DIRECTORIES:
+            return await self._cat_recursively(path, on_error, *arguments, **options)
         if on_error != "omit":
             return await super()._cat(path, recursive, on_error, *arguments, **options)
         return omit_missing_files(await super()._cat(path, recursive, "return", *arguments, **options))
+
+    async def _cat_recursively(self, path: Paths, on_error: str, *arguments: Any, **options: Any) -> Any:
+        result = await super()._cat(path, True, "return", *arguments, **options)
+        if isinstance(result, dict):
+            missing_paths = [name for name, value in result.items() if isinstance(value, NotFoundError)]
+            missing_paths += [name for name in result if not self._parse_path(name).key]
+            are_directories = await _run_coros_in_chunks(list(map(self._isdir, missing_paths)), nofiles=True)
+            for name in itertools.compress(missing_paths, are_directories):
+                result.pop(name, None)
+        if on_error == "raise":
+            for value in result.values() if isinstance(result, dict) else [result]:
+                if isinstance(value, BaseException):
+                    raise value
+        return omit_missing_files(result) if on_error == "omit" else result
 
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
@@ -294,7 +327,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         try:
             reader = await self._open_version(parts, version)
         except NotFoundError:
-            if not await self._is_directory(parts):
+            if not describe_overlay(rpath, parts.prefix_address) and not await self._is_directory(parts):
                 raise
             os.makedirs(lpath, exist_ok=True)
             return
@@ -321,6 +354,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
 
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
         address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
+        self._require_no_cached_write(address.__eq__)
         if self._intrans:
             writer = self.client._session.open_writer(address, (None, if_absent, None), None)
             await run_operation(writer.write(value))
@@ -333,6 +367,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _put_file(self, lpath: FilePath, rpath: str, mode: str = "overwrite", **options: Any) -> None:
         if not os.path.isdir(lpath):
             address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
+            self._require_no_cached_write(address.__eq__)
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
             await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
 
@@ -356,6 +391,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         source, destination = self._parse_path(path1), self._parse_writable_path(path2)
         if version is None:
             self._deferred_changes.require_unopened(lambda address: f"{address}/".startswith(source.prefix_address))
+            self._require_no_cached_write(lambda address: f"{address}/".startswith(source.prefix_address))
         if version is not None or await self._find_object(source):
             addresses = source.address, destination.address
         elif not await self._is_directory(source):
@@ -365,6 +401,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             addresses = source.prefix_address, destination.prefix_address
         else:
             return
+        self._require_no_cached_write(addresses[1].__eq__)
         if planned_copies is None:
             await self._copy_object(*addresses, version)
         else:
@@ -432,10 +469,16 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             return ObjectReader(reader)
         if mode not in ("wb", "xb"):
             raise InvalidArgumentError(f"mode is {mode!r}; expected 'rb', 'wb' or 'xb'")
-        return TransactionalWriter(self._open_writer(path, mode == "xb", autocommit), path, autocommit)
+        writer = self._open_writer(path, mode == "xb", options.get("cache_transaction"))
+        address = self._parse_path(path).address
+        if not autocommit:
+            self._deferred_changes.opened_addresses.add(address)
+        return TransactionalWriter(writer, path, address, autocommit)
 
-    def _open_writer(self, path: str, if_absent: bool, autocommit: bool) -> Writer:
+    def _open_writer(self, path: str, if_absent: bool, cache_transaction: object) -> Writer:
+        """`cache_transaction` is the transaction of a cache that will commit the file, or None."""
         session, address = self.client._session, self._parse_writable_path(path).address
+        self._require_no_cached_write(address.__eq__, cache_transaction)
         exists = self._deferred_changes.existence_by_address.get(address)
         if if_absent and exists is not False:
             # The condition of the write decides a race, but only when the file is closed.
@@ -446,17 +489,38 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         # `pyarrow.fs.copy_files` ignores the errors of `close`.
         session.require_namespace(address).wait()
         register_closing_codecs()
-        if not autocommit:
-            self._deferred_changes.opened_addresses.add(address)
         return session.open_writer(address, (None, if_absent, None), None)
 
+    def _list_cached_writes(self, excluded_transaction: object = None) -> list[str]:
+        """Returns the addresses that the transactions of this file system's caches will write."""
+        return [
+            address
+            for reference in self._cache_transactions.valuerefs()
+            if (transaction := reference()) is not None and transaction is not excluded_transaction
+            for address in transaction.list_closed_addresses()
+        ]
+
+    def _require_no_cached_write(self, is_selected: Callable[[str], bool], excluded_transaction: object = None) -> None:
+        """A call on this file system would take effect before an earlier write in the transaction of a cache."""
+        for address in filter(is_selected, self._list_cached_writes(excluded_transaction)):
+            raise create_order_error(address)
+
     async def _require_unopened_matches(self, paths: Paths, recursive: bool) -> None:
-        """The listing for a pattern lacks the files that `open` has written in the current transaction."""
-        changes = self._deferred_changes
-        if not changes.opened_addresses or _are_paths_literal.get():
+        """The listing for a pattern or a directory lacks the files that `open` has written in a transaction."""
+        changes = DeferredChanges(
+            opened_addresses={*self._deferred_changes.opened_addresses, *self._list_cached_writes()}
+        )
+        if not changes.opened_addresses:
+            return
+        paths = self._strip_protocol([paths] if isinstance(paths, str | os.PathLike) else list(paths))
+        if recursive:
+            prefixes = tuple(self._parse_path(path).prefix_address for path in paths)
+            changes.require_unopened(lambda address: address.startswith(prefixes))
+            self._require_no_cached_write(lambda address: f"{address}/" in prefixes)
+        if _are_paths_literal.get():
             return
         expressions = []
-        for path in self._strip_protocol([paths] if isinstance(paths, str | os.PathLike) else list(paths)):
+        for path in paths:
             if has_magic(path) and not await self._has_literal_magic(path):
                 pattern = "/".join(self._parse_path(await self._escape_literal_directory(path))).rstrip("/")
                 expressions += [glob_translate(pattern + suffix) for suffix in (["", "/**"] if recursive else [""])]
@@ -543,6 +607,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _delete_paths(self, paths: list[str], recursive: bool) -> None:
         """Saves tombstones, and deletes no namespace."""
         targets = [self._parse_writable_path(path) for path in paths]
+        self._require_no_cached_write({parts.address for parts in targets}.__contains__)
         if self._intrans:
             return await self._defer_deletions(targets, recursive)
         require_no_aborted_transaction(self)

@@ -60,9 +60,8 @@ unsafe extern "C" {
     fn _Unwind_GetRegionStart(context: *mut c_void) -> usize;
 }
 
-/// Returns whether the `tp_dealloc` function of one of `classes` is on this thread's native stack.
-#[pyfunction]
-pub fn is_deallocating(classes: Vec<Bound<PyType>>) -> bool {
+/// Returns the addresses of the functions on this thread's native stack.
+fn list_stack_functions() -> Vec<usize> {
     unsafe extern "C" fn record_function(context: *mut c_void, functions: *mut c_void) -> c_int {
         // SAFETY: the unwinder passes a valid context, and the vector below, which nothing else borrows.
         unsafe { (*functions.cast::<Vec<usize>>()).push(_Unwind_GetRegionStart(context)) };
@@ -71,6 +70,25 @@ pub fn is_deallocating(classes: Vec<Bound<PyType>>) -> bool {
     let mut functions = Vec::<usize>::new();
     // SAFETY: `functions` outlives the call, and has the type that `record_function` expects.
     unsafe { _Unwind_Backtrace(record_function, (&raw mut functions).cast()) };
+    functions
+}
+
+/// Returns whether CPython is running a deallocation that it has postponed because of its nesting depth.
+/// The containers of that object are no longer on the stack. A build that inlines these functions yields `false`.
+#[pyfunction]
+pub fn is_deallocation_postponed() -> bool {
+    let functions = list_stack_functions();
+    [c"_PyTrash_end", c"_PyTrash_thread_destroy_chain"].iter().any(|name| {
+        // SAFETY: `name` is a C string, and the address is only compared.
+        let function = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) };
+        !function.is_null() && functions.contains(&function.addr())
+    })
+}
+
+/// Returns whether the `tp_dealloc` function of one of `classes` is on this thread's native stack.
+#[pyfunction]
+pub fn is_deallocating(classes: Vec<Bound<PyType>>) -> bool {
+    let functions = list_stack_functions();
     classes.iter().any(|class| {
         // SAFETY: `class` is a live type, and this thread holds the GIL.
         let deallocator = unsafe { ffi::PyType_GetSlot(class.as_type_ptr(), ffi::Py_tp_dealloc) };

@@ -7,6 +7,7 @@ mod arguments;
 mod batch;
 mod connection;
 mod deallocation;
+mod deferred_commits;
 mod error;
 mod listing;
 mod operation;
@@ -31,7 +32,10 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
-        deallocation::{DeallocationHook, is_collecting_cycles, is_deallocating, record_collection_phase},
+        deallocation::{
+            DeallocationHook, is_collecting_cycles, is_deallocating, is_deallocation_postponed,
+            record_collection_phase,
+        },
         operation::{Completion, CompletionQueue, Operation, Task},
         results::{Object, ObjectInfo, ReadInfo, Saved},
         runtime::{get_fork_depth, pause_runtime, resume_runtime},

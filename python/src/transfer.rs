@@ -17,6 +17,7 @@ use tokio_util::io::StreamReader;
 
 use crate::arguments::Value;
 use crate::connection::Connection;
+use crate::deferred_commits::WriteObserver;
 use crate::error::{ErrorClass, Failure, Result};
 use crate::operation::Operation;
 use crate::results::{Extended, ObjectInfo, Pieces, ReadInfo};
@@ -135,7 +136,7 @@ impl Writer {
 
     fn commit(&self) -> Result<Operation> {
         let upload = self.0.get()?;
-        upload.clone().create_commit(upload.options.clone())
+        upload.clone().create_commit(upload.options.clone(), None)
     }
 
     /// Reads the key's version, and returns a commit that fails if the key has changed since.
@@ -149,21 +150,30 @@ impl Writer {
                     Err(Failure { class: ErrorClass::NotFound { version, .. }, .. }) => version,
                     // A user without the read permission cannot learn the version.
                     Err(Failure { class: ErrorClass::PermissionDenied, .. }) => {
-                        return upload.create_commit(options);
+                        let (owner, key) = (upload.connection.client.lab(), upload.address.key.clone());
+                        return upload.create_commit(options, Some(WriteObserver::new(owner, key)));
                     }
                     Err(failure) => return Err(failure),
                 };
                 options.condition = Condition::Version(version);
             }
-            upload.create_commit(options)
+            upload.create_commit(options, None)
         }))
     }
 }
 
 impl Upload {
-    fn create_commit(self: Arc<Self>, options: PutOptions) -> Result<Operation> {
+    fn create_commit(
+        self: Arc<Self>,
+        options: PutOptions,
+        observer: Option<WriteObserver>,
+    ) -> Result<Operation> {
         let task = lock_mutex(&self.task).take().ok_or_else(create_committed_error)?;
         Ok(Operation::new(async move {
+            if observer.is_some_and(|observer| observer.has_observed_write()) {
+                let message = format!("this process has written {} since it dropped the file", self.address);
+                return Err(Failure::new(ErrorClass::Conflict { version: None }, message));
+            }
             self.send_piece(None).await?;
             let saved = task.await??.commit(options).await?;
             self.connection.finish_write(saved.into_inner(), self.receipt_path.clone()).await

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gzip
 import io
 import subprocess
 import sys
@@ -209,7 +210,7 @@ def test_a_commit_at_exit_overwrites_no_later_write(client, root, setup, handler
     assert run_program(client, f"{root}/a", program)[0] == expected
 
 
-@pytest.mark.xfail(sys.version_info < (3, 14), reason="open bug", strict=False)
+@pytest.mark.xfail((3, 12) <= sys.version_info < (3, 14), reason="open bug", strict=False)
 def test_a_text_file_in_a_deep_stored_traceback_is_not_saved(client, root):
     program = (
         "def call_nested(depth): call_nested(depth - 1) if depth else write_rows()\n"
@@ -219,9 +220,8 @@ def test_a_text_file_in_a_deep_stored_traceback_is_not_saved(client, root):
     assert run_program(client, f"{root}/a", program)[0] == b"old"
 
 
-@pytest.mark.xfail(sys.version_info >= (3, 12), reason="open bug", strict=False)
 def test_a_global_gzip_text_file_is_saved_at_exit(client, root):
     program = (
         "file = fsspec.filesystem('jesper', timeout=60).open(sys.argv[1], 'w', compression='gzip')\nfile.write('new')"
     )
-    assert run_program(client, f"{root}/a", program)[0].startswith(b"\x1f\x8b")
+    assert gzip.decompress(run_program(client, f"{root}/a", program)[0]) == b"new"

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import json
+import os
 import subprocess
 import sys
 
@@ -158,3 +159,134 @@ if os.fork():
 """
     subprocess.run([sys.executable, "-c", program, f"{root}/a", tmp_path], check=True)
     assert client.get(f"{root}/a").value == b"new"
+
+
+def write_file(filesystem, path, value, mode="wb", **options):
+    with filesystem.open(path, mode, **options) as file:
+        file.write(value)
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "blockcache"])
+@pytest.mark.parametrize("name", ["existing", "new"])
+def test_no_change_precedes_an_earlier_write_of_a_cache_transaction(root, tmp_path, protocol, name):
+    cache = fsspec.filesystem(protocol, fs=fsspec.filesystem("jesper", timeout=60))
+    path, other_path, source = f"{root}/data/{name}", f"{root}/other", tmp_path / "source"
+    values = {f"{root}/data/existing": b"old", other_path: b"other"}
+    cache.fs.pipe(values)
+    source.write_bytes(b"source")
+    calls = [
+        lambda: cache.mv(path, other_path),
+        lambda: cache.mv(other_path, path),
+        lambda: cache.cp(path, other_path),
+        lambda: cache.cp(other_path, path),
+        lambda: cache.cp(f"{root}/data", f"{root}/copy", recursive=True),
+        lambda: cache.mv(f"{root}/data/*", f"{root}/copy/"),
+        lambda: cache.put(str(source), path),
+        lambda: cache.write_text(path, "text"),
+        lambda: cache.fs.pipe(path.replace(":", "/"), b"direct"),
+        lambda: cache.rm(path),
+        lambda: cache.rm(path, recursive=True),
+        lambda: cache.rm(f"{root}/data/*"),
+        lambda: cache.rm(f"{root}/data", recursive=True),
+    ]
+    with cache.transaction:
+        write_file(cache, path, b"draft")
+        write_file(cache, path, b"final")
+        for call in calls:
+            with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
+                call()
+        cache.cp(other_path, f"{root}/unrelated")
+        cache.rm(f"{root}/unrelated")
+    assert cache.fs.cat(root, recursive=True) == values | {path: b"final"}
+    cache.rm(path)
+
+
+@pytest.mark.parametrize(("protocol", "is_target"), [("filecache", False), ("filecache", True), ("simplecache", True)])
+def test_the_reads_of_a_cache_see_its_pending_files(client, root, tmp_path, protocol, is_target):
+    cache = fsspec.filesystem(protocol, fs=fsspec.filesystem("jesper", timeout=60))
+    first_path, second_path = f"{root}/data/a", f"{root}/data/nested/b"
+    client.put(first_path, b"previous")
+    with (cache.fs if is_target else cache).transaction:
+        write_file(cache, first_path, b"1")
+        write_file(cache, second_path, b"22")
+        assert cache.read_text(first_path) == "1"
+        assert cache.sizes([first_path, second_path]) == [1, 2]
+        assert cache.isdir(f"{root}/data/nested")
+        assert cache.ls(f"{root}/data", detail=False) == [first_path, f"{root}/data/nested"]
+        assert cache.find(root) == [first_path, second_path]
+        assert cache.glob(f"{root}/data/n*/*") == [second_path]
+        assert [names for _, _, names in cache.walk(root)] == [[], ["a"], ["b"]]
+        cache.get(f"{root}/data", str(tmp_path / "output"), recursive=True)
+        assert [(tmp_path / "output" / name).read_text() for name in ["a", "nested/b"]] == ["1", "22"]
+        assert cache.fs.cat(root, recursive=True) == {first_path: b"previous"}
+
+
+def test_a_cache_transaction_is_a_part_of_an_enclosing_one(cache, client, root):
+    client.put(f"{root}/a", b"old")
+    with cache.fs.transaction:
+        cache.rm(f"{root}/a")
+        with cache.transaction:
+            write_file(cache, f"{root}/a", b"1")
+            with cache.transaction:
+                write_file(cache, f"{root}/b", b"2")
+    assert cache.fs.cat(f"{root}/*") == {f"{root}/a": b"1", f"{root}/b": b"2"}
+
+
+def test_a_cache_transaction_saves_compressed_and_unclosed_files(cache, client, root):
+    with cache.transaction:
+        write_file(cache, f"{root}/a", b"rows", compression="gzip")
+        assert not cache.exists(f"{root}/b")
+        file = cache.open(f"{root}/b", "w")
+        file.write("buffered")
+    assert gzip.decompress(client.get(f"{root}/a").value) == b"rows"
+    assert client.get(f"{root}/b").value == b"buffered"
+
+
+def test_an_exclusive_write_behind_a_cache_replaces_no_file(cache, client, root):
+    with cache.transaction:
+        cache.pipe_file(f"{root}/a", b"first", mode="create")
+        with pytest.raises(FileExistsError):
+            cache.open(f"{root}/a", "xb")
+    with pytest.raises(FileExistsError):
+        cache.pipe_file(f"{root}/a", b"second", mode="create")
+    assert client.get(f"{root}/a").value == b"first"
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache"])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "with cache.transaction:\n if not os.fork(): cache.pipe(path, b'new'); os._exit(0)\n os.wait()",
+        "file = cache.open(path, 'r+'); file.read(); jesper.Client(timeout=60).put(path, b'new')",
+    ],
+    ids=["fork_in_transaction", "unmodified_file_at_exit"],
+)
+def test_a_deferred_commit_of_a_cache_loses_no_confirmed_write(client, root, tmp_path, protocol, statements):
+    program = f"""
+import fsspec, jesper, os, sys
+def open_cache():
+    return fsspec.filesystem({protocol!r}, fs=fsspec.filesystem("jesper", timeout=60), cache_storage=sys.argv[2])
+cache, path = open_cache(), sys.argv[1]
+{statements}
+"""
+    client.put(f"{root}/a", b"old")
+    command = [sys.executable, "-c", program, f"{root}/a", tmp_path]
+    assert "not saved" not in subprocess.run(command, check=True, capture_output=True, text=True).stderr
+    assert client.get(f"{root}/a").value == b"new"
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("r+b", b"!ater"), ("ab", b"later!")])
+def test_only_a_modified_file_behind_a_cache_is_saved(cache, client, root, mode, expected):
+    path = f"{root}/a"
+    client.put(path, b"old")
+    with cache.open(path, mode):
+        client.put(path, b"later")
+    assert client.get(path).value == b"later"
+    with cache.open(path, mode) as file:
+        os.pwrite(file.fileno(), b"!", 0)
+    assert client.get(path).value == expected
+
+
+def test_an_overlapping_append_through_another_spelling_is_refused(cache, root):
+    with cache.open(f"{root}/a", "ab"), pytest.raises(jesper.InvalidArgumentError, match="unsaved"):
+        cache.open(f"{root}/a".replace(":", "/"), "ab")

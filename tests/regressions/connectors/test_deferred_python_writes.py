@@ -4,8 +4,6 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:raw/a"
@@ -41,7 +39,31 @@ def test_write_only_user_loses_file_at_exit(is_control):
     check_program(program, is_control, "read,write" if is_control else "write")
 
 
-@pytest.mark.xfail(reason="a cache's own transaction does not include its target's mv, cp, put and rm")
+def check_later_write(later_write, is_control):
+    """`sys.exit` drops the first file before the later write. The control's user can read."""
+    program = f"""
+import atexit, sys
+def write_text(text):
+    file = fsspec.filesystem("jesper", timeout=60).open(PATH, "w")
+    file.write(text)
+    return file
+def main():
+    first_file = write_text("draft")
+    sys.exit(0)
+{later_write}
+main()
+"""
+    check_program(program, is_control, "read,write" if is_control else "write")
+
+
+def test_write_only_exit_replaces_later_put(is_control):
+    check_later_write('atexit.register(jesper.Client(timeout=60).put, PATH, b"new")', is_control)
+
+
+def test_write_only_exit_reverses_files(is_control):
+    check_later_write('second_file = write_text("new")', is_control)
+
+
 def test_cache_transaction_moves_old_value(is_control):
     """A refusal of the move is correct too. The control has no transaction."""
     program = """
