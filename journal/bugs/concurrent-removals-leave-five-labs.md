@@ -4,5 +4,5 @@
 - **Symptom:** In a pool of seven, two removals got their last signature at once, and both commands succeeded. No shard has five other labs until one is admitted.
 - **Cause:** Each command counted the labs before either certificate was published.
 - **Fix:** A command counts the labs and the remaining copies under the pool's [membership lock](concurrent-command-pairs.md).
-- **Remaining, by reading:** Two removals that reach disjoint nodes both pass. Requiring a quorum would keep a pool from removing destroyed labs.
+- **Later:** A removal also [needs a quorum](disjoint-commands.md).
 - **Tests:** `test_concurrent_removals_leave_five_labs`.

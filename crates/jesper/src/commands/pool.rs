@@ -79,7 +79,7 @@ enum PoolCommand {
     Publish {
         /// The signed file
         file: PathBuf,
-        /// Remove a lab even if that can lose other labs' saved writes, admit one without a quorum of labs, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
+        /// Remove a lab even if that can lose other labs' saved writes, admit or remove one without a quorum of labs, publish users that 0.1.0 can have revoked, or ignore a lock after 60 s
         #[arg(long)]
         force: bool,
     },
@@ -263,8 +263,8 @@ async fn publish_certificate(
     publish_decision(&client, publisher, &mut membership, certificate, is_forced).await
 }
 
-/// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, so an admission
-/// needs a quorum of labs, which includes holders of every earlier one.
+/// Publishes `certificate` and applies it to `membership`. A node keeps its first admission of a lab, and six labs must
+/// remain, so it needs a quorum of labs, which includes holders of the earlier certificates.
 async fn publish_decision(
     client: &RecordClient,
     publisher: Publisher,
@@ -286,6 +286,10 @@ async fn publish_decision(
             Decision::Remove(id) if labs.contains(id) && checked_labs.as_ref() != Some(&labs) => {
                 check_decision(&certificate.decision, &survey.membership)?;
                 if !is_forced {
+                    let quorum = compute_lab_quorum(&survey.membership);
+                    require_lab_count(survey.count_responding_labs(), quorum, "respond").context(
+                        "cannot exclude the removal of another lab; `jesper pool publish --force` skips the quorum and the check of the remaining copies",
+                    )?;
                     check_remaining_copies(client, *id).await?;
                 }
                 (known, checked_labs) = (survey.membership, Some(labs));
@@ -293,12 +297,17 @@ async fn publish_decision(
             _ => break (publisher, survey),
         }
     };
-    let mut required_count = 0;
+    let required_count = match &certificate.decision {
+        _ if is_forced => 0,
+        // A node that has already received the removal by gossip denies this client's request.
+        Decision::Remove(id) if *id == client.lab() => 0,
+        Decision::Remove(_) => compute_lab_quorum(membership),
+        _ => compute_lab_quorum(&survey.membership),
+    };
     if let Decision::Admit(admission)
     | Decision::AdmitInSite { admission, .. }
     | Decision::AdmitWithIncarnations { admission, .. } = &certificate.decision
     {
-        required_count = if is_forced { 0 } else { compute_lab_quorum(&survey.membership) };
         require_lab_count(survey.count_responding_labs(), required_count, "respond").context(
             "cannot exclude an earlier admission of this lab or name; if there is none, `jesper pool publish --force` skips the quorum",
         )?;

@@ -17,8 +17,8 @@ fn the_last_node_of_a_lab_is_retired_only_by_force_and_status_then_reports_the_l
     });
 }
 
-#[test]
-fn a_signed_removal_is_not_published_once_it_would_leave_five_labs() {
+/// Starts seven labs, and signs the removals `lab-05.toml` and `lab-06.toml`.
+fn start_with_signed_removals() -> TestPool {
     let pool = TestPool::start_with(&DevLayout::new(7, 1));
     for lab in ["lab-05", "lab-06"] {
         pool.run_line(0, &format!("pool remove {lab} -o {lab}.toml --offline --lab-dir pool/lab-00"))
@@ -28,7 +28,40 @@ fn a_signed_removal_is_not_published_once_it_would_leave_five_labs() {
                 .assert_success();
         }
     }
+    pool
+}
+
+#[test]
+fn a_signed_removal_is_not_published_once_it_would_leave_five_labs() {
+    let pool = start_with_signed_removals();
     pool.run_line(0, "pool publish lab-06.toml").assert_success();
     pool.run_line(0, "pool publish lab-05.toml").assert_failure(1, "admit another lab");
     pool.run_line(0, "pool publish lab-06.toml").assert_success();
+}
+
+#[test]
+fn two_removals_that_reach_disjoint_nodes_leave_six_labs() {
+    let pool = start_with_signed_removals();
+    // A lab without replicas passes the check of the remaining copies.
+    for command in ["drain n00 --wait", "set n00 --weight 1", "set n00 --active"] {
+        pool.run_line(0, &format!("node {command} --lab-dir pool/lab-05")).assert_success();
+    }
+    let select_nodes = |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&index| &pool.nodes()[index]));
+    let (minority, majority) = (select_nodes(&[0, 5]), select_nodes(&[1, 2, 3, 4, 6]));
+    pool.nodes()[5].kill().unwrap();
+    pool.nodes()[5].wipe().unwrap();
+    pool.start_nodes(select_nodes(&[5])).unwrap();
+    majority.iter().for_each(|node| node.kill().unwrap());
+    let minority_output = pool.run_line(0, "pool publish lab-05.toml");
+    minority.iter().for_each(|node| node.kill().unwrap());
+    pool.start_nodes(majority).unwrap();
+    pool.run_line(1, "pool publish lab-06.toml --force").assert_success();
+    minority_output.assert_failure(4, "but 5 are required");
+}
+
+#[test]
+fn two_labs_publish_a_forced_removal() {
+    let pool = start_with_signed_removals();
+    pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
+    pool.run_line(0, "pool publish lab-06.toml --force").assert_success();
 }

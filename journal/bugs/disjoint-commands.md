@@ -1,0 +1,24 @@
+# Two administrative commands that reach disjoint nodes
+
+A model found these by reading, and another reproduced them on real processes.
+
+## Two labs published a removal
+
+- **Symptom:** in a pool of seven, two labs accepted the removal of one lab, and the other five a forced removal of another. The check of the remaining copies stops a minority only if the lab holds replicas.
+- **Fix:** a removal needs a quorum of labs, as an admission does. `pool publish --force` skips it, so a pool can still remove destroyed labs.
+- **Cost:** without a quorum, the removal of a lab without replicas needs `--force`.
+- **Remaining, by reading:** one node counts for its lab, so a partition that divides most labs has a quorum on each side.
+- **Test:** `two_removals_that_reach_disjoint_nodes_leave_six_labs` in `crates/jesper/tests/cli/departures.rs`.
+
+## A replaced `node add` could not be restored
+
+- **Symptom:** a node that the newest list omits is draining, and `node set NAME --active` did not find it.
+- **Fix:** `node set` and `node drain` find such a node, as `node retire` does.
+- **Test:** `a_node_that_the_newest_list_omits_can_be_activated` in `crates/jesper/tests/cli/key_rotation.rs`.
+
+## Open: a confirmed change to a node is replaced
+
+- **Cause:** two labs confirm an address, a weight or a drain, and the list with the highest version replaces the others. Two copies of a lab directory can each reach two labs.
+- **Why it stays:** no fix was coded. A quorum would keep a pool from adding and moving nodes after the loss of most labs, which is documented and tested.
+  A merge needs a version in each node entry, which changes the signed node list in all released formats.
+- **Test:** `test_disjoint_commands_replace_node_change`, an expected failure.

@@ -1,0 +1,40 @@
+"""Two administrative commands each run while the nodes that the other one reaches are down. --control stops no node."""
+
+import pytest
+
+from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
+from regressions.harness.pool import Pool
+from regressions.harness.support import describe_result, require_within
+
+
+def run_on_disjoint_nodes(pool, is_control, first_command, second_command):
+    """Runs `first_command` on the nodes with an odd index, and `second_command` on the others. Returns their results."""
+    odd_nodes, even_nodes = ([], []) if is_control else (pool.nodes[1::2], pool.nodes[::2])
+    pool.stop_nodes(even_nodes)
+    results = [first_command()]
+    pool.stop_nodes(odd_nodes)
+    pool.start_nodes(even_nodes)
+    results.append(second_command())
+    pool.start_nodes(odd_nodes)
+    print(*map(describe_result, results), sep="\n")
+    paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.nodes]
+    require_within(lambda: len({path.exists() and path.read_bytes() for path in paths}) == 1, 120, "equal memberships")
+    return results
+
+
+@pytest.mark.xfail(reason="two labs confirm a change to nodes, and the list with the highest version replaces the others")
+def test_disjoint_commands_replace_node_change(is_control):
+    with Pool() as pool:
+        pool.start_all()
+        first_copy, second_copy = copy_lab_directory(pool, "first"), copy_lab_directory(pool, "second")
+
+        def add_two_nodes():
+            for port in [1, 2]:
+                arguments = ["node", "add", f"spare-{port}", "--address", f"127.0.0.1:{port}"]
+                result = run_lab_command(pool, second_copy, *arguments)
+            return result
+
+        set_weight = lambda: run_lab_command(pool, first_copy, "node", "set", "n00", "--weight", "150")
+        result, _ = run_on_disjoint_nodes(pool, is_control, set_weight, add_two_nodes)
+        weight = next(row["weight"] for row in pool.query_checked("node", "list") if row["node"] == "lab-00.n00")
+        assert result.returncode != 0 or weight == 150, f"expected the confirmed weight 150; got {weight}"
