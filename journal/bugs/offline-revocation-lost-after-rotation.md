@@ -7,7 +7,6 @@
 - **Failed attempts:** the first version derived the names from `pool.updates`, and lost them when `user list` refreshed it. The second kept the old file. Between them they had three bugs:
   [a missed user](revocation-misses-user-added-offline.md), [a wrongly revoked one](offline-revocation-removes-readded-user.md) and [a refused publication](kept-updates-block-offline-publication.md).
 - **Rejected:** a rule on the ring alone. It cannot distinguish a new revocation from an old one of a user who was added again.
-- **Cost:** version 3 of `lab.toml`, while it holds such a record.
-- **Open:** a file of version 2 has no record, so its names come from the users that `pool.updates` still lists. That misses a rotated key if a current `pool.updates` is copied in first
-  (`test_copied_updates_hide_rotated_key_from_version_2`, an expected failure). By reading, it also does if `pool.updates` lacks the user, or an earlier revocation that is published.
+- **Cost:** version 3 of `lab.toml`, if it has a key ring.
+- **Later:** [a repeated revocation, and files of version 2](repeated-offline-revocation-records-nothing.md).
 - **Tests:** `test_copied_updates_hide_rotated_key` and `test_version_2_revocation_covers_rotated_key`; `an_offline_revocation_in_an_old_copy_covers_a_rotated_key` and `an_offline_revocation_covers_a_rotated_key_after_a_membership_refresh` in `crates/jesper/tests/cli/key_rotation.rs`.

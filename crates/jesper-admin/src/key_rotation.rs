@@ -45,7 +45,15 @@ impl LabDirectory {
         for node in list.nodes.iter_mut().filter(|node| revoked_keys.contains_key(&node.key)) {
             node.state = NodeState::Retired;
         }
-        Ok(KeyRing::build(list, revoked_keys, &previous, &self.recovered_generations, &root_keys)?)
+        let starts_generation = !self.revoked_user_names.is_empty();
+        Ok(KeyRing::build(
+            list,
+            revoked_keys,
+            &previous,
+            &self.recovered_generations,
+            &root_keys,
+            starts_generation,
+        )?)
     }
 }
 

@@ -114,7 +114,9 @@ impl LabDirectory {
         let create_placeholder = || NodeList::new(secrets.lab.to_string(), PublicKey::default());
         let list = file.as_ref().map_or_else(create_placeholder, |file| file.lab.clone());
         let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
-        lab.infer_user_revocations();
+        if let (Some(revocations), Some(file)) = (lab.infer_user_revocations(), &mut lab.file) {
+            file.user_revocations = revocations;
+        }
         lab.adopt_published_list();
         Ok(lab)
     }
@@ -191,9 +193,10 @@ impl LabDirectory {
         {
             self.check_entry(&membership)?;
         }
+        let earlier_revocations = self.infer_user_revocations();
         self.membership = Some(membership);
+        self.save_inferred_revocations(earlier_revocations)?;
         self.adopt_published_list();
-        self.save_inferred_revocations()?;
         Ok(self.get_membership()?.save_updates(&get_updates_path(&self.path.join(POOL_FILE_NAME)))?)
     }
 
@@ -333,7 +336,7 @@ impl LabDirectory {
         let user_revocations =
             key_ring.as_ref().map(|ring| self.build_user_revocations(ring)).unwrap_or_default();
         let file = LabFile {
-            format_version: Some(select_lab_file_version(&user_revocations)),
+            format_version: Some(select_lab_file_version(key_ring.is_some())),
             pool,
             signature: root_key.sign(&pool, self.list.clone()).signature,
             ancestors,

@@ -72,6 +72,7 @@ impl LabDirectory {
 
     /// Returns the entry of a node that is not retired. `name` may have the `LAB.` prefix.
     pub fn get_node_mut(&mut self, name: &str) -> Result<&mut NodeEntry, AdminError> {
+        self.add_omitted_node(name);
         let index = self.find_node_index(name)?;
         match &mut self.list.nodes[index] {
             node if node.is_retired() => Err(AdminError::NodeRetired(node.name.clone())),
@@ -121,23 +122,25 @@ impl LabDirectory {
         Ok(path)
     }
 
-    /// Removes a user from the list and returns its scope.
-    pub fn revoke_user(&mut self, name: &str) -> Result<Scope, AdminError> {
-        match self.list.users.iter().position(|user| user.name == name) {
-            Some(index) => {
-                self.revoked_user_names.push(name.into());
-                Ok(self.list.users.remove(index).scope)
-            }
-            None => {
-                Err(AdminError::NotFound { lab: self.list.name.clone(), kind: "user", name: name.into() })
-            }
+    /// Revokes every key of the user `name`, also one that another copy has issued since an earlier revocation.
+    pub fn revoke_user(&mut self, name: &str) -> Result<(), AdminError> {
+        let published_users = self.find_published_lab().map(|lab| &lab.get_current_list().users);
+        let is_published = published_users.into_iter().flatten().any(|user| user.name == name);
+        if !is_published && !self.has_revoked_user(name) {
+            self.get_user(name)?;
         }
+        self.list.users.retain(|user| user.name != name);
+        self.revoked_user_names.push(name.into());
+        Ok(())
     }
 
-    /// Returns whether `lab.toml` has revoked the user `name`, whom the last known membership still lists.
-    pub fn has_unpublished_revocation(&self, name: &str) -> bool {
-        let has_user = |list: &NodeList| list.users.iter().any(|user| user.name == name);
-        !has_user(&self.list) && self.find_published_lab().is_some_and(|lab| has_user(lab.get_current_list()))
+    pub fn get_user(&self, name: &str) -> Result<&UserEntry, AdminError> {
+        let user = self.list.users.iter().find(|user| user.name == name);
+        user.ok_or_else(|| AdminError::NotFound {
+            lab: self.list.name.clone(),
+            kind: "user",
+            name: name.into(),
+        })
     }
 
     /// Returns whether the key ring in `lab.toml` revokes a user `name`, and no present user has that name.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::AdminError;
 
-const MIN_EXPLICIT_LAB_FILE_VERSION: u8 = 2;
+pub(crate) const MIN_EXPLICIT_LAB_FILE_VERSION: u8 = 2;
 const LAB_FILE_VERSION: u8 = 3;
 
 /// The contents of `lab.toml`.
@@ -167,9 +167,9 @@ impl CertificateFile {
     }
 }
 
-/// Returns the lowest version of `lab.toml` that can hold `user_revocations`.
-pub(crate) fn select_lab_file_version(user_revocations: &BTreeMap<String, GenerationId>) -> u8 {
-    if user_revocations.is_empty() { MIN_EXPLICIT_LAB_FILE_VERSION } else { LAB_FILE_VERSION }
+/// Only version 3 shows that a key ring has no unpublished revocation that `user_revocations` omits.
+pub(crate) fn select_lab_file_version(has_key_ring: bool) -> u8 {
+    if has_key_ring { LAB_FILE_VERSION } else { MIN_EXPLICIT_LAB_FILE_VERSION }
 }
 
 pub(crate) fn compute_list_hash(list: &NodeList) -> Hash {

@@ -6,6 +6,7 @@
 use jesper_types::{NodeList, UserEntry};
 
 use crate::LabDirectory;
+use crate::key_rotation::list_user_keys;
 
 impl LabDirectory {
     /// Applies the changes that the tied lists have made to `base`. Returns whether a next version must end a tie.
@@ -25,6 +26,7 @@ impl LabDirectory {
     }
 
     /// Adds the users that have lost a tie. That needs no common base, so it can finish an interrupted merge.
+    /// It must precede an unsaved change to the users, which it would undo.
     pub fn merge_tied_users(&mut self) {
         let lists = self.list_tied_lists();
         let (Some(published), [current, others @ ..]) = (self.find_published_lab(), &lists[..]) else {
@@ -42,6 +44,7 @@ impl LabDirectory {
             }
         }
         self.list.users = users;
+        self.issued_user_keys.extend(list_user_keys(&self.list));
     }
 
     /// Returns the lists of a tie that includes the one in `lab.toml`. A file of version 1 can revoke without a ring.

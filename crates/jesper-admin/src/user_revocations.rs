@@ -1,13 +1,13 @@
 //! Extends a revocation to the keys that other copies of the lab directory have issued to the same user.
 //!
-//! `lab.toml` records the user's name and the generation that the revocation has started. A published list whose key
+//! Every revocation starts a generation, which `lab.toml` records with the user's name. A published list whose key
 //! ring lacks that generation was signed without knowledge of the revocation, so the next list omits the name.
 
 use std::collections::BTreeMap;
 
-use jesper_types::{GenerationId, KeyRing, UserEntry};
+use jesper_types::{GenerationId, KeyRing, PublicKey, UserEntry};
 
-use crate::public_files::select_lab_file_version;
+use crate::public_files::{MIN_EXPLICIT_LAB_FILE_VERSION, select_lab_file_version};
 use crate::{AdminError, LabDirectory, LabFile};
 
 impl LabDirectory {
@@ -35,29 +35,49 @@ impl LabDirectory {
         retained.chain(names.map(|name| (name.clone(), current_id))).collect()
     }
 
-    /// Derives `user_revocations` for a file of version 2 from the revoked users that `pool.updates` still lists.
-    pub(crate) fn infer_user_revocations(&mut self) {
-        let (Some(file), Some(published)) = (&self.file, self.find_published_lab()) else { return };
-        let Some(ring) = file.key_ring.as_ref().filter(|_| file.user_revocations.is_empty()) else { return };
-        // While the oldest of these generations is unpublished, so are all the revocations.
-        let mut ids = ring.generations().iter().map(|generation| generation.id);
-        let Some(id) = ids.find(|id| !published.key_rings.has_generation(*id)) else { return };
-        let users = published.get_current_list().users.iter();
-        let revoked_users = users
-            .filter(|user| ring.revoked_keys.contains_key(&user.key) && self.has_revoked_user(&user.name));
-        let user_revocations = revoked_users.map(|user| (user.name.clone(), id)).collect();
-        self.file = Some(LabFile { user_revocations, ..file.clone() });
+    /// Derives `user_revocations` for a file of version 2: the names whose revocation can be unpublished. Returns
+    /// `None` if the membership has all the file's generations, as release 0.2.0 also saves it before their publication.
+    pub(crate) fn infer_user_revocations(&self) -> Option<BTreeMap<String, GenerationId>> {
+        let file =
+            self.file.as_ref().filter(|file| file.format_version == Some(MIN_EXPLICIT_LAB_FILE_VERSION))?;
+        let (ring, published) = (file.key_ring.as_ref()?, self.find_published_lab()?);
+        let ids = ring.generations().iter().map(|generation| generation.id);
+        let unpublished_ids = Vec::from_iter(ids.filter(|id| !published.key_rings.has_generation(*id)));
+        let newest_id = *unpublished_ids.last()?;
+        // Each revocation and root key rotation has started a generation. Any further one is from the revocation of a
+        // key that another copy has revoked too, and nothing shows which key that is.
+        let is_unpublished = |key: &PublicKey| !published.key_rings.is_revoked(key);
+        let key_count = ring.revoked_keys.keys().filter(|key| is_unpublished(key)).count();
+        let rotation_count =
+            file.lab.rotations.len().saturating_sub(published.get_current_list().rotations.len());
+        let is_ambiguous = unpublished_ids.len() > key_count + rotation_count;
+        let revoked_users = ring.revoked_keys.iter().filter(|(key, name)| {
+            (is_ambiguous || is_unpublished(key))
+                && file.lab.nodes.iter().all(|node| node.key != **key)
+                && file.lab.users.iter().all(|user| user.name != **name)
+        });
+        Some(revoked_users.map(|(_, name)| (name.clone(), newest_id)).collect())
     }
 
-    /// Saves the result of [`Self::infer_user_revocations`], which a newer `pool.updates` cannot reproduce.
-    pub(crate) fn save_inferred_revocations(&mut self) -> Result<(), AdminError> {
+    /// Saves the result of [`Self::infer_user_revocations`], without the names that `earlier_revocations`, its result
+    /// for the previous membership, excludes.
+    pub(crate) fn save_inferred_revocations(
+        &mut self,
+        earlier_revocations: Option<BTreeMap<String, GenerationId>>,
+    ) -> Result<(), AdminError> {
         let path = self.get_lab_file_path();
-        if let Some(file) = self.file.as_mut().filter(|file| !file.user_revocations.is_empty()) {
-            let format_version = Some(select_lab_file_version(&file.user_revocations));
-            if file.format_version != format_version {
-                LabFile { format_version, ..file.clone() }.save(&path)?;
-                file.format_version = format_version;
+        match (self.infer_user_revocations(), &mut self.file) {
+            (Some(mut user_revocations), Some(file)) => {
+                user_revocations.retain(|name, _| {
+                    earlier_revocations.as_ref().is_none_or(|earlier| earlier.contains_key(name))
+                });
+                let format_version = Some(select_lab_file_version(file.key_ring.is_some()));
+                let upgraded_file = LabFile { format_version, user_revocations, ..file.clone() };
+                upgraded_file.save(&path)?;
+                *file = upgraded_file;
             }
+            (None, Some(file)) if earlier_revocations.is_some() => file.user_revocations.clear(),
+            _ => {}
         }
         Ok(())
     }

@@ -3,8 +3,6 @@
 import re
 import shutil
 
-import pytest
-
 from regressions.harness.membership import copy_lab_directory, require_lab_success
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -101,12 +99,10 @@ def test_version_2_revocation_covers_rotated_key(is_control):
     check_rotated_key(is_version_2=not is_control, copies_updates=False)
 
 
-@pytest.mark.xfail(reason="a lab.toml of version 2 does not record which revocations are unpublished")
 def test_copied_updates_hide_rotated_key_from_version_2(is_control):
     check_rotated_key(is_version_2=True, copies_updates=not is_control)
 
 
-@pytest.mark.xfail(reason="the copy takes its first revocation for unpublished, and records no second one")
 def test_repeated_offline_revocation_records_nothing(is_control):
     with Pool() as pool:
         original, copy = start_with_users(pool, "alice")

@@ -1,4 +1,4 @@
-"""A failed `user rotate` reaches two labs. While those are down, another copy of the lab directory revokes the user.
+"""An offline `user rotate` reaches two labs. While those are down, another copy of the lab directory revokes the user.
 
 With --control no node stops.
 """
@@ -20,7 +20,8 @@ def test_partitioned_rotation_undoes_revocation(is_control):
         pool.stop_nodes(majority)
         # The second rotation gives this copy the higher version.
         for name in ("alice", "bob"):
-            print(describe_result(run_lab_command(pool, rotating_copy, "user", "rotate", name)))
+            require_lab_success(pool, rotating_copy, "user", "rotate", name, "--offline")
+        print(describe_result(run_lab_command(pool, rotating_copy, "lab", "publish")))
         pool.stop_nodes(minority)
         pool.start_nodes(majority)
         revoke_user = lambda: run_lab_command(pool, revoking_copy, "user", "revoke", "alice").returncode == 0

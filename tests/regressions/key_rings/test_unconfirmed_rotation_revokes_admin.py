@@ -10,16 +10,15 @@ from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
-def test_unconfirmed_rotation_revokes_admin(is_control):
+def check_confirmed_key(failed_commands):
     with Pool() as pool:
         pool.start_all()
         require_lab_success(pool, pool.get_lab_directory(), "user", "add", "alice")
         failed_copy, confirmed_copy = copy_lab_directory(pool, "failed"), copy_lab_directory(pool, "confirmed")
         majority, minority = pool.nodes[:4], pool.nodes[4:]
         pool.stop_nodes(majority)
-        if not is_control:
-            print(describe_result(run_lab_command(pool, failed_copy, "user", "rotate", "admin")))
+        for arguments in failed_commands:
+            print(describe_result(run_lab_command(pool, failed_copy, *arguments)))
         pool.stop_nodes(minority)
         pool.start_nodes(majority)
         rotate_admin = lambda: run_lab_command(pool, confirmed_copy, "user", "rotate", "admin").returncode == 0
@@ -32,3 +31,12 @@ def test_unconfirmed_rotation_revokes_admin(is_control):
         require_within(lambda: count_memberships() == 1, 60, "equal memberships")
         result = pool.run_command("pool", "labs", config=confirmed_copy / "client.toml")
         assert result.returncode == 0, describe_result(result)
+
+
+def test_unconfirmed_rotation_revokes_admin(is_control):
+    check_confirmed_key([] if is_control else [["user", "rotate", "admin"]])
+
+
+@pytest.mark.xfail(reason="`lab publish` sends a signed list to a minority, because it can revoke a key", strict=False)
+def test_partly_published_rotation_revokes_admin(is_control):
+    check_confirmed_key([] if is_control else [["user", "rotate", "admin", "--offline"], ["lab", "publish"]])

@@ -77,7 +77,7 @@ fn miss_revocation(simulation: &mut Simulation, roles: Roles, is_restarted: bool
     }
     let lab = &simulation.pool.labs[0];
     let revoked_keys = [(SecretKey::from_seed([1; 32]).public_key(), "eve".into())].into();
-    let ring = KeyRing::build(&lab.list, revoked_keys, &[], &[], std::slice::from_ref(&lab.root_key));
+    let ring = KeyRing::build(&lab.list, revoked_keys, &[], &[], std::slice::from_ref(&lab.root_key), false);
     let ring = ring.ok().flatten().expect("a revocation needs a key ring");
     let generation = ring.generations()[0].id;
     let update = MembershipUpdate::KeyRing(lab.root_key.sign(simulation.verifier.pool(), ring).into());

@@ -36,6 +36,8 @@ pub struct LabSession<'a> {
     pub is_online: bool,
     /// Requires a quorum of labs to hold the list, even if it has no change that the reachable ones lack.
     pub needs_lab_quorum: bool,
+    /// The number of labs from which the session has fetched the membership.
+    responding_lab_count: usize,
     /// The pool of a directory whose `lab.toml` is from before `lab join`.
     unjoined_pool: Option<Membership>,
     context: &'a Context,
@@ -80,6 +82,7 @@ impl LabArguments {
                 "warning: lab.toml has an unpublished change, which the lab's next change without --offline also publishes"
             );
         }
+        session.lab.merge_tied_users();
         Ok(session)
     }
 
@@ -89,7 +92,15 @@ impl LabArguments {
         let unjoined_pool = if self.offline { None } else { lab.load_unjoined_pool()? };
         let is_online = !self.offline && (lab.get_membership().is_ok() || unjoined_pool.is_some());
         let lock = MembershipLock::for_root_key();
-        Ok(LabSession { lock, is_online, lab, needs_lab_quorum: false, unjoined_pool, context })
+        Ok(LabSession {
+            lock,
+            is_online,
+            lab,
+            needs_lab_quorum: false,
+            responding_lab_count: 0,
+            unjoined_pool,
+            context,
+        })
     }
 
     /// Adds the generations that saved values use, but that the published key ring has lost, and publishes it again.
@@ -133,10 +144,21 @@ impl LabSession<'_> {
             if should_lock {
                 publisher = self.lock.acquire(publisher).await?;
             }
-            self.apply_survey(publisher.survey_lab(&known, false).await?)?;
+            let survey = publisher.survey_lab(&known, false).await?;
+            self.responding_lab_count = survey.count_responding_labs();
+            self.apply_survey(survey)?;
             self.unjoined_pool = None;
         }
         Ok(())
+    }
+
+    /// Fails unless the membership is from a quorum of labs, and so has every confirmed change to users.
+    pub fn require_lab_quorum(&self) -> Result<()> {
+        require_lab_count(
+            self.responding_lab_count,
+            compute_lab_quorum(self.lab.get_membership()?),
+            "respond",
+        )
     }
 
     /// Fails unless enough labs and nodes respond to show every revocation and generation that a rotation must keep.
@@ -205,7 +227,6 @@ impl LabSession<'_> {
     }
 
     async fn save_and_publish_list(&mut self) -> Result<()> {
-        self.lab.merge_tied_users();
         self.lab.save_list()?;
         self.warn_of_full_key_ring();
         if self.is_online { self.publish_list().await } else { Ok(()) }

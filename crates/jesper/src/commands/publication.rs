@@ -70,12 +70,14 @@ impl Publication<'_> {
         Ok(survey)
     }
 
-    /// Returns whether the file revokes a user and is already published, possibly at fewer labs than a quorum.
+    /// Returns whether the file revokes a name again, or revokes a user and is already published, possibly at fewer
+    /// labs than a quorum.
     fn is_repeated_revocation(&self) -> Result<bool> {
         let lab = self.get_published_lab()?;
         let mut revoked_keys = self.file.key_ring.iter().flat_map(|ring| ring.revoked_keys.keys());
-        Ok(*lab.get_current_list() == self.file.lab
-            && revoked_keys.any(|key| lab.nodes.iter().all(|node| node.key != *key)))
+        Ok(self.file.user_revocations.values().any(|id| !lab.key_rings.has_generation(*id))
+            || *lab.get_current_list() == self.file.lab
+                && revoked_keys.any(|key| lab.nodes.iter().all(|node| node.key != *key)))
     }
 
     fn get_published_lab(&self) -> Result<&Lab> {

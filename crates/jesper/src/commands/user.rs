@@ -1,6 +1,6 @@
 //! `jesper user`: issues, rotates and revokes a lab's scoped user keys.
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use jesper_types::{Key, Permission, Scope, SecretKey};
 use serde_json::json;
@@ -55,10 +55,11 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             UserCommand::Rotate(UserArguments { name, lab }) => {
                 let mut session = lab.open_session(context).await?;
                 let is_recovery = session.lab.file().is_none();
-                let scope = match session.lab.revoke_user(&name) {
+                let scope = match session.lab.get_user(&name).map(|user| user.scope.clone()) {
+                    Ok(scope) => session.lab.revoke_user(&name).map(|()| scope)?,
                     // An outdated `lab.toml` keeps only the revocation of an unpublished rotation.
                     Err(_) if name == jesper_admin::ADMIN_USER_NAME => Scope::new_unrestricted(),
-                    result => result?,
+                    Err(error) => return Err(error.into()),
                 };
                 issue_user(&mut session, &name, scope).await?;
                 if is_recovery { lab.recover_generations(session).await } else { Ok(()) }
@@ -67,9 +68,8 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let mut session = lab.open_session(context).await?;
                 // An earlier attempt can have reached too few labs.
                 session.needs_lab_quorum = true;
-                // Only the pool can show that no later user has the name of a revoked one.
-                let is_repeated = session.is_online && session.lab.has_revoked_user(&name);
-                if !is_repeated && !session.lab.has_unpublished_revocation(&name) {
+                // Only a quorum can show that no later user has the name of a revoked one.
+                if !(session.lab.has_revoked_user(&name) && session.require_lab_quorum().is_ok()) {
                     session.lab.revoke_user(&name)?;
                 }
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
@@ -113,6 +113,10 @@ fn build_scope(namespaces: Vec<String>, mut permissions: Vec<Permission>) -> Res
 }
 
 async fn issue_user(session: &mut LabSession<'_>, name: &str, scope: Scope) -> Result<()> {
+    // A list that reaches only a minority can later replace the keys that a quorum has confirmed.
+    if session.is_online {
+        session.require_lab_quorum().context("nothing was changed")?;
+    }
     let config_path = session.lab.issue_user(name, scope, SecretKey::generate())?;
     let text = format!(
         "Issued a key to user {name}. Their config is {}, with the pool files beside it.",

@@ -5,7 +5,7 @@ use std::fs;
 use futures::TryStreamExt;
 use jesper_admin::{DevLayout, LabFile, NodeConfig};
 use jesper_client::{CHUNK_BYTES, Client, Metadata, Publisher, PutOptions, RecordClient};
-use jesper_types::{ClientConfig, DataKeys, Key, Membership, MembershipUpdate, SecretKey};
+use jesper_types::{ClientConfig, DataKeys, Key, Membership, MembershipUpdate, SecretKey, Verifier};
 use serde_json::json;
 
 use crate::data::generate_bytes;
@@ -337,13 +337,18 @@ fn a_revocation_fails_for_the_name_of_a_discarded_node() {
 }
 
 #[test]
-fn an_offline_revocation_fails_for_a_user_who_can_have_been_added_again() {
+fn an_offline_revocation_covers_a_user_who_was_added_again() {
     let pool = TestPool::start();
     pool.add_user("eve", "");
     pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
     copy_lab_directory(&pool, "backup");
     pool.add_user("eve", "");
-    pool.run_line(0, "user revoke eve --offline --lab-dir backup").assert_failure(1, "no user");
+    pool.run_line(0, "user revoke eva --offline --lab-dir backup").assert_failure(1, "no user");
+    pool.run_line(0, "user revoke eve --offline --lab-dir backup").assert_success();
+    pool.run_line(0, "pool publish backup/lab.toml").assert_failure(1, "newer node list");
+    pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
+    pool.add_user("eve", "");
     pool.run_line(0, "user revoke eve --lab-dir backup").assert_success();
     assert!(!pool.run_line(0, "user list --lab-dir pool/lab-00").into_text().contains("eve"));
 }
@@ -428,4 +433,139 @@ fn a_lab_file_of_version_1_removes_no_published_user() {
     fs::remove_file(path).unwrap();
     pool.run_line(0, "lab publish --lab-dir backup").assert_success();
     pool.run_as_user("carol", "pool labs").assert_success();
+}
+
+/// Signs one change in each of the copies `first` and `second`, and publishes both lists with one version.
+async fn publish_tied_lists(pool: &TestPool, first_change: &str, second_change: &str) {
+    for (copy, change) in [("first", first_change), ("second", second_change)] {
+        copy_lab_directory(pool, copy);
+        pool.run_line(0, &format!("{change} --offline --lab-dir {copy}")).assert_success();
+        let file = LabFile::load(&pool.get_path(copy).join("lab.toml")).unwrap();
+        publish_unchecked(pool, file.list_updates()).await;
+    }
+}
+
+#[tokio::test]
+async fn the_merge_of_a_tie_keeps_a_user_who_is_added_again() {
+    let pool = TestPool::start();
+    pool.add_user("alice", "");
+    publish_tied_lists(&pool, "user revoke alice", "user rotate alice").await;
+    pool.run_line(0, "user add alice --lab-dir first").assert_success();
+    pool.run_line(0, "--config first/users/alice/client.toml pool labs").assert_success();
+    pool.run_line(0, "--config second/users/alice/client.toml pool labs").assert_exit_code(8);
+}
+
+#[tokio::test]
+async fn the_merge_of_a_tie_restores_no_revoked_name() {
+    let pool = TestPool::start();
+    pool.add_user("alice", "");
+    publish_tied_lists(&pool, "user add eve", "user add eve").await;
+    pool.run_line(0, "user revoke eve --lab-dir first").assert_success();
+    assert_eq!(pool.list_field("user list --lab-dir second", "name"), json!(["admin", "alice"]));
+}
+
+/// Rewrites `lab.toml` of `copy` as releases 0.2.0 and 0.3.0 write it.
+fn convert_to_version_2(pool: &TestPool, copy: &str) -> LabFile {
+    let path = pool.get_path(copy).join("lab.toml");
+    let file =
+        LabFile { format_version: Some(2), user_revocations: [].into(), ..LabFile::load(&path).unwrap() };
+    file.save(&path).unwrap();
+    file
+}
+
+#[test]
+fn a_lab_file_of_version_2_revokes_only_the_names_of_its_unpublished_revocations() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    pool.add_user("bob", "");
+    copy_lab_directory(&pool, "backup");
+    for command in [
+        "user revoke bob --offline --lab-dir backup",
+        "pool publish backup/lab.toml",
+        "user add bob --lab-dir pool/lab-00",
+        "user revoke eve --offline --lab-dir backup",
+    ] {
+        pool.run_line(0, command).assert_success();
+    }
+    convert_to_version_2(&pool, "backup");
+    pool.run_line(0, "lab publish --lab-dir backup").assert_success();
+    assert_eq!(pool.list_field("user list --lab-dir backup", "name"), json!(["admin", "bob"]));
+}
+
+#[test]
+fn a_lab_file_of_version_2_covers_a_rotated_key_after_a_published_revocation() {
+    for is_release_0_2 in [false, true] {
+        let pool = TestPool::start();
+        pool.add_user("bob", "");
+        copy_lab_directory(&pool, "backup");
+        for command in [
+            "user add eve --offline --lab-dir backup",
+            "user revoke bob --offline --lab-dir backup",
+            "pool publish backup/lab.toml",
+            "user rotate eve --lab-dir pool/lab-00",
+            "user revoke eve --offline --lab-dir backup",
+        ] {
+            pool.run_line(0, command).assert_success();
+        }
+        let file = convert_to_version_2(&pool, "backup");
+        // That release also writes an offline change to `pool.updates`.
+        if is_release_0_2 {
+            let mut membership = Membership::load(&pool.get_path("backup/pool.toml")).unwrap();
+            membership.apply_updates(&file.list_updates(), &Verifier::new(file.pool)).unwrap();
+            membership.save_updates(&pool.get_path("backup/pool.updates")).unwrap();
+        }
+        for command in ["user list", "lab publish"] {
+            pool.run_line(0, &format!("{command} --lab-dir backup")).assert_success();
+        }
+        pool.run_as_user("eve", "pool labs").assert_failure(8, "revoked");
+    }
+}
+
+#[test]
+fn a_revocation_that_a_quorum_holds_is_repeated_without_a_new_generation() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    for _ in 0..2 {
+        pool.run_line(0, "user revoke eve --lab-dir pool/lab-00").assert_success();
+    }
+    let file = LabFile::load(&pool.get_lab_directory(0).join("lab.toml")).unwrap();
+    assert_eq!(file.key_ring.unwrap().generations().len(), 1);
+}
+
+#[test]
+fn no_user_key_is_issued_without_a_quorum_of_labs() {
+    let pool = TestPool::start();
+    pool.nodes()[3..].iter().for_each(|node| node.kill().unwrap());
+    let read_files =
+        || ["lab.toml", "client.toml"].map(|name| fs::read(pool.get_lab_directory(0).join(name)).unwrap());
+    let expected = read_files();
+    for command in ["user add alice", "user rotate admin"] {
+        pool.run_line(0, &format!("{command} --lab-dir pool/lab-00")).assert_failure(4, "but 4 are required");
+        assert!(read_files() == expected, "{command} changed the lab directory");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_the_newest_list_omits_can_be_activated() {
+    let pool = TestPool::start();
+    pool.add_user("alice", "");
+    copy_lab_directory(&pool, "backup");
+    pool.run_line(0, "node add omitted --address 127.0.0.1:1 --lab-dir pool/lab-00").assert_success();
+    for name in ["first", "second"] {
+        pool.run_line(0, &format!("user add {name} --offline --lab-dir backup")).assert_success();
+    }
+    publish_unchecked(&pool, LabFile::load(&pool.get_path("backup/lab.toml")).unwrap().list_updates()).await;
+    pool.run_line(0, "node set omitted --active --lab-dir backup").assert_success();
+    assert_eq!(pool.list_field("node list", "state"), json!(vec!["active"; 7]));
+}
+
+#[test]
+fn the_publication_of_a_repeated_offline_revocation_needs_a_quorum_of_labs() {
+    let pool = TestPool::start();
+    pool.add_user("eve", "");
+    for option in ["", " --offline"] {
+        pool.run_line(0, &format!("user revoke eve --lab-dir pool/lab-00{option}")).assert_success();
+    }
+    pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
+    pool.run_line(0, "pool publish pool/lab-00/lab.toml").assert_failure(4, "but 4 are required");
 }

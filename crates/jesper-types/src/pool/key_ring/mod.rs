@@ -60,13 +60,15 @@ impl Signable for KeyRing {
 impl KeyRing {
     /// Returns the ring for `list` that supersedes all of `previous`, or `None` if the lab needs none.
     /// `revoked_keys` includes those of `previous`. `root_keys` holds the secrets of the root keys of `list`.
-    /// `recovered_generations` can be in use although no ring of `previous` has them.
+    /// `recovered_generations` can be in use although no ring of `previous` has them. With `starts_generation`, the
+    /// ring has a new generation even if it revokes no further key.
     pub fn build(
         list: &NodeList,
         revoked_keys: BTreeMap<PublicKey, String>,
         previous: &[&KeyRing],
         recovered_generations: &[Generation],
         root_keys: &[SecretKey],
+        starts_generation: bool,
     ) -> Result<Option<Self>, MembershipError> {
         if revoked_keys.is_empty() && list.rotations.is_empty() {
             return Ok(None);
@@ -85,8 +87,9 @@ impl KeyRing {
                 generations.push(*recovered);
             }
         }
-        let unchanged =
-            previous.iter().find(|ring| ring.root_key == root_key && ring.revoked_keys == revoked_keys);
+        let unchanged = previous.iter().find(|ring| {
+            !starts_generation && ring.root_key == root_key && ring.revoked_keys == revoked_keys
+        });
         let current = unchanged.and_then(|ring| ring.generations.last().copied()).unwrap_or_else(|| {
             // A counter would repeat a key in a lab directory that is restored from a backup.
             let is_unused = |id: &GenerationId| generations.iter().all(|generation| generation.id != *id);

@@ -11,7 +11,8 @@ fn sign_ring(
 ) -> Arc<Signed<KeyRing>> {
     let (lab, revoked_keys) =
         (&pool.labs[0], revoked_keys.iter().map(|key| (key.public_key(), "user".into())).collect());
-    let ring = KeyRing::build(&lab.list, revoked_keys, previous, &[], std::slice::from_ref(&lab.root_key));
+    let ring =
+        KeyRing::build(&lab.list, revoked_keys, previous, &[], std::slice::from_ref(&lab.root_key), false);
     Arc::new(lab.root_key.sign(&pool.config.id, ring.unwrap().unwrap()))
 }
 
@@ -116,7 +117,7 @@ fn a_full_ring_accepts_a_revocation_and_refuses_a_larger_scope() {
     let mut list = list.clone();
     let mut build_ring = |namespace_count| {
         list.users.last_mut().unwrap().scope = create_scope(namespace_count);
-        KeyRing::build(&list, ring.revoked_keys.clone(), &[&ring], &[], std::slice::from_ref(root_key))
+        KeyRing::build(&list, ring.revoked_keys.clone(), &[&ring], &[], std::slice::from_ref(root_key), false)
     };
     assert!(build_ring(65).is_err());
     assert_eq!(build_ring(32).unwrap().unwrap().count_omitted_generations(), 0);
@@ -154,8 +155,14 @@ fn a_saved_ring_outlasts_its_root_key_until_the_successor_signs_one() {
     assert!(loaded.authorize_admin(&pool.labs[0].get_user()).is_err());
 
     let root_keys = [old_key, next_key.clone()];
-    let ring =
-        KeyRing::build(&pool.labs[0].list, old_ring.revoked_keys.clone(), &[&old_ring], &[], &root_keys);
+    let ring = KeyRing::build(
+        &pool.labs[0].list,
+        old_ring.revoked_keys.clone(),
+        &[&old_ring],
+        &[],
+        &root_keys,
+        false,
+    );
     let ring = MembershipUpdate::KeyRing(next_key.sign(&pool.config.id, ring.unwrap().unwrap()).into());
     loaded.apply_confirmed_updates(&[ring, old_update], &verifier).unwrap();
     assert!(!loaded.get_lab(&pool.labs[0].id).unwrap().needs_new_key_ring());
