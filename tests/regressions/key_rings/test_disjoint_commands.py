@@ -2,7 +2,7 @@
 
 import pytest
 
-from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
+from regressions.harness.membership import copy_lab_directory, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
 
@@ -22,7 +22,7 @@ def run_on_disjoint_nodes(pool, is_control, first_command, second_command):
     return results
 
 
-@pytest.mark.xfail(reason="two labs confirm a change to nodes, and the list with the highest version replaces the others")
+@pytest.mark.xfail(reason="two labs confirm a change to nodes, and a list with a higher version replaces it")
 def test_disjoint_commands_replace_node_change(is_control):
     with Pool() as pool:
         pool.start_all()
