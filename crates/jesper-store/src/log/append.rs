@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::frame::{SYNC_MARKER_BYTES, append_sync_marker};
 use super::last_segment::{record_durable_position, record_last_segment};
-use super::parity::append_parity;
+use super::parity::{ParityLock, append_parity};
 use super::segment::SegmentName;
 use super::space::{RESERVE_FILE, ReserveState, create_reserve_file};
 use super::{SegmentLog, WrittenBytes};
@@ -44,6 +44,7 @@ pub(super) struct SegmentAppend {
     /// `None` starts a new segment.
     active_file: Option<ActiveFile>,
     segment_start: u64,
+    parity_lock: ParityLock,
     offset: u64,
     bytes: Arc<Vec<u8>>,
     salt: u64,
@@ -82,6 +83,10 @@ impl SegmentLog {
         SegmentAppend {
             active_file: self.active_file.clone(),
             segment_start,
+            parity_lock: self
+                .get_active_segment()
+                .map(|segment| segment.parity_lock.clone())
+                .unwrap_or_default(),
             offset,
             bytes: self.writing.clone(),
             salt: self.identity.salt,
@@ -186,6 +191,7 @@ impl SegmentAppend {
         if let Some(marker) = &active.marker {
             let _ = record_durable_position(&**marker, self.segment_start + end_offset);
         }
+        let _guard = self.parity_lock.lock();
         append_parity(disk, &name, file, self.offset, &self.bytes);
         Ok(active)
     }

@@ -28,7 +28,11 @@ impl SegmentLog {
             let holes = segment.list_holes(self.config.min_hole_bytes);
             let hole_bytes = holes.iter().map(|hole| hole.end - hole.start).sum();
             if self.can_punch_holes && hole_bytes > segment.hole_bytes && segment.purged_location.is_none() {
-                self.submit_operation(FileOperation::PunchHoles { name: segment.name.to_string(), holes });
+                self.submit_operation(FileOperation::PunchHoles {
+                    name: segment.name.to_string(),
+                    holes,
+                    parity_lock: segment.parity_lock.clone(),
+                });
                 return Some(HolePunch { segment_index, hole_bytes });
             }
         }

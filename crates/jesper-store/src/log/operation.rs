@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::identity::DAMAGE_FILE;
-use super::parity::{append_parity, get_parity_name, punch_holes, remove_parity};
+use super::parity::{ParityLock, append_parity, get_parity_name, punch_holes, remove_parity};
 use super::quarantine::{create_entry, write_cause};
 use super::read::describe_read_error;
 use crate::disk::{make_fatal, read_with_filler};
@@ -36,6 +36,7 @@ pub(crate) enum FileOperation {
     PunchHoles {
         name: String,
         holes: Vec<Range<u64>>,
+        parity_lock: ParityLock,
     },
     /// Makes every later `open` fail with `Damaged` and this cause.
     MarkDamaged(String),
@@ -86,8 +87,10 @@ impl FileOperation {
                 write_temporary(disk, &bytes, offset)?;
                 return Ok(());
             }
-            Self::PunchHoles { name, holes } => {
-                let result = disk.open_file(&name).and_then(|file| punch_holes(disk, &name, &*file, &holes));
+            Self::PunchHoles { name, holes, parity_lock } => {
+                let result = disk
+                    .open_file(&name)
+                    .and_then(|file| punch_holes(disk, &name, &*file, &holes, &parity_lock));
                 return result.map_err(OperationError::HolePunch);
             }
             Self::PublishTemporary(name) => {

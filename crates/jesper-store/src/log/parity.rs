@@ -7,9 +7,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
+use parking_lot::Mutex;
 
 use super::frame::{FRAME_HEADER_BYTES, encode_file_part, read_intact_file_part};
 use crate::disk::{self, read_with_filler};
@@ -22,6 +24,9 @@ const STRIPE_BYTES: u64 = 1 << 20;
 const COLUMN_COUNT: usize = 2;
 /// The CRC-32C of [`BLOCK_BYTES`] zeros.
 const ZERO_BLOCK_CRC: u32 = 0x98f9_4189;
+
+/// Serializes the updates of a segment's stripes. Appends, hole punches and repairs run on different threads.
+pub(super) type ParityLock = Arc<Mutex<()>>;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Stripe {
@@ -99,7 +104,34 @@ impl Stripe {
         Ok(Some(stripe))
     }
 
-    /// Rebuilds each block of the covered `bytes` that is the only corrupt one of its column.
+    /// Accounts for a write of `bytes` at `offset` of `file`, in which this stripe begins at `start`. A block that is
+    /// corrupt before that write keeps its parity.
+    fn replace_bytes(
+        &mut self,
+        file: &dyn DiskFile,
+        start: u64,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let (covered_end, end) = (start + u64::from(self.length), offset + bytes.len() as u64);
+        for block_start in
+            (start.max(offset - offset % disk::BLOCK_BYTES)..covered_end.min(end)).step_by(BLOCK_BYTES)
+        {
+            let mut block = vec![0; BLOCK_BYTES.min((covered_end - block_start) as usize)];
+            read_with_filler(file, &mut block, block_start)?;
+            let index = (block_start - start) as usize / BLOCK_BYTES;
+            if compute_checksum(&block, 0) == self.checksums[index] {
+                let parity = &mut self.parity[index % COLUMN_COUNT * BLOCK_BYTES..];
+                xor_bytes(parity, &block);
+                copy_overlap(&mut block, block_start, bytes, offset);
+                xor_bytes(parity, &block);
+                self.checksums[index] = compute_checksum(&block, 0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Rebuilds each block of the covered `bytes` that held zeros, or is the only other corrupt one of its column.
     fn repair_blocks(&self, bytes: &mut [u8]) {
         for (column_index, parity) in self.parity.chunks(BLOCK_BYTES).enumerate() {
             let (mut rebuilt, mut corrupt_blocks) = (parity.to_vec(), Vec::new());
@@ -107,6 +139,8 @@ impl Stripe {
             for (block, checksum) in blocks.skip(column_index).step_by(COLUMN_COUNT) {
                 if compute_checksum(block, 0) == *checksum {
                     xor_bytes(&mut rebuilt, block);
+                } else if *checksum == 0 {
+                    block.fill(0);
                 } else {
                     corrupt_blocks.push(block);
                 }
@@ -189,19 +223,39 @@ pub(super) fn punch_holes(
     name: &str,
     file: &dyn DiskFile,
     holes: &[Range<u64>],
+    parity_lock: &ParityLock,
 ) -> io::Result<()> {
-    let punch_all = || holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()));
-    let Ok(parity_file) = disk.open_file(&get_parity_name(name)) else { return punch_all() };
-    let starts = BTreeSet::from_iter(holes.iter().cloned().flat_map(list_stripe_starts));
-    // Rebuilding a corrupt block needs the contents of the holes, so this precedes the punch.
-    let stripes = Vec::from_iter(starts.into_iter().filter_map(|start| {
-        Some((start, Stripe::load(&*parity_file, start).exclude_holes(file, start, holes).ok()??))
-    }));
-    punch_all()?;
-    for (start, stripe) in stripes {
-        let _ = stripe.store(&*parity_file, start);
+    // Rebuilding a corrupt block needs either the contents of the holes or the new stripe, so that is durable first.
+    if let Ok(parity_file) = disk.open_file(&get_parity_name(name)) {
+        for start in BTreeSet::from_iter(holes.iter().cloned().flat_map(list_stripe_starts)) {
+            let _guard = parity_lock.lock();
+            if let Ok(Some(stripe)) = Stripe::load(&*parity_file, start).exclude_holes(file, start, holes) {
+                let _ = stripe.store(&*parity_file, start);
+            }
+        }
+        let _ = parity_file.sync();
     }
-    Ok(())
+    holes.iter().try_for_each(|hole| file.punch_hole(hole.clone()))
+}
+
+/// Writes `bytes` at `offset` of `file`, whose name is `name`. Its parity may cover the replaced bytes instead of the
+/// original ones: the zeros of a lost value, or damage that a compaction has copied.
+pub(super) fn overwrite_with_parity(
+    disk: &dyn Disk,
+    name: &str,
+    file: &dyn DiskFile,
+    offset: u64,
+    bytes: &[u8],
+) -> io::Result<()> {
+    if let Ok(parity_file) = disk.open_file(&get_parity_name(name)) {
+        for start in list_stripe_starts(offset..offset + bytes.len() as u64) {
+            let mut stripe = Stripe::load(&*parity_file, start);
+            let _ = stripe
+                .replace_bytes(file, start, offset, bytes)
+                .and_then(|()| stripe.store(&*parity_file, start));
+        }
+    }
+    file.write_at(bytes, offset)
 }
 
 /// Rebuilds what it can of `bytes`, which were read from `offset` of the file `name`.
@@ -220,9 +274,7 @@ pub(super) fn repair_bytes(disk: &dyn Disk, name: &str, offset: u64, bytes: &mut
             result => result?,
         };
         stripe.repair_blocks(&mut covered);
-        let repaired = covered.into_iter().skip(offset.saturating_sub(start) as usize);
-        let requested = bytes.iter_mut().skip(start.saturating_sub(offset) as usize);
-        requested.zip(repaired).for_each(|(byte, original)| *byte = original);
+        copy_overlap(bytes, offset, &covered, start);
     }
     Ok(())
 }
@@ -263,6 +315,13 @@ fn compute_checksum(bytes: &[u8], offset: usize) -> u32 {
     let mut block = [0; BLOCK_BYTES];
     block[offset..offset + bytes.len()].copy_from_slice(bytes);
     compute_checksum(&block, 0)
+}
+
+/// Copies the bytes at the file offsets that `target` and `source` share.
+fn copy_overlap(target: &mut [u8], target_offset: u64, source: &[u8], source_offset: u64) {
+    let target = target.iter_mut().skip(source_offset.saturating_sub(target_offset) as usize);
+    let source = source.iter().skip(target_offset.saturating_sub(source_offset) as usize);
+    target.zip(source).for_each(|(byte, other)| *byte = *other);
 }
 
 fn xor_bytes(target: &mut [u8], source: &[u8]) {
@@ -327,7 +386,7 @@ mod tests {
         let (disk, mut expected) = create_disk(&mut ChaCha8Rng::seed_from_u64(1));
         let (file, hole) = (disk.open_file("data").unwrap(), 65_536..STRIPE_BYTES + 65_536);
         expected[hole.start as usize..hole.end as usize].fill(0);
-        punch_holes(&disk, "data", &*file, &[hole]).unwrap();
+        punch_holes(&disk, "data", &*file, &[hole], &ParityLock::default()).unwrap();
         assert!(read_after_damage(&disk, &[100, LENGTH - 100_000]) == expected);
     }
 
@@ -339,8 +398,36 @@ mod tests {
         holes.iter().for_each(|hole| expected[hole.start as usize..hole.end as usize].fill(0));
         // A restart punches every hole again.
         for _ in 0..2 {
-            punch_holes(&disk, "data", &*file, &holes).unwrap();
+            punch_holes(&disk, "data", &*file, &holes, &ParityLock::default()).unwrap();
             assert!(read_after_damage(&disk, &[100]) == expected);
+        }
+    }
+
+    #[test]
+    fn a_corrupt_block_stays_repairable_after_a_crash_at_any_step_of_a_hole_punch() {
+        let (original, mut expected) = create_disk(&mut ChaCha8Rng::seed_from_u64(1));
+        let holes = [65_536..131_072, 262_144..2 * STRIPE_BYTES];
+        original.open_file("data").unwrap().write_at(&[7; BLOCK_BYTES], 100).unwrap();
+        holes.iter().for_each(|hole| expected[hole.start as usize..hole.end as usize].fill(0));
+        for (operation_count, attempt) in (0..8).flat_map(|count| (0..4).map(move |attempt| (count, attempt)))
+        {
+            let disk = original.copy_disk();
+            let punch_all =
+                || punch_holes(&disk, "data", &*disk.open_file("data")?, &holes, &ParityLock::default());
+            disk.fail_after(operation_count);
+            let _ = punch_all();
+            // Attempt 0 is a process crash, and the others are power losses.
+            if attempt == 0 {
+                disk.fail_after(1000)
+            } else {
+                disk.crash()
+            }
+            assert!(
+                read_after_damage(&disk, &[100])[..65_536] == expected[..65_536],
+                "operation_count {operation_count}"
+            );
+            punch_all().unwrap();
+            assert!(read_after_damage(&disk, &[100]) == expected, "operation_count {operation_count}");
         }
     }
 }

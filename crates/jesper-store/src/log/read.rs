@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::SegmentLog;
 use super::frame::{EntryKind, FRAME_HEADER_BYTES, FrameHeader, append_frame, has_unknown_kind};
+use super::parity::overwrite_with_parity;
 use super::segment::{Extent, SegmentName};
 use crate::disk::{is_media_error, read_with_filler, replace_bad_block};
 use crate::{DiskFile, StoreError};
@@ -121,7 +122,8 @@ impl SegmentLog {
         for edge_offset in [offset, offset + bytes.len() as u64 - 1] {
             replace_bad_block(file, edge_offset, segment.get_stored_length())?;
         }
-        file.write_at(bytes, offset)?;
+        let _guard = segment.parity_lock.lock();
+        overwrite_with_parity(&*self.disk, &segment.name.to_string(), file, offset, bytes)?;
         Ok(true)
     }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::Range;
 
 use super::frame::read_file_part;
-use super::parity::count_charged_parity_bytes;
+use super::parity::{ParityLock, count_charged_parity_bytes};
 use crate::{Disk, FileInfo, StoreError};
 
 /// A range of log positions.
@@ -60,6 +60,7 @@ pub(super) struct Segment {
     pub file_length: u64,
     /// The charged part of its parity file. An old segment of format version 3 or earlier has none.
     pub parity_bytes: u64,
+    pub parity_lock: ParityLock,
     /// The first position and the file offset of each extent of a packed segment.
     extent_map: Vec<(u64, u64)>,
     /// Stored extents that the durable checkpoint does not need, sorted and disjoint.
@@ -78,6 +79,7 @@ impl Segment {
             end: start + file_length,
             file_length,
             parity_bytes: 0,
+            parity_lock: ParityLock::default(),
             extent_map: Vec::new(),
             garbage: Vec::new(),
             garbage_bytes: 0,

@@ -115,9 +115,7 @@ fn a_rebuilt_sync_marker_after_unrepaired_blocks_costs_only_the_tail() {
     }
 }
 
-/// An open bug: journal/bugs/restored-lost-value-lacks-parity.md.
 #[test]
-#[should_panic(expected = "parity does not cover the restored value")]
 fn parity_covers_a_lost_value_after_its_repair() {
     let ((mut source, shard_id), value) = (TestNode::with_shard(true), generate_value(0, VALUE_BYTES));
     source.commit(&shard_id, vec![create_put("key", value.clone())]);
