@@ -6,8 +6,6 @@ The control purges before the first writer returns.
 import signal
 import time
 
-import pytest
-
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within, wait_until
@@ -45,6 +43,5 @@ def test_interim_writer_keeps_purged_value(is_control):
     check_erasure(is_control, has_split=False)
 
 
-@pytest.mark.xfail(strict=False, reason="the writer of an ancestor does not follow its successors")
 def test_ancestor_writer_keeps_purged_value(is_control):
     check_erasure(is_control, has_split=True)

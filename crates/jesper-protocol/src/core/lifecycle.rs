@@ -230,6 +230,7 @@ impl Core {
         parent.detect_lost_receipted_head(context, &succession.certificate.certified);
         let has_rollback_proof = parent.take_rollback_proof();
         parent.settle_seal(context, succession);
+        parent.erase_values_at_seal(context, succession);
         parent.pass_on_ancestor_state(context, succession);
         let moved = Refusal::Moved(vec![succession.clone()]);
         let (slot_id, delegation) = (parent.descriptor().slot.id, parent.delegation);

@@ -1,5 +1,6 @@
 //! A former writer's log still holds the values that it wrote, and it erases them only when it applies their removal.
 //! It follows the shard only on request, so the writer repeats that request until it has applied the latest removal.
+//! In a successor it asks only the signer of the base, so the other writers erase all their values at the seal.
 
 use std::collections::BTreeSet;
 
@@ -49,14 +50,41 @@ impl LocalShard {
         }
     }
 
-    /// Omits terms without writes, and those of ancestors: the writer of a lab's first shard would index all its keys.
+    /// Erases the values that this node has written, unless the successors of `succession` list it as a former writer.
+    pub fn erase_values_at_seal(&self, context: &mut Context, succession: &Succession) {
+        let base = succession.certificate.head();
+        if base.signer != context.me || !may_follow_writes(base) {
+            self.erase_written_values(context);
+        }
+    }
+
+    /// Erases the settled values if this node has written any, because no later removal will reach them.
+    pub(super) fn erase_written_values(&self, context: &mut Context) {
+        if self
+            .list_writer_heads(context)
+            .chain(self.shard.base())
+            .any(|head| head.signer.node == context.me.node)
+        {
+            context.ledger.erase_freed_values(&self.shard.id);
+        }
+    }
+
     fn list_former_writers(&self, context: &Context) -> BTreeSet<Member> {
-        let heads = self.get_state(context).term_heads().iter().rev();
-        heads
-            .take_while(|head| !self.is_below_base(Some(head.counter)))
-            .filter(|head| head.kind != HeadKind::TermStart)
+        self.list_writer_heads(context)
             .map(|head| head.signer)
             .filter(|signer| signer.node != context.me.node && !is_permanently_removed(context, signer))
             .collect()
     }
+
+    /// Omits terms without writes, and those of ancestors: the writer of a lab's first shard would index all its keys.
+    fn list_writer_heads<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = &'a Signed<Head>> {
+        let heads = self.get_state(context).term_heads().iter().rev();
+        heads
+            .take_while(|head| !self.is_below_base(Some(head.counter)))
+            .filter(|head| may_follow_writes(head))
+    }
+}
+
+fn may_follow_writes(head: &Head) -> bool {
+    head.kind != HeadKind::TermStart
 }

@@ -219,6 +219,7 @@ impl LocalShard {
 
     /// Replaces this node's copy by an empty one. Its promises stay.
     pub(super) fn discard_copy(&mut self, context: &mut Context) {
+        self.erase_written_values(context);
         self.reset_copy(context, Ledger::drop_shard);
     }
 

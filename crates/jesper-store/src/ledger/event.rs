@@ -64,6 +64,10 @@ pub(super) enum Event {
     EraseShard {
         shard_id: ShardId,
     },
+    /// Erases the settled values of a shard that keeps none.
+    EraseFreedValues {
+        shard_id: ShardId,
+    },
 }
 
 impl Ledger {
@@ -135,6 +139,7 @@ impl Ledger {
             Event::FinishImport { shard_id, imported } => self.apply_import(&shard_id, imported),
             Event::AppendToArchive(extent) => self.state.archive.push(extent),
             Event::EraseShard { shard_id } => self.apply_erasure(&shard_id),
+            Event::EraseFreedValues { shard_id } => self.queue_value_erasure(&shard_id),
             Event::Discard(extent) => self.log.erase_extent(extent),
         }
     }

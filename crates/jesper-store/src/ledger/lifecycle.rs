@@ -42,11 +42,25 @@ impl Ledger {
 
     pub(super) fn apply_erasure(&mut self, shard_id: &ShardId) {
         self.apply_truncation(shard_id, 0);
-        for (_, leaf) in self.forest.iter_from(self.state.shards[shard_id].settled_root, &[], None) {
-            let work = ReleaseWork::erase_values(leaf.location);
-            self.state.releases.push_back(Release { shard_id: *shard_id, sequence: 0, work });
-        }
+        self.queue_value_erasure(shard_id);
         self.apply_replacement(shard_id, Vec::new());
+    }
+
+    /// Has background work erase the settled values, which a shard without `keeps_values` has only freed.
+    /// Does nothing for any other shard.
+    pub fn erase_freed_values(&mut self, shard_id: &ShardId) {
+        if !self.state.shards[shard_id].keeps_values {
+            self.record_event(Event::EraseFreedValues { shard_id: *shard_id });
+        }
+    }
+
+    pub(super) fn queue_value_erasure(&mut self, shard_id: &ShardId) {
+        let leaves = self.forest.iter_from(self.state.shards[shard_id].settled_root, &[], None);
+        let mut locations = Vec::from_iter(leaves.map(|(_, leaf)| leaf.location));
+        // The work starts at the last location, so it reads the log forwards.
+        locations.sort_unstable_by_key(|&location| std::cmp::Reverse(location));
+        let work = ReleaseWork::ChainValues(locations);
+        self.state.releases.push_back(Release { shard_id: *shard_id, sequence: 0, work });
     }
 
     /// Replaces the parent with those `successors` that are not held yet, in O(tree depth). Each starts

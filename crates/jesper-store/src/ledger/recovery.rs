@@ -185,6 +185,7 @@ impl Ledger {
                 damaged.replace_shard(parent_id, successors);
                 self.insert_leaves(std::mem::take(pending))?;
             }
+            Event::EraseFreedValues { .. } => self.insert_leaves(std::mem::take(pending))?,
             Event::EraseShard { shard_id } => {
                 damaged.replace_shard(shard_id, &[]);
                 self.insert_leaves(std::mem::take(pending))?;

@@ -34,6 +34,8 @@ pub(super) enum ReleaseWork {
         #[borsh(skip)]
         root: Root,
     },
+    /// All values of the chains from these locations, which are erased as by a purge.
+    ChainValues(Vec<RecordLocation>),
 }
 
 /// Sorted, disjoint ranges of one key's versions.
@@ -72,7 +74,7 @@ impl ReleaseWork {
     }
 
     /// Returns the work that erases all values of the chain from `location`.
-    pub fn erase_values(location: RecordLocation) -> Self {
+    fn erase_values(location: RecordLocation) -> Self {
         Self::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true }
     }
 }
@@ -160,6 +162,17 @@ impl Ledger {
                 self.state.deferred_links.remove(&location);
                 locations.pop();
                 locations.extend(link.previous);
+                Ok(locations.is_empty())
+            }
+            ReleaseWork::ChainValues(locations) => {
+                let Some(&location) = locations.last() else { return Ok(true) };
+                let link = match self.load_record(location) {
+                    Err(StoreError::Damaged(_)) => return Ok(locations.pop().is_none()),
+                    result => result?,
+                };
+                self.log.erase_extent(link.get_value_extent().unwrap_or_default());
+                locations.pop();
+                locations.extend(link.previous.filter(|_| !link.header.is_purge()));
                 Ok(locations.is_empty())
             }
             ReleaseWork::Tree { root } => Ok(*root == Root::EMPTY),

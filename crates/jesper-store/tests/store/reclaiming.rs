@@ -203,3 +203,24 @@ fn an_index_transfer_erases_the_values_of_a_replaced_chain() {
     writer.run_for_seconds(5);
     assert!(!writer.disk.contains_bytes(&secret));
 }
+
+#[test]
+fn an_erasure_of_freed_values_survives_a_restart_and_keeps_records_and_tail() {
+    for keeps_values in [false, true] {
+        let ((mut node, shard_id), name) = (TestNode::with_shard(keeps_values), "k".repeat(1000));
+        let create_puts = |indexes: std::ops::Range<u64>| {
+            indexes.map(|index| create_put(&name, generate_value(index, 16))).collect()
+        };
+        node.commit(&shard_id, create_puts(0..5));
+        node.append(&shard_id, create_puts(5..6)).unwrap();
+        let expected = node.verify_contents();
+        node.ledger.erase_freed_values(&shard_id);
+        // Any logged change also logs the settled head.
+        node.ledger.put_metadata(b"filler", Vec::new());
+        node.write_batch().unwrap();
+        node.restart_after_power_loss();
+        node.run_for_seconds(5);
+        assert!(node.verify_contents() == expected);
+        assert!((0..5).all(|index| node.disk.contains_bytes(&generate_value(index, 16)) == keeps_values));
+    }
+}
