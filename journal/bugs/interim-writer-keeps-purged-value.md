@@ -6,5 +6,4 @@
 - **First attempt:** it also asked the writers of terms without writes, and `drain_replica_under_load` failed on their needless fetches.
 - **Cost:** former writers keep their index current in a shard with removals.
 - **Tests:** `test_interim_writer_keeps_purged_value`, and the scenario `purge_while_former_writer_is_cut_off` (200 seeds).
-- **Open (K50):** the writer of an ancestor can keep the value: `test_ancestor_writer_keeps_purged_value`. Following every successor would make
-  the writer of a lab's first shard index the whole lab. Erasing all values when a shard is dropped would rewrite the node's log at each move. Neither was built.
+- **Follow-up (K50):** [the writer of an ancestor](ancestor-writer-keeps-purged-value.md).

@@ -422,6 +422,14 @@ mod tests {
             } else {
                 disk.crash()
             }
+            // A power loss before the sync can tear the stripe's frame, which then covers nothing.
+            if Stripe::load(&*disk.open_file("data.parity").unwrap(), 0).length == 0 {
+                assert!(
+                    attempt > 0 && operation_count < 3,
+                    "operation_count {operation_count} tore a stripe"
+                );
+                continue;
+            }
             assert!(
                 read_after_damage(&disk, &[100])[..65_536] == expected[..65_536],
                 "operation_count {operation_count}"
