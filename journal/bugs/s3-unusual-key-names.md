@@ -1,10 +1,10 @@
-# The S3 gateway lists a key that is not UTF-8, but cannot serve it
+# The S3 gateway listed a key that is not UTF-8, but could not serve it
 
-This bug is open. No code was changed.
-
-- **Found by:** a model acting as tester. `caf%E9` is listed, and its GET gives 400 `InvalidURI`.
-- **Cause:** s3s decodes the path as UTF-8 before it verifies the signature. Its latest version, 0.17.0, refuses such a path too.
-- **Approaches that were examined by reading:** The gateway cannot rewrite the path first, because the signature covers it and the SigV4
-  module of s3s is private. Listing such a key under a UTF-8 alias would change the order of listings, and could collide with
-  an existing key. A fix thus needs a change in s3s, or a second SigV4 verifier in the gateway.
-- **Test:** `test_s3_unusual_key_names`, which is expected to fail.
+- **Found by:** a model acting as tester. `caf%E9` was listed, and its GET gave 400 `InvalidURI`.
+- **Cause:** s3s decodes the path as UTF-8 before it verifies the signature, and its SigV4 module is private.
+- **Fix:** For a GET, HEAD or DELETE of such a path, the gateway computes the signature itself. If it matches, the request gets a placeholder path and
+  that path's signature, and s3s makes all its usual checks. Any other request reaches s3s unchanged, and is refused.
+- **Rejected by reading:** A UTF-8 alias in listings would change their order, and could collide with an existing key.
+- **Remaining:** Such a key cannot be written, copied or named in DeleteObjects.
+- **Cost:** A second computation of SigV4 in the code.
+- **Test:** `test_s3_unusual_key_names`, also with presigned URLs, wrong credentials and the signature of another path.

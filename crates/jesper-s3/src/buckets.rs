@@ -26,7 +26,7 @@ impl NameValidation for BucketNames {
 }
 
 impl Bucket {
-    pub fn build_key(&self, name: &str) -> S3Result<Key> {
+    pub fn build_key(&self, name: impl AsRef<[u8]>) -> S3Result<Key> {
         Key::new(&self.namespace, name).map_s3_error()
     }
 }
@@ -48,7 +48,7 @@ impl Gateway {
         self.require_ownership(self.open_bucket(name).await?)
     }
 
-    pub async fn build_own_key(&self, bucket_name: &str, name: &str) -> S3Result<Key> {
+    pub async fn build_own_key(&self, bucket_name: &str, name: impl AsRef<[u8]>) -> S3Result<Key> {
         self.open_own_bucket(bucket_name).await?.build_key(name)
     }
 

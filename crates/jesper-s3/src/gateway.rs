@@ -8,6 +8,7 @@ use s3s::{S3, S3Request, S3Response, S3Result};
 use tokio::sync::RwLock;
 
 use crate::allowlist::{BUCKET_ELEMENTS, COMPLETION_ELEMENTS, DELETE_ELEMENTS};
+use crate::binary_keys::get_key_name;
 use crate::buckets::Bucket;
 use crate::checksums::{list_requested_algorithms, verify_checksums};
 use crate::error::IntoS3Result;
@@ -81,7 +82,7 @@ impl S3 for Gateway {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Response<GetObjectTaggingOutput> {
-        self.get_object_info(&request.input.bucket, &request.input.key)
+        self.get_object_info(&request.input.bucket, get_key_name(&request.extensions, &request.input.key))
             .await
             .map(drop)
             .map(build_empty_response)
@@ -96,7 +97,9 @@ impl S3 for Gateway {
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Response<DeleteObjectOutput> {
-        let key = self.build_own_key(&request.input.bucket, &request.input.key).await?;
+        let key = self
+            .build_own_key(&request.input.bucket, get_key_name(&request.extensions, &request.input.key))
+            .await?;
         let condition = self.resolve_write_condition(&key, &request.headers).await?;
         self.delete_key(&key, condition).await.map(build_empty_response)
     }

@@ -6,6 +6,7 @@
 mod access;
 mod allowlist;
 mod attributes;
+mod binary_keys;
 mod body;
 mod buckets;
 mod checksums;

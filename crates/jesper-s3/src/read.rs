@@ -16,6 +16,7 @@ use sync_wrapper::SyncStream;
 use crate::attributes::{
     build_checksum_headers, build_content_headers, get_etag, get_parameter, get_user_metadata,
 };
+use crate::binary_keys::get_key_name;
 use crate::conditions::check_read_conditions;
 use crate::copy_source::parse_copy_source;
 use crate::error::IntoS3Result;
@@ -28,7 +29,9 @@ impl Gateway {
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
-        let object = self.open_object(&request.input.bucket, &request.input.key).await?;
+        let object = self
+            .open_object(&request.input.bucket, get_key_name(&request.extensions, &request.input.key))
+            .await?;
         let (response, bytes) = self
             .build_head_response(&request.headers, &request.uri, request.input.range, &object.info)
             .await?;
@@ -52,20 +55,22 @@ impl Gateway {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        let info = self.get_object_info(&request.input.bucket, &request.input.key).await?;
+        let info = self
+            .get_object_info(&request.input.bucket, get_key_name(&request.extensions, &request.input.key))
+            .await?;
         Ok(self.build_head_response(&request.headers, &request.uri, request.input.range, &info).await?.0)
     }
 
     pub async fn open_copy_source(&self, source: &CopySource, headers: &HeaderMap) -> S3Result<Object> {
         let (bucket, key) = parse_copy_source(source)?;
-        let object = self.open_object(bucket, key).await?;
+        let object = self.open_object(bucket, key.as_bytes()).await?;
         if !check_read_conditions(headers, "x-amz-copy-source-", &object.info)? {
             return Err(s3_error!(PreconditionFailed, "the source of the copy is not modified"));
         }
         Ok(object)
     }
 
-    pub async fn get_object_info(&self, bucket_name: &str, name: &str) -> S3Result<ObjectInfo> {
+    pub async fn get_object_info(&self, bucket_name: &str, name: &[u8]) -> S3Result<ObjectInfo> {
         let bucket = self.open_bucket(bucket_name).await?;
         self.client.get_info(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
     }
@@ -106,7 +111,7 @@ impl Gateway {
         Ok((S3Response::with_headers(output, headers), bytes))
     }
 
-    async fn open_object(&self, bucket_name: &str, name: &str) -> S3Result<Object> {
+    async fn open_object(&self, bucket_name: &str, name: &[u8]) -> S3Result<Object> {
         let bucket = self.open_bucket(bucket_name).await?;
         self.client.get(bucket.owner, &bucket.build_key(name)?).await.map_s3_error()
     }

@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::access::RequestFilter;
+use crate::binary_keys::replace_binary_key;
 use crate::buckets::BucketNames;
 use crate::copy_source::EscapingRoute;
 use crate::gateway::Gateway;
@@ -47,6 +48,7 @@ pub async fn serve_requests(
     credentials: Credentials,
     shutdown: impl Future<Output = ()>,
 ) {
+    let secret_key = Arc::<str>::from(&*credentials.secret_key);
     let service = build_service(client, credentials);
     let (connections, permits) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
     let mut shutdown = std::pin::pin!(shutdown);
@@ -55,13 +57,16 @@ pub async fn serve_requests(
             accepted = accept_connection(&listener, permits.clone()) => accepted,
             () = &mut shutdown => break,
         };
-        let service = service.clone();
+        let (service, secret_key) = (service.clone(), secret_key.clone());
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .serve_connection(
                 TokioIo::new(socket),
-                service_fn(move |request| handle_request(service.clone(), request)),
+                service_fn(move |mut request| {
+                    replace_binary_key(&mut request, &secret_key);
+                    handle_request(service.clone(), request)
+                }),
             );
         let connection = connections.watch(connection);
         tokio::spawn(async move {

@@ -7,8 +7,7 @@ import urllib.error
 import urllib.request
 from xml.etree import ElementTree
 
-import pytest
-from botocore.auth import S3SigV4Auth
+from botocore.auth import S3SigV4Auth, S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
@@ -18,12 +17,14 @@ from regressions.harness.support import require, wait_until
 CREDENTIALS = Credentials("analysis", "0123456789abcdef0123456789abcdef")
 
 
-def send_request(path):
-    request = AWSRequest("GET", "http://127.0.0.1:9000" + path)
-    S3SigV4Auth(CREDENTIALS, "s3", "us-east-1").add_auth(request)
+def send_request(path, method="GET", signer=None, signed_path=None):
+    signed_path = signed_path or path
+    request = AWSRequest(method, "http://127.0.0.1:9000" + signed_path)
+    (signer or S3SigV4Auth(CREDENTIALS, "s3", "us-east-1")).add_auth(request)
+    url = request.url.replace(signed_path, path)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        response = opener.open(urllib.request.Request(request.url, headers=dict(request.headers)), timeout=20)
+        response = opener.open(urllib.request.Request(url, headers=dict(request.headers), method=method), timeout=20)
     except urllib.error.HTTPError as error:
         response = error
     return response.status, response.read()
@@ -58,9 +59,25 @@ def check_key_names(is_control):
         statuses = {name: status for name, (status, _) in responses.items()}
         if set(statuses.values()) != {200}:
             return f"expected status 200 for each request, got {statuses}"
+        if not is_control:
+            check_binary_key("/data/caf%E9")
 
 
-@pytest.mark.xfail(reason="open bug")
+def check_binary_key(path):
+    presigner = S3SigV4QueryAuth(CREDENTIALS, "s3", "us-east-1")
+    for signer in (None, presigner):
+        assert send_request(path + "?response-content-type=a%2Fb", signer=signer) == (200, b"value")
+        assert send_request(path, "HEAD", signer)[0] == 200
+        assert send_request("/data/caf%E8", signer=signer)[0] == 404
+        for signed_path in ("/data/caf%E8", "/data/binary-key"):
+            assert send_request(path, signer=signer, signed_path=signed_path)[0] == 400
+    for keys in (("other", CREDENTIALS.secret_key), (CREDENTIALS.access_key, "other")):
+        assert send_request(path, signer=S3SigV4Auth(Credentials(*keys), "s3", "us-east-1"))[0] in (400, 403)
+    assert send_request(path, "PUT")[0] == 400
+    assert send_request(path, "DELETE")[0] == 204
+    assert send_request(path)[0] == 404
+
+
 def test_s3_unusual_key_names(is_control):
     violation = check_key_names(is_control)
     assert not violation, violation
