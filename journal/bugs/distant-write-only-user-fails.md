@@ -7,5 +7,6 @@
 - **Cost:** One more round trip per term for such a user.
 - **Test:** `write_only_user_asks_a_slow_signer_again`. A scenario that delays each send of the writer by 300 ms failed before the fix, and in
   one of ten runs after it. The probable cause is a repeated attempt, which such a user cannot confirm (`denied-put-applies.md`).
-- **Open:** that scenario is `test_distant_write_only_user_fails` (expected to fail). In ten more runs, one again ended with exit code 4
-  after a denied read. The outcome is correctly reported as unknown. The cause is unconfirmed, and no further fix was tried.
+- **Second fix:** A lab's only node gets a repeated attempt while the first is unanswered. `AlreadyApplied` could arrive first, and its denied confirmation
+  ended the write. The client now waits for that node's other reply. `write_only_user_awaits_the_reply_to_its_first_attempt` shows that order.
+- **Remaining:** If the first reply is lost, or another node has taken over, such a user still gets an unknown outcome.

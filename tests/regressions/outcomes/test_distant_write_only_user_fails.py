@@ -2,13 +2,10 @@
 
 import subprocess
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require, require_within
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
 def test_distant_write_only_user_fails(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_record_count=16", timeout="60s") as pool:
         pool.start_all()

@@ -146,6 +146,28 @@ fn applied_write_that_its_user_may_not_read_has_an_unknown_outcome() {
 }
 
 #[test]
+fn write_only_user_awaits_the_reply_to_its_first_attempt() {
+    let mut pool = FakePool::with_lab_size(0, 1);
+    let client = create_client(&pool);
+    let mut put = std::pin::pin!(client.put(create_key("a"), "value"));
+    assert!(futures::FutureExt::now_or_never(put.as_mut()).is_none());
+    let (token, _, request) = client.environment().poll_request().unwrap();
+    let mut first_response = Some(pool.respond(&request));
+    assert!(matches!(first_response, Some(Response::Saved(_))));
+    let result = run_operation(&client, put, |_, request| match request {
+        Request::Write(_) => Response::AlreadyApplied { version: 1 },
+        Request::Read(_) => {
+            if let Some(response) = first_response.take() {
+                client.environment().handle_response(token, Ok(response));
+            }
+            Response::Refused(Refusal::PermissionDenied("the user lacks the read permission".into()))
+        }
+        _ => pool.respond(request),
+    });
+    assert!(result.is_ok(), "{result:?}");
+}
+
+#[test]
 fn certificate_must_have_a_quorum_and_cover_this_write() {
     let write_edited = |value: &str, edit: fn(&mut SavedRecord)| {
         extract_violation(write_with_responses(|pool, request| {

@@ -229,6 +229,17 @@ impl<'a, E: Environment> Submission<'a, E> {
                 ))
                 .await;
                 self.exchange.now = client.environment().get_time();
+                // A user without `read` can still get the certificate in this node's reply to an earlier attempt.
+                if let Err(Error::PermissionDenied(message)) = &result
+                    && matches!(response, Response::AlreadyApplied { .. })
+                    && self
+                        .exchange
+                        .calls
+                        .iter()
+                        .any(|call| (call.node, call.purpose) == (node, Purpose::Attempt))
+                {
+                    return Ok(Err(Answer::Refused(Refusal::OutcomeUnknown(message.clone()))));
+                }
                 return if self.has_open_attempt() { result.map_err(mark_outcome_unknown) } else { result };
             }
             _ => return Ok(Err(Violation::UnexpectedResponse.into())),
