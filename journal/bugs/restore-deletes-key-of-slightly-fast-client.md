@@ -7,8 +7,5 @@
   ambiguous: it keeps its state, and the command exits with 1.
 - **Rejected by reading:** Counting such a version as older would silently keep a fast client's mistake whose time was copied from `history`.
 - **Cost:** Status and age queries for such versions. Undoing a fast client's writes by its own dates can now need `--version`.
-- **Open:** A version dated within 1 s after the time counts as the one that the caller named. Attestations can be 3 s plus 1/16 late.
-  A slow author's date on an idle shard looks like a correct one before an outage, because attested ages omit downtime.
-  A single rule needs a date from the members in each commit, which is a new commit format.
-- **Tests:** `test_restore_deletes_key_of_slightly_fast_client`. `test_restore_misdates_version_within_one_second` and
-  `test_restore_keeps_slow_write_on_idle_shard` are expected to fail.
+- **Remainder:** [dates within 1 s, and slow authors](restore-trusts-uncontradicted-date.md).
+- **Test:** `test_restore_deletes_key_of_slightly_fast_client`.

@@ -219,7 +219,11 @@ pub enum Response {
     Service(Bytes),
     Refused(Refusal),
     LogPath(Vec<Hash>),
-    Age(Option<Counter>),
+    Age {
+        counter: Option<Counter>,
+        /// The node has run throughout the last `min_age`, so no downtime has lowered `counter`.
+        is_uninterrupted: bool,
+    },
     /// The caller does not hold the membership lock.
     LockConflict,
 }

@@ -6,8 +6,6 @@
 import datetime
 import time
 
-import pytest
-
 from regressions.deletion.test_restore_time import ADDRESS, run_with_clock_offset
 from regressions.harness.pool import Pool
 from regressions.harness.support import MissedTriggerError, describe_result
@@ -40,12 +38,10 @@ def test_restore_deletes_key_of_slightly_fast_client(is_control):
     check_fast_author(0 if is_control else 9, 6)
 
 
-@pytest.mark.xfail(reason="open bug", strict=False)
 def test_restore_misdates_version_within_one_second(is_control):
     check_fast_author(0 if is_control else 7, 6)
 
 
-@pytest.mark.xfail(reason="open bug", strict=False)
 def test_restore_keeps_slow_write_on_idle_shard(is_control):
     with Pool(timeout="60s") as pool:
         pool.start_all()

@@ -1,8 +1,8 @@
 //! Decides whether a version was written before the time that a restoration names.
 //!
-//! `modified_at` decides, because users see it. It has the fastest clock that has recently written to the shard, so
-//! where the author's date in the request id contradicts it, the shard's members attest an age. That age omits
-//! downtime: it can prove that a version is older than the time, but never that it is newer.
+//! `modified_at` has the fastest clock that has recently written to the shard, and the request id has its author's.
+//! Either can be wrong, so no date near the time decides against the age that the shard's members attest. That age
+//! omits downtime: it can prove that a version is older than the time, but that it is newer only without an outage.
 
 use std::time::{Duration, SystemTime};
 
@@ -19,6 +19,7 @@ const DISPLAY_PRECISION_US: u64 = 1_000_000;
 /// Members attest an age late by up to the age divided by this, plus [`ATTESTATION_DELAY_US`].
 const ATTESTATION_DELAY_DIVISOR: u64 = 16;
 const ATTESTATION_DELAY_US: u64 = 3_000_000;
+const MIN_LATENCY_MARGIN_US: u64 = 1_000_000;
 
 pub(super) struct RestoreTime {
     client: RecordClient,
@@ -39,6 +40,8 @@ struct Ages {
     strict: AgeVerifier<'static>,
     /// Also attests the versions whose attestation is only late.
     lenient: AgeVerifier<'static>,
+    /// Allows twice that delay, because its answer can refuse a version whose dates agree.
+    refuting: AgeVerifier<'static>,
 }
 
 impl RestoreTime {
@@ -50,57 +53,73 @@ impl RestoreTime {
 
     /// Returns whether `header`, which must not be an amendment, was written before this time.
     pub async fn is_after(&self, header: &RecordHeader) -> ObjectResult<bool> {
+        let is_older = self.compare_with_attested_age(header).await?;
+        is_older
+            .ok_or_else(|| ObjectError::AmbiguousDate { key: header.key.clone(), version: header.version })
+    }
+
+    /// Returns whether `header` is older than this time, or `None` if its dates and its attested age leave that open.
+    async fn compare_with_attested_age(&self, header: &RecordHeader) -> Result<Option<bool>> {
         let (created_at, modified_at) = (header.request_id.created_at, header.modified_at);
         let time = if self.is_local { self.get_ages(&header.key).await?.time } else { self.time };
-        let error = ObjectError::AmbiguousDate { key: header.key.clone(), version: header.version };
-        if modified_at < time.min(self.time) {
-            // A slow author's version gets the date of the shard's previous write, which can precede the time.
-            if modified_at.saturating_sub(created_at) < CLOCK_TOLERANCE_US
-                || time.saturating_sub(created_at) > REQUEST_ID_RETENTION_US
-            {
-                return Ok(true);
-            }
-            let ages = self.get_ages(&header.key).await?;
-            let is_older = time > ages.max_correct_date || ages.lenient.has_min_age(header).await?;
-            return if is_older { Ok(true) } else { Err(error) };
-        }
-        // This client's wrong clock and a correct one disagree about this date, and either can be its author's.
-        if time != self.time && created_at < time.max(self.time) {
-            let is_attested = self.get_ages(&header.key).await?.strict.has_min_age(header).await?;
-            return if is_attested { Ok(true) } else { Err(error) };
-        }
-        // A slightly fast author wrote it before the time, unless the caller took the time from that author's dates.
-        if (DISPLAY_PRECISION_US..CLOCK_TOLERANCE_US).contains(&created_at.saturating_sub(time)) {
-            let ages = self.get_ages(&header.key).await?;
-            let is_attested = ages.is_past && ages.strict.has_min_age(header).await?;
-            return if is_attested { Err(error) } else { Ok(false) };
-        }
-        let is_dated_later = if created_at >= time {
-            !(CLOCK_TOLERANCE_US..=REQUEST_ID_RETENTION_US).contains(&(created_at - time))
-        } else {
-            modified_at >= time && modified_at - created_at < CLOCK_TOLERANCE_US
-        };
-        if is_dated_later {
-            return Ok(false);
+        // This client's wrong clock and a correct one give two times, and either clock can be the author's.
+        let (min_time, max_time) = (time.min(self.time), time.max(self.time));
+        let is_dated_older = modified_at < min_time;
+        // Writers accept no request id that is wrong by this much.
+        if created_at.abs_diff(time) > REQUEST_ID_RETENTION_US && (is_dated_older || created_at >= max_time) {
+            return Ok(Some(is_dated_older));
         }
         let ages = self.get_ages(&header.key).await?;
+        let are_dates_consistent = modified_at.saturating_sub(created_at) < CLOCK_TOLERANCE_US;
+        if is_dated_older {
+            let is_older = match are_dates_consistent {
+                true => ages.refuting.determine_min_age(header).await? != Some(false),
+                false => ages.lenient.has_min_age(header).await?,
+            };
+            return Ok(is_older.then_some(true));
+        }
+        let is_dated_newer = created_at >= max_time || (are_dates_consistent && min_time == max_time);
+        // The caller can have taken the time from the version's wrong date, and then means to undo it.
+        let is_near = min_time == max_time
+            && match created_at.checked_sub(time) {
+                Some(difference) => difference < CLOCK_TOLERANCE_US,
+                None => are_dates_consistent || modified_at - time < DISPLAY_PRECISION_US,
+            };
         // Such a time comes from a fast clock, so its age is unknown.
         if time > ages.max_correct_date {
-            return Err(error);
+            return Ok((is_dated_newer && is_near).then_some(false));
         }
-        let is_attested = ages.strict.has_min_age(header).await?;
-        if created_at >= time {
-            return Ok(is_attested);
+        // The time is what a history shows for this version, which has inherited that date from another client.
+        let shown_dates = [modified_at, modified_at - modified_at % DISPLAY_PRECISION_US];
+        if is_dated_newer && created_at < time && shown_dates.contains(&time) {
+            return Ok(Some(false));
         }
-        // The author's clock is slow, another client's is fast, or the request was delayed.
-        if (time..time + DISPLAY_PRECISION_US).contains(&modified_at) {
-            // The caller may mean to undo this very version.
-            return if modified_at == time && !is_attested { Ok(false) } else { Err(error) };
+        if (ages.is_past || !(is_dated_newer && is_near)) && ages.strict.has_min_age(header).await? {
+            if is_dated_newer && is_near && !self.confirm_attestation(ages, header).await? {
+                return Ok(Some(false));
+            }
+            return Ok((!is_near).then_some(true));
         }
-        if is_attested || (modified_at > ages.max_correct_date && ages.lenient.has_min_age(header).await?) {
-            return Ok(true);
+        if is_dated_newer || (is_near && modified_at == time) {
+            return Ok(Some(false));
         }
-        Err(error)
+        // A date in the future is wrong, so the author's date needs only a late attestation.
+        let is_inherited = min_time == max_time && !is_near && modified_at > ages.max_correct_date;
+        Ok((is_inherited && ages.lenient.has_min_age(header).await?).then_some(true))
+    }
+
+    /// Returns whether `header` is older than this time by more than the latency of its attestation. A member measures
+    /// an age when the request arrives, so a delayed request also attests a slightly newer version.
+    async fn confirm_attestation(&self, ages: &Ages, header: &RecordHeader) -> Result<bool> {
+        let (environment, mut max_latency) = (self.client.environment(), MIN_LATENCY_MARGIN_US);
+        loop {
+            let started_at = environment.get_time();
+            let is_attested = ages.strict.with_margin(max_latency).has_min_age(header).await?;
+            if !is_attested || environment.get_time() - started_at <= max_latency {
+                return Ok(is_attested);
+            }
+            max_latency *= 2;
+        }
     }
 
     /// The age comes from the replicas' clocks, because this client's can be the wrong one.
@@ -127,6 +146,7 @@ impl RestoreTime {
                 max_correct_date: pool_time.saturating_add(CLOCK_TOLERANCE_US),
                 strict: create_verifier(age),
                 lenient: create_verifier(age.saturating_sub(delay)),
+                refuting: create_verifier(age.saturating_sub(2 * delay)),
             })
         };
         self.ages.get_or_try_init(create_ages).await

@@ -34,6 +34,8 @@ pub(crate) struct AgeVerifier<'a, E: Environment = super::NetEnvironment> {
 struct Attestation {
     range: KeyRange,
     counter: Option<Counter>,
+    /// A quorum without downtime states that no later commit has reached that age. `None` without such a quorum.
+    upper_bound: Option<Option<Counter>>,
 }
 
 impl<'a, E: Environment> AgeVerifier<'a, E> {
@@ -44,6 +46,12 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
     /// Selects the records that had `min_age` at `measured_at`, however much later their shard is asked.
     pub fn from_past_age(client: RecordClient<E>, min_age: Duration, measured_at: Timestamp) -> Self {
         Self::from_parts(Cow::Owned(client), min_age, Some(measured_at))
+    }
+
+    /// Returns a verifier whose `min_age` is higher by `margin_us`.
+    pub fn with_margin(&self, margin_us: u64) -> Self {
+        let min_age = Duration::from_micros(self.min_age.saturating_add(margin_us));
+        Self::from_parts(self.client.clone(), min_age, self.measured_at)
     }
 
     fn from_parts(
@@ -57,13 +65,18 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
 
     /// Returns whether four members attest that the commit of `header` has been certified for `min_age`.
     pub async fn has_min_age(&self, header: &RecordHeader) -> Result<bool> {
+        Ok(self.determine_min_age(header).await? == Some(true))
+    }
+
+    /// As [`Self::has_min_age`], but false also needs four members, which have had no downtime within `min_age`.
+    pub async fn determine_min_age(&self, header: &RecordHeader) -> Result<Option<bool>> {
         if self.min_age == 0 {
-            return Ok(true);
+            return Ok(Some(true));
         }
         if !is_enforced(Rule::AttestAge) {
-            return Ok(
-                header.timestamp.saturating_add(self.min_age) <= self.client.environment().get_wall_time()
-            );
+            return Ok(Some(
+                header.timestamp.saturating_add(self.min_age) <= self.client.environment().get_wall_time(),
+            ));
         }
         let key = header.key.as_bytes();
         let mut attestations = self.attestations.lock().await;
@@ -71,7 +84,10 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
             if let Some((_, attestation)) = attestations.range(..=key.to_vec()).next_back()
                 && attestation.range.contains(key)
             {
-                return Ok(Some(header.counter.commit) <= attestation.counter);
+                let counter = Some(header.counter.commit);
+                let is_older = counter <= attestation.counter;
+                let is_younger = attestation.upper_bound.is_some_and(|bound| counter > bound);
+                return Ok((is_older || is_younger).then_some(is_older));
             }
             if let Some(attestation) = Box::pin(self.request_attestation(key)).await? {
                 attestations.insert(attestation.range.start.clone(), attestation);
@@ -91,10 +107,13 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
         for node in descriptor.replicas.iter().map(|replica| replica.node).chain([writer]) {
             exchange.send_request(node, Request::Age { shard: route.shard.id, min_age }, ());
         }
-        let (mut counters, mut failures) = (Vec::new(), Vec::new());
+        let (mut counters, mut uninterrupted_counters, mut failures) = (Vec::new(), Vec::new(), Vec::new());
         while !exchange.calls.is_empty() {
             match exchange.wait_for_event(exchange.deadline).await {
-                Event::Reply(_, Ok(Response::Age(counter))) => counters.push(counter),
+                Event::Reply(_, Ok(Response::Age { counter, is_uninterrupted })) => {
+                    counters.push(counter);
+                    uninterrupted_counters.extend(is_uninterrupted.then_some(counter));
+                }
                 Event::Reply(call, Ok(_)) => failures.push((call.node, Violation::UnexpectedResponse.into())),
                 Event::Reply(call, Err(answer)) => failures.push((call.node, answer)),
                 Event::Wake => {}
@@ -111,7 +130,9 @@ impl<'a, E: Environment> AgeVerifier<'a, E> {
         }
         let member_count = if is_enforced(Rule::AgeQuorum) { QUORUM_SIZE } else { 1 };
         let counter = Counter::select_attested(&counters, member_count);
-        Ok(Some(Attestation { range: descriptor.range.clone(), counter }))
+        uninterrupted_counters.sort_unstable();
+        let upper_bound = uninterrupted_counters.get(QUORUM_SIZE - 1).copied();
+        Ok(Some(Attestation { range: descriptor.range.clone(), counter, upper_bound }))
     }
 }
 

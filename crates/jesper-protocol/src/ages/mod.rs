@@ -44,6 +44,8 @@ pub(crate) struct AgeTracker {
     /// The last reading of the process's monotonic clock.
     monotonic_time: Option<u64>,
     started_at: Uptime,
+    /// The start of the process, or the end of its last pause longer than [`MAX_CLOCK_STEP`].
+    resumed_at: Uptime,
     sampled_at: Uptime,
     stored_at: Uptime,
     shards: BTreeMap<ShardId, ShardAges>,
@@ -68,6 +70,7 @@ impl AgeTracker {
             now,
             monotonic_time: None,
             started_at: now,
+            resumed_at: now,
             sampled_at: now,
             stored_at: now,
             shards: BTreeMap::new(),
@@ -78,6 +81,14 @@ impl AgeTracker {
         let step = time.saturating_sub(self.monotonic_time.unwrap_or(time));
         self.monotonic_time = self.monotonic_time.max(Some(time));
         self.now += step.min(MAX_CLOCK_STEP) as Uptime;
+        if step > MAX_CLOCK_STEP {
+            self.resumed_at = self.now;
+        }
+    }
+
+    /// Returns whether the uptime has omitted nothing within the last `duration`.
+    pub fn has_run_for(&self, duration: u64) -> bool {
+        compute_age(self.now, self.resumed_at) >= duration
     }
 
     /// Returns the highest counter of shard `id` that has been certified for at least `min_age`.

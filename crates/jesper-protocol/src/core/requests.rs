@@ -100,7 +100,10 @@ impl Core {
             }
             Request::Age { shard, min_age } => {
                 self.find_shard(&shard, &KeyRange::full())?;
-                Some(Response::Age(self.ages.find_counter(&shard, min_age)))
+                Some(Response::Age {
+                    counter: self.ages.find_counter(&shard, min_age),
+                    is_uninterrupted: self.ages.has_run_for(min_age),
+                })
             }
             Request::Routes { shard, range } => Some(Response::Routes(
                 self.context.directory.list_descendants(&shard, &range, MAX_ROUTE_SUCCESSIONS),

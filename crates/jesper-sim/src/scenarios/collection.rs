@@ -132,7 +132,7 @@ pub fn report_false_ages(simulation: &mut Simulation, roles: Roles) -> CheckResu
     let liars = Vec::from_iter(roles.replicas[..2].iter().copied().map(Endpoint::Node));
     simulation.network.rewrite = Some(Box::new(move |packet| match &mut packet.payload {
         _ if !liars.contains(&packet.source) => {}
-        Payload::Response(_, Ok(Response::Age(attested))) => *attested = Some(counter),
+        Payload::Response(_, Ok(Response::Age { counter: attested, .. })) => *attested = Some(counter),
         Payload::Peer(PeerMessage::Age(_, AgeMessage::Report(samples))) => {
             *samples = vec![AgeSample { age: YEAR as u64, counter }];
         }
