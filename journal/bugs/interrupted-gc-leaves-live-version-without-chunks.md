@@ -8,4 +8,7 @@
 - **Remaining:** Far above the quota, the writer refuses an expiry that frees less than its header takes. Only then the chunks still go first, because retention could otherwise free nothing.
 - **Tests:** `test_interrupted_gc_leaves_live_version_without_chunks`.
   `test_interrupted_gc_above_quota_leaves_unreadable_version` shows the remaining case in 9 of 10 runs, and is expected to fail. A burst of
-  concurrent puts takes the lab that far. A fix needs the writer and the replicas to admit such an expiry, which changes the quota rule; it has not been tried.
+  concurrent puts takes the lab that far. A later pass expires those versions, unless the period was extended.
+- **Rejected by reading, not built:** Exempting such expiries lets a lying owner multiply its usage, because each copies a header. Charging them to the
+  replicas' allowance for commits in flight can block the shard's purges, because the writer does not know what remains of it. Prepaying them changes
+  every leaf's charge, and so every root hash. Never removing chunks first leaves a lab that lost a tier with purges as its only way to free space.

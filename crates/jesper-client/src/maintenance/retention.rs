@@ -6,6 +6,7 @@
 //! An expiry precedes the removal of its chunks. Each pass ends with those that an interrupted one has left.
 
 use std::collections::{BTreeMap, btree_map};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -17,13 +18,17 @@ use jesper_types::{
 
 use super::RetentionReport;
 use crate::objects::UploadId;
-use crate::{AgeVerifier, Client, Consistency, Error, Namespace, ObjectError, ObjectResult, Snapshot};
+use crate::{
+    AgeVerifier, Client, Consistency, Environment, Error, Namespace, ObjectError, ObjectResult, Snapshot,
+};
 
 const BATCH_KEY_COUNT: usize = 1024;
 const MAX_READS_IN_FLIGHT: usize = 256;
 /// Bounds what a pass can still remove once its period is extended.
 const MAX_EXPIRIES_IN_FLIGHT: usize = 128;
 const MAX_UPLOADS_IN_FLIGHT: usize = 32;
+/// A shard's size reaches every node within this time.
+const USAGE_PROPAGATION_US: u64 = 5_000_000;
 
 /// The retained values of one key that a pass is going to remove.
 struct Candidates {
@@ -38,20 +43,42 @@ struct Remover<'a> {
     namespace: &'a str,
     retention: Duration,
     is_extended: AtomicBool,
+    /// The first refusal of an expiry for the lab's quota.
+    quota_error: OnceLock<Error>,
 }
 
 impl Client {
     /// Removes the versions in one of this lab's namespaces that are past its retention period. If a snapshot has
     /// lost data, it spares the keys that the lost part can list, and fails after removing the other versions.
     pub async fn apply_retention(&self, namespace: &Namespace) -> ObjectResult<RetentionReport> {
-        let mut report = RetentionReport::default();
-        let Some(retention) = namespace.retention else { return Ok(report) };
+        let (mut report, environment) = (RetentionReport::default(), self.records().environment());
+        loop {
+            let previous_bytes = report.byte_count;
+            match Box::pin(self.run_retention_pass(namespace, &mut report)).await {
+                // The removed bytes can make room for the expiries that the quota has refused.
+                Err(ObjectError::Record(Error::QuotaExceeded(_))) if report.byte_count > previous_bytes => {
+                    report.deferred_count = 0;
+                    environment.sleep_until(environment.get_time() + USAGE_PROPAGATION_US).await;
+                }
+                result => return result.map(|()| report),
+            }
+        }
+    }
+
+    /// Adds to `report` also if it fails. An expiry that the quota refuses fails it only after all other keys.
+    async fn run_retention_pass(
+        &self,
+        namespace: &Namespace,
+        report: &mut RetentionReport,
+    ) -> ObjectResult<()> {
+        let Some(retention) = namespace.retention else { return Ok(()) };
         let ages = AgeVerifier::new(self.records(), retention);
         let remover = Remover {
             client: self,
             namespace: &namespace.name,
             retention,
             is_extended: AtomicBool::new(false),
+            quota_error: OnceLock::new(),
         };
         let has_earlier_removal = AtomicBool::new(false);
         let mut batches = self
@@ -79,7 +106,8 @@ impl Client {
                 continue;
             }
             if !self.refresh_snapshots(&namespace.name, &mut snapshots).await? {
-                return Ok(RetentionReport { is_suspended: true, ..report });
+                report.is_suspended = true;
+                return Ok(());
             }
             for snapshot in snapshots.values() {
                 if let Some(error) = remove_pinned_versions(snapshot, &mut candidates).await?
@@ -124,7 +152,7 @@ impl Client {
                 Err(error) => tracing::debug!(%error, "cannot remove the chunks of expired versions"),
             }
         }
-        snapshot_error.map_or(Ok(report), Err)
+        remover.quota_error.into_inner().map(ObjectError::from).or(snapshot_error).map_or(Ok(()), Err)
     }
 
     /// Returns the retained values of the key of `latest` whose successors have the minimum age, oldest first.
@@ -215,6 +243,10 @@ impl Remover<'_> {
             }
             // The writer refuses versions that a concurrent pass or purge has already removed.
             Err(Error::InvalidArgument(_)) => Ok((0, chunk_bytes)),
+            Err(error @ Error::QuotaExceeded(_)) => {
+                self.quota_error.get_or_init(|| error);
+                Ok((0, chunk_bytes))
+            }
             Err(error) => Err(error.into()),
         }
     }

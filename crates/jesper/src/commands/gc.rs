@@ -26,7 +26,11 @@ pub fn run(Arguments { upload_idle_timeout }: Arguments, context: &Context) -> R
         let (mut expired_count, mut expired_bytes, mut last_error) = (0, 0, None);
         for namespace in client.list_retention_namespaces().await? {
             let report = match client.apply_retention(&namespace).await {
-                Err(error @ (ObjectError::DamagedSnapshot(_) | ObjectError::UnconfirmedRetention(_))) => {
+                Err(
+                    error @ (ObjectError::DamagedSnapshot(_)
+                    | ObjectError::UnconfirmedRetention(_)
+                    | ObjectError::Record(Error::QuotaExceeded(_))),
+                ) => {
                     last_error = Some(error.into());
                     continue;
                 }
