@@ -24,14 +24,13 @@ def test_retried_completion_confirms_lost_chunks(is_control):
     responses, read_result = complete_upload_across_loss(is_control)
     if is_control:
         assert (responses[-1][0], read_result.returncode) == (200, 0), (responses, read_result.stderr)
-    elif read_result.returncode == 0:
+    elif read_result.returncode == 0 and read_result.stdout != b"readable":
         raise MissedTriggerError(f"the current version has lost no chunk: {responses}")
     else:
         assert all(status != 200 for status, *_ in responses), responses
         assert responses[-1][:2] == (400, "InvalidPart"), responses
 
 
-@pytest.mark.xfail(reason="the delayed manifest applies after the loss of its chunks", strict=False)
 def test_failed_completion_replaces_readable_value(is_control):
     _, read_result = complete_upload_across_loss(is_control)
     assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
@@ -81,6 +80,14 @@ def complete_upload_across_loss(is_control):
         first_call = ThreadPoolExecutor().submit(call_s3, client.complete_multipart_upload, **upload)
         require_within(has_dropped_packet, 60, "the manifest's write")
         erase_disks_and_accept_loss(pool, lost_nodes)
+
+        def accept_loss_of_key():
+            """The forced seal of the key's shard can follow the first acceptance."""
+            config = pool.create_client("lab-00")
+            pool.run_command("accept-loss", config=config)
+            return pool.run_command("history", ADDRESS, config=config).returncode == 0
+
+        require_within(accept_loss_of_key, 60, "the acceptance of the key's possible loss")
         heal_partitions()
         responses = [first_call.result(), call_s3(start_client(pool).complete_multipart_upload, **upload)]
         return responses, pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"), is_json=False)

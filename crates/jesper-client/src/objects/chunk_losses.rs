@@ -1,8 +1,8 @@
 //! A possible loss in `_chunks` can leave a value incomplete, although its own record is intact.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, ShardId};
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
@@ -17,6 +17,7 @@ const MAX_SHARDS_IN_FLIGHT: usize = 16;
 impl Upload {
     /// Fails unless `chunks` are still stored. It reads only those whose shard has since had a possible loss.
     pub(super) async fn require_saved_chunks(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
+        self.confirm_chunk_shards(chunks).await?;
         let mut ranges = BTreeMap::from_iter(chunks.iter().map(|chunk| (chunk.shard, Vec::new())));
         let records = self.client.records();
         let mut results = stream::iter(Vec::from_iter(ranges.keys().copied()))
@@ -49,6 +50,28 @@ impl Upload {
         };
         stream::iter(references).map(Ok).try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, check_chunk).await
     }
+
+    /// Follows seals until a quorum has confirmed the current shard of each of `chunks`.
+    async fn confirm_chunk_shards(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
+        let (records, mut confirmed_ids) = (&self.client.upload_records, BTreeSet::new());
+        loop {
+            let mut keys = BTreeMap::new();
+            for chunk in chunks {
+                let key = self.chunk_keys.build_chunk_key(chunk.reference.name);
+                keys.insert(records.find_known_shard(records.lab(), &key).map(|shard| shard.id), key);
+            }
+            keys.retain(|id, _| id.is_none_or(|id| !confirmed_ids.contains(&id)));
+            if keys.is_empty() {
+                return Ok(());
+            }
+            let mut results = stream::iter(Vec::from_iter(keys.into_values()))
+                .map(|key| async move { records.confirm_current_shard(&key).await })
+                .buffer_unordered(MAX_SHARDS_IN_FLIGHT);
+            while let Some(id) = results.try_next().await? {
+                confirmed_ids.insert(id);
+            }
+        }
+    }
 }
 
 impl Client {
@@ -60,12 +83,20 @@ impl Client {
     }
 
     /// As [`Upload::require_saved_chunks`], for a version whose chunks were confirmed by unknown shards.
-    pub(super) async fn require_no_lost_chunk(&self, header: &RecordHeader) -> ObjectResult<()> {
-        if self.list_chunk_losses().await?.is_empty() {
-            return Ok(());
-        }
+    pub(super) async fn require_no_lost_chunk(
+        &self,
+        header: &RecordHeader,
+        id: UploadId,
+    ) -> ObjectResult<()> {
         // The watermarks of this session can be lost heads.
-        match self.new_session().require_complete_values(vec![header.clone()]).await {
+        let client = self.new_session();
+        // The quorums of this listing reveal each seal of the chunks' shards.
+        match client.list_chunks(&ChunkKeys::new(&header.key, id)).try_for_each(|_| future::ok(())).await {
+            Ok(()) if self.list_chunk_losses().await?.is_empty() => return Ok(()),
+            Ok(()) | Err(ObjectError::Record(Error::PossibleLoss { .. })) => {}
+            Err(error) => return Err(error),
+        }
+        match client.require_complete_values(vec![header.clone()]).await {
             Err(ObjectError::Malformed { .. }) => {
                 Err(ObjectError::LostChunk { key: header.key.clone(), cause: None })
             }

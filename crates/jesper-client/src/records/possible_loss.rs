@@ -1,15 +1,28 @@
 //! Refuses what depends on the state of a range that may have lost saved writes, and lets its owner accept the loss.
 
-use std::{collections::BTreeMap, sync::Arc};
-
-use jesper_types::{
-    Counter, KeyRange, Operation, PossibleLoss, Query, RECEIPTS_NAMESPACE, SNAPSHOTS_NAMESPACE, Shard,
-    ShardId, Timestamp, awaits_acceptance, list_possible_losses,
-    wire::{Condition, Content, Request, WriteRequest},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use super::{Consistency, Environment, ProvedPage, RecordClient, read::Read, view::Route};
-use crate::{Error, Result, Violation};
+use jesper_types::{
+    Counter, Key, KeyRange, NodeId, Operation, PossibleLoss, QUORUM_SIZE, Query, RECEIPTS_NAMESPACE,
+    SNAPSHOTS_NAMESPACE, Shard, ShardId, Timestamp, awaits_acceptance, list_possible_losses,
+    wire::{Condition, Content, MAX_PROBED_WRITERS, Refusal, Request, Response, WriteRequest},
+};
+
+use super::{
+    Consistency, Environment, ProvedPage, RecordClient,
+    exchange::{Event, Exchange},
+    read::Read,
+    view::Route,
+};
+use crate::{Answer, Error, Result, Violation};
+
+/// While the replicas and the last known writer form no quorum, further nodes of the owner are asked at this interval.
+const OWNER_VOTE_DELAY_US: u64 = 500_000;
+/// After this time without a reply, other nodes are asked whether the shard has moved.
+const DISCOVERY_DELAY_US: u64 = 500_000;
 
 impl<E: Environment> RecordClient<E> {
     /// Returns the possible losses in the lineages of `shards`. A loss is accepted only if it is in all of them.
@@ -24,7 +37,24 @@ impl<E: Environment> RecordClient<E> {
         losses.into_values().collect()
     }
 
-    /// Returns the ranges that may have lost a write that shard `id` has confirmed, also after an acceptance.
+    /// Returns the shard of this lab's `key` once four members know no seal of it. It needs no `read` permission.
+    ///
+    /// A loss of three replicas leaves no such quorum. After a loss of two and the writer, a quorum includes all three
+    /// replicas that certify the forced seal. So any node of the owner can be the fourth member.
+    pub(crate) async fn confirm_current_shard(&self, key: &Key) -> Result<ShardId> {
+        let mut deadline = self.compute_deadline();
+        loop {
+            let route = self.find_route(self.lab(), key.as_bytes()).await?;
+            let mut exchange = Exchange::new(self, &route, key.as_bytes(), deadline);
+            if wait_for_quorum(&mut exchange, key).await? {
+                return Ok(route.shard.id);
+            }
+            deadline = exchange.deadline;
+        }
+    }
+
+    /// Returns the ranges that may have lost a write that shard `id` has confirmed, also after an acceptance. It asks
+    /// no quorum, so the result is complete only for the shards that [`Self::confirm_current_shard`] has returned.
     pub(crate) async fn list_ranges_with_later_loss(&self, id: ShardId) -> Result<Vec<KeyRange>> {
         // Another client can have received the confirmation. Without the lineage, no range is known to be intact.
         let Some(shard) = self.view().get_shard(&id) else { return Ok(vec![KeyRange::full()]) };
@@ -133,6 +163,62 @@ impl<E: Environment> RecordClient<E> {
         let owner = self.get_membership().get_lab_name(&loss.succession.seal.successors[0].owner);
         Error::PossibleLoss { owner, loss_id: loss.get_id() }
     }
+}
+
+/// Returns true once four members have voted on `key`, or false if the shard of `exchange` has successors.
+async fn wait_for_quorum<E: Environment>(exchange: &mut Exchange<'_, E, u32>, key: &Key) -> Result<bool> {
+    let (route, now) = (exchange.route, exchange.now);
+    let descriptor = &route.shard.descriptor;
+    let request = Request::SavedFreshness { shard: route.shard.id, range: KeyRange::point(key.as_bytes()) };
+    let mut send_times = BTreeMap::from(descriptor.replicas.map(|replica| (replica.node, now)));
+    for (round, nodes) in (1..).zip(exchange.membership.list_writers(descriptor).chunks(MAX_PROBED_WRITERS)) {
+        send_times.extend(nodes.iter().map(|&node| (node, now + round * OWNER_VOTE_DELAY_US)));
+    }
+    send_times.extend(route.last_writer.lock().map(|(node, _)| (node, now)));
+    // Each node's last answer, with its number of failures.
+    let mut answers = BTreeMap::<NodeId, (Answer, u32)>::new();
+    // `None` stands for the owner, whose nodes share one vote.
+    let mut voter_indexes = BTreeSet::new();
+    while voter_indexes.len() < QUORUM_SIZE {
+        send_times.retain(|&node, &mut time| {
+            if time <= exchange.now {
+                let failure_count = answers.entry(node).or_insert((Answer::NoReply, 0)).1;
+                exchange.send_request(node, request.clone(), failure_count);
+            }
+            time > exchange.now
+        });
+        let wake_at = send_times.values().copied().fold(exchange.now + DISCOVERY_DELAY_US, Ord::min);
+        let (call, result) = match exchange.wait_for_event(wake_at).await {
+            Event::Reply(call, result) => (call, result),
+            Event::Wake => {
+                exchange.start_discovery();
+                continue;
+            }
+            Event::Sealed => return Ok(false),
+            Event::Deadline => {
+                let answers = answers.into_iter().map(|(node, (answer, _))| (node, answer));
+                return Err(exchange.name_answers(answers).into_error());
+            }
+        };
+        let index = descriptor.replicas.iter().position(|replica| replica.node == call.node);
+        let answer = match result {
+            Ok(Response::Freshness(vote))
+                if index.is_some_and(|index| descriptor.replicas[index].incarnation != vote.incarnation) =>
+            {
+                Answer::Refused(Refusal::Unavailable("the node has replaced its disk".into()))
+            }
+            Ok(Response::Freshness(_)) => Answer::Voted,
+            Ok(_) => Violation::UnexpectedResponse.into(),
+            Err(answer) => answer,
+        };
+        if matches!(answer, Answer::Voted) {
+            voter_indexes.insert(index);
+        } else {
+            send_times.insert(call.node, exchange.compute_retry_time(call.purpose, &answer));
+        }
+        answers.insert(call.node, (answer, call.purpose + 1));
+    }
+    Ok(true)
 }
 
 #[cfg(test)]

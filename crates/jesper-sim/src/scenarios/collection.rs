@@ -5,13 +5,14 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use jesper_client::{Client, Environment, ObjectResult, PutOptions};
 use jesper_protocol::{AgeMessage, AgeSample, PeerMessage};
 use jesper_types::{
-    Counter, KeyRange, NodeState, Operation, Term,
+    Counter, Key, KeyRange, NodeState, Operation, Term,
     wire::{Request, Response},
 };
 use parking_lot::Mutex;
 use rand::Rng;
 
-use super::Roles;
+pub use super::quotas::set_small_quota;
+use super::{Roles, quotas::set_tier};
 use crate::{
     checkers::{CheckResult, RetentionModel, ensure},
     config::{Config, Threat, choose_value},
@@ -259,6 +260,32 @@ pub fn repeat_completion_during_removal(simulation: &mut Simulation, roles: Role
     Ok(())
 }
 
+/// A lab loses a tier. The writer refuses the expiries of its small values until the last key's chunks are removed.
+pub fn expire_versions_far_above_quota(simulation: &mut Simulation, _: Roles) -> CheckResult {
+    const SMALL_KEY_COUNT: u64 = 150;
+    simulation.start_retention(3 * SECOND)?;
+    set_tier(simulation, 1)?;
+    let task = simulation.spawn_task(async |client| {
+        for index in 0..2 * SMALL_KEY_COUNT {
+            client.put(&create_object_key(index / 2), "small").await?;
+        }
+        for size in [6_000_000, 1] {
+            client.put(&Key::new(crate::objects::NAMESPACE, "z")?, vec![0; size]).await?;
+        }
+        ObjectResult::Ok(())
+    })?;
+    let result = simulation.join_task(task)?;
+    ensure!(result.is_ok(), Convergence, "expected saved values; got {result:?}");
+    set_tier(simulation, 0)?;
+    let task = simulation.spawn_task(async |client| {
+        client.apply_retention(&client.list_retention_namespaces().await?[0]).await
+    })?;
+    let result = simulation.join_task(task)?;
+    let is_complete = result.as_ref().is_ok_and(|report| report.version_count == SMALL_KEY_COUNT + 1);
+    ensure!(is_complete, Retention, "expected the expiry of every old version; got {result:?}");
+    Ok(())
+}
+
 impl Simulation {
     /// Diverts every put of an object into the returned list.
     fn capture_manifests(&mut self) -> Rc<RefCell<Vec<Packet>>> {
@@ -273,7 +300,7 @@ impl Simulation {
         delayed
     }
 
-    fn start_retention(&mut self, retention: u64) -> CheckResult<Model> {
+    pub(super) fn start_retention(&mut self, retention: u64) -> CheckResult<Model> {
         let model = Arc::new(Mutex::new(RetentionModel::new(retention, 4000 * MILLISECOND)));
         self.run_operation(&model, Workload::create_namespace).map(|()| model)
     }

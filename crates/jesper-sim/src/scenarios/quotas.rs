@@ -193,12 +193,6 @@ pub fn pin_purged_values_with_slow_transfer(simulation: &mut Simulation, roles: 
 
 /// An honest lab far above its quota, as after the loss of a tier, can free everything and then write again.
 pub fn remove_records_far_above_quota(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    let owner = simulation.pool.labs[0].id;
-    let set_tier = |simulation: &mut Simulation, tier| {
-        let processes = simulation.nodes.iter_mut().filter_map(|node| node.process.as_mut());
-        processes.for_each(|process| process.core.set_tiers([(owner, tier)].into()));
-        simulation.run_for(10 * SECOND)
-    };
     let create_put = |length| Operation::Put { value: vec![0; length].into(), metadata: vec![0; 100] };
     let (key, marker) = (create_key(1), Key::new(UPLOADS_NAMESPACE, "to/data/1").expect("the key is short"));
     set_tier(simulation, 1)?;
@@ -226,6 +220,14 @@ pub fn remove_records_far_above_quota(simulation: &mut Simulation, roles: Roles)
     }
     simulation.run_for(10 * SECOND)?;
     require_outcome(simulation, &key, create_put(1), true)
+}
+
+/// Sets the tier of lab 0 on every running node, and waits until they know its usage.
+pub(super) fn set_tier(simulation: &mut Simulation, tier: usize) -> CheckResult {
+    let owner = simulation.pool.labs[0].id;
+    let processes = simulation.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+    processes.for_each(|process| process.core.set_tiers([(owner, tier)].into()));
+    simulation.run_for(10 * SECOND)
 }
 
 impl LyingWriter {

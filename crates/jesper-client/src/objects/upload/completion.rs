@@ -55,7 +55,9 @@ impl Upload {
             }
         };
         if let Err(error) = Box::pin(self.require_saved_chunks(&chunks)).await {
-            if !self.marker.is_multipart && !is_retry {
+            // Without a quorum, the clean-up would only wait for another timeout.
+            let has_quorum = !matches!(error, ObjectError::Record(Error::Unavailable(_)));
+            if has_quorum && !self.marker.is_multipart && !is_retry {
                 let _ = self.clean_up(true).await;
             }
             return Err(error);
@@ -66,14 +68,7 @@ impl Upload {
         let result = self.client.records.write(self.key().clone(), operation, write_options).await;
         // The collector repeats a clean-up that fails, so its errors do not change the result.
         let _ = match &result {
-            Ok(_) => {
-                // This process can have been paused since the first check.
-                let check = Box::pin(self.require_saved_chunks(&chunks));
-                match future::join(self.clean_up(self.marker.is_multipart), check).await {
-                    (_, Err(error @ ObjectError::LostChunk { .. })) => return Err(error),
-                    (result, _) => result,
-                }
-            }
+            Ok(saved) => Ok(Box::pin(self.finish_completion(&saved.header, &chunks)).await?),
             Err(Error::InvalidArgument(_)) => {
                 let history = self.client.read_saved_history(self.key()).await?;
                 if let Some(header) = find_manifest(&history, self.id()) {
@@ -143,9 +138,30 @@ impl Upload {
         }
         let operation = Operation::Put { value: manifest, metadata: header.metadata };
         let saved = self.client.records.confirm_write(header.key, operation, header.request_id).await?;
-        let _ = self.clean_up(self.marker.is_multipart).await;
-        Box::pin(self.require_saved_chunks(chunks)).await?;
+        Box::pin(self.finish_completion(&saved.header, chunks)).await?;
         Ok(saved)
+    }
+
+    /// Cleans up after the manifest `header` is saved, and fails unless `chunks` still exist. No condition spans
+    /// shards, so a manifest can apply after the loss of a chunk. Such a version is undone.
+    async fn finish_completion(&self, header: &RecordHeader, chunks: &[SavedChunk]) -> ObjectResult<()> {
+        let clean_up = self.clean_up(self.marker.is_multipart);
+        match future::join(clean_up, self.require_saved_chunks(chunks)).await.1 {
+            Err(ObjectError::Record(Error::Unavailable(answers))) => {
+                Err(Error::OutcomeUnknown(answers).into())
+            }
+            // Any other cause leaves open whether the chunk exists.
+            Err(ObjectError::LostChunk { key, cause })
+                if matches!(cause.as_deref(), None | Some(Error::PossibleLoss { .. })) =>
+            {
+                // The watermarks of this session can be lost heads.
+                if let Err(error) = self.client.new_session().undo_put(header.clone()).await {
+                    tracing::debug!(%error, "cannot undo a version that has lost a chunk");
+                }
+                Err(ObjectError::LostChunk { key, cause })
+            }
+            result => result,
+        }
     }
 
     /// Purges the unreferenced chunks if `has_unreferenced_records` is set, and then the marker. If it cannot
@@ -164,7 +180,7 @@ impl Client {
     pub async fn find_completed_upload(&self, key: &Key, id: UploadId) -> ObjectResult<Option<ObjectInfo>> {
         let history = self.read_saved_history(key).await?;
         let Some(header) = find_manifest(&history, id) else { return Ok(None) };
-        Box::pin(self.require_no_lost_chunk(header)).await?;
+        Box::pin(self.require_no_lost_chunk(header, id)).await?;
         Ok(Some(self.describe_header(self.lab(), header.clone())))
     }
 
