@@ -9,8 +9,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from regressions.harness.network_faults import assign_group_ids, heal_partitions, run_nft
 from regressions.harness.pool import Pool
 from regressions.harness.possible_loss import erase_disks_and_accept_loss
