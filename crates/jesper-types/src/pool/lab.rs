@@ -40,6 +40,7 @@ pub struct Lab {
     pub(super) removal: Option<Arc<SponsorCertificate>>,
     /// The lists signed after the lab entered, highest precedence first.
     pub(super) lists: Vec<Arc<Signed<NodeList>>>,
+    /// Covers everything that is derived from `lists`, because nodes with equal hashes exchange none.
     pub(super) list_hash: Hash,
     pub(super) incarnations: BTreeMap<PublicKey, Signed<Incarnation>>,
     first_list: Arc<NodeList>,
@@ -152,9 +153,7 @@ impl Lab {
             ("divergent versions", merged.lists.len(), MAX_RETAINED_LISTS),
         ];
         MembershipError::check_list_sizes(&sizes)?;
-        let is_changed =
-            merged.list_hash != self.list_hash || merged.list_tied_lists().ne(self.list_tied_lists());
-        Ok(is_changed.then_some(merged))
+        Ok((merged.list_hash != self.list_hash).then_some(merged))
     }
 
     /// Recomputes the derived fields, and drops the old lists that prove nothing.
@@ -172,7 +171,8 @@ impl Lab {
         }
         self.merge_nodes(&self.first_list.clone().nodes, is_current);
         let states: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.key, node.state)).collect();
-        self.list_hash = hash_object("jesper.lab-state", &(self.get_current_list(), states));
+        let tied_lists = Vec::from_iter(self.list_tied_lists().skip(1));
+        self.list_hash = hash_object("jesper.lab-state", &(self.get_current_list(), states, tied_lists));
         if self.is_removed() {
             self.nodes.iter_mut().for_each(|node| node.state = NodeState::Retired);
         }

@@ -153,6 +153,25 @@ fn lab_cannot_disown_or_reactivate_a_node_in_any_delivery_order() {
 }
 
 #[test]
+fn digests_select_each_list_of_a_tie() {
+    let (pool, verifier) = create_pool();
+    let mut updates = [1, 2, 3, 4, 5].map(|weight| {
+        pool.labs[0].clone().update_list(&pool.config.id, |list| list.nodes[0].weight = weight)
+    });
+    for seed in 0..50 {
+        updates.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        let (mut first, mut second) = (pool.membership.clone(), pool.membership.clone());
+        first.apply_updates(&updates[..3], &verifier).unwrap();
+        second.apply_updates(&updates[2..], &verifier).unwrap();
+        first.apply_updates(&second.list_missing_updates(&first.compute_digest()), &verifier).unwrap();
+        second.apply_updates(&first.list_missing_updates(&second.compute_digest()), &verifier).unwrap();
+        let list_updates = |membership: &Membership| membership.list_missing_updates(&Default::default());
+        assert_eq!(list_updates(&first), list_updates(&second), "seed {seed}");
+        assert_eq!(first.compute_digest(), second.compute_digest(), "seed {seed}");
+    }
+}
+
+#[test]
 fn replaced_root_key_can_neither_sign_lists_nor_rotate_again() {
     let (mut pool, verifier) = create_pool();
     let old_key = pool.labs[0].root_key.clone();
