@@ -3,31 +3,65 @@
 The control keeps the two surviving replicas up, so the possible loss loses no write.
 """
 
-import itertools
+import contextlib
 import os
 import time
 
+from regressions.harness.network_faults import enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
-from regressions.harness.support import MIB, MissedTriggerError, describe_result, require_within
+from regressions.harness.support import MIB, MissedTriggerError, describe_result, require_within, wait_until
 
 ADDRESSES = [f"lab-00:raw/{index:02}" for index in range(20)]
+CHUNK_ADDRESS = "lab-00:_chunks/0"
+# The owner's second node causes exactly one division of its group, and no other lab can balance replicas.
+LAYOUT = ["--labs=16", "--nodes-per-lab=1", "--first-lab-nodes=2", "--limit=split_record_count=8"]
 
 
 def test_lost_purge_enters_snapshot(is_control):
-    with Pool("--labs", 7, "--nodes-per-lab", 4, "--limit", "split_record_count=8", is_text=False) as pool:
+    with lose_purge(is_control) as (run_with_new_client, address):
+        result = run_with_new_client("snapshot", "create", "first")
+        assert result.returncode == (0 if is_control else 6), describe_result(result)
+        result = run_with_new_client("get", address)
+        assert result.returncode == (3 if is_control else 6), describe_result(result)
+
+
+def test_lagging_replica_hides_purged_chunks(is_control):
+    with lose_purge(is_control, has_lagging_chunk_replica=True) as (run_with_new_client, _):
+        # Each client selects its own replica for reads without a quorum.
+        for index in range(30):
+            result = run_with_new_client("snapshot", "create", index)
+            assert result.returncode == (0 if is_control else 6), describe_result(result)
+
+
+@contextlib.contextmanager
+def lose_purge(is_control, has_lagging_chunk_replica=False):
+    with Pool(*LAYOUT, is_text=False) as pool:
+        enable_firewall(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
         for address in ADDRESSES:
             pool.run_checked("put", "-", address, input_bytes=b"1")
-        time.sleep(8)
-        pool.wait_until_healthy()
-        address, survivors, lost_nodes = select_replicas(pool)
-        pool.run_checked("put", "-", address, input_bytes=os.urandom(MIB))
+        wait_until(lambda: find_separate_address(pool), 60)
         time.sleep(3)
+        if not (address := find_separate_address(pool)):
+            raise MissedTriggerError("every shard shares a replica with that of the chunks")
+        pool.run_checked("put", "-", address, input_bytes=os.urandom(MIB))
+        # A split separates the chunks from a snapshot's upload marker, whose watermark excludes lagging replicas.
+        for index in range(10 * has_lagging_chunk_replica):
+            pool.run_checked("namespace", "create", f"namespace-{index}")
+        time.sleep(3)
+        pool.wait_until_healthy()
+        replicas = pool.locate_key(address)["replicas"]
+        survivors, lost_nodes = replicas[:2], replicas[2:]
+        if has_lagging_chunk_replica:
+            lagging_node = pool.locate_key(CHUNK_ADDRESS)["replicas"][0]
+            partition_nodes(pool, [lagging_node], [node for node in pool.nodes if node != lagging_node])
         if not is_control:
             pool.stop_nodes(survivors)
         pool.run_checked("rm", "--purge", address)
         time.sleep(3 * is_control)
+        if pool.locate_key(address)["replicas"] != replicas or not is_separate_from_chunks(pool, address):
+            raise MissedTriggerError("a shard has moved since the address was selected")
         pool.stop_nodes(lost_nodes)
         for node in lost_nodes:
             pool.erase_disk(node)
@@ -42,18 +76,12 @@ def test_lost_purge_enters_snapshot(is_control):
             return result.returncode == 0 and not result.stderr
 
         require_within(accept_loss, 120, "the acceptance")
-        result = run_with_new_client("snapshot", "create", "first")
-        assert result.returncode == (0 if is_control else 6), describe_result(result)
-        result = run_with_new_client("get", address)
-        assert result.returncode == (3 if is_control else 6), describe_result(result)
+        yield run_with_new_client, address
 
 
-def select_replicas(pool):
-    """Returns an address, two of its replicas, and the other three, of which at most one holds the chunks."""
-    chunk_replicas = set(pool.locate_key("lab-00:_chunks/0")["replicas"])
-    for address in ADDRESSES:
-        replicas = set(pool.locate_key(address)["replicas"])
-        for lost_nodes in itertools.combinations(replicas, 3):
-            if len(chunk_replicas.intersection(lost_nodes)) <= 1:
-                return address, list(replicas.difference(lost_nodes)), list(lost_nodes)
-    raise MissedTriggerError("every shard shares four replicas with that of the chunks")
+def is_separate_from_chunks(pool, address):
+    return set(pool.locate_key(address)["replicas"]).isdisjoint(pool.locate_key(CHUNK_ADDRESS)["replicas"])
+
+
+def find_separate_address(pool):
+    return next((address for address in ADDRESSES if is_separate_from_chunks(pool, address)), None)

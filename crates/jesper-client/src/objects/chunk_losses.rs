@@ -122,9 +122,11 @@ impl Client {
     async fn require_chunks(&self, object: Object, upload_id: UploadId) -> ObjectResult<()> {
         let (object, keys) = (&object, &ChunkKeys::new(object.info.key(), upload_id));
         let check_chunk = |reference: ChunkReference| async move {
-            let header = self.get_header(self.lab(), &keys.build_chunk_key(reference.name)).await?;
+            let key = keys.build_chunk_key(reference.name);
+            let header = self.get_header(self.lab(), &key).await?;
             if header.is_none_or(|header| header.value_hash != reference.hash) {
-                object.fetch_chunk(&reference).await?;
+                // A lagging replica still serves a purged chunk.
+                Box::pin(object.fetch_replaced_chunk(&key, &reference, Consistency::Fresh)).await?;
             }
             ObjectResult::Ok(())
         };
@@ -132,7 +134,8 @@ impl Client {
         while let Some(step) = cursor.take_step() {
             match step {
                 ManifestStep::Index(reference) => {
-                    drop(object.load_index_chunk(&mut cursor, &reference).await?)
+                    object.load_index_chunk(&mut cursor, &reference).await?;
+                    references.push(reference);
                 }
                 ManifestStep::Data(reference, _) => references.push(reference),
             }

@@ -160,15 +160,20 @@ impl Object {
             .and_then(|record| record.value)
         {
             Some(chunk) => Ok(chunk),
-            None => Box::pin(self.fetch_replaced_chunk(&key, reference)).await,
+            None => Box::pin(self.fetch_replaced_chunk(&key, reference, Consistency::Immutable)).await,
         }
     }
 
     /// Searches the history of the chunk at `key`. A user without the purge permission can overwrite a chunk,
     /// which must not make its value unreadable.
-    async fn fetch_replaced_chunk(&self, key: &Key, reference: &ChunkReference) -> ObjectResult<Bytes> {
+    pub(super) async fn fetch_replaced_chunk(
+        &self,
+        key: &Key,
+        reference: &ChunkReference,
+        consistency: Consistency,
+    ) -> ObjectResult<Bytes> {
         let (records, info) = (&self.client.upload_records, &self.info);
-        let history = records.get_history(info.owner, key, 1, Consistency::Immutable).await?;
+        let history = records.get_history(info.owner, key, 1, consistency).await?;
         let link = history.records.iter().find(|link| link.header.value_hash == reference.hash);
         let link = link
             .ok_or_else(|| info.create_malformed_error("a chunk is absent or does not match its manifest"))?;
