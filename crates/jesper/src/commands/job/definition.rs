@@ -10,7 +10,10 @@ use jesper_jobs::{
     sandbox::TaskLimits,
 };
 use jesper_types::{get_parent_directory, read_toml};
-use toml::Value;
+use toml::{
+    Spanned, Value,
+    de::{DeTable, DeValue},
+};
 
 use super::directives::{Directives, parse_directives};
 use crate::exit::ExitCode;
@@ -160,21 +163,29 @@ fn get_file_name(path: &Path) -> String {
 /// Parses the file's keys as flags, so that both have one syntax and one validation.
 fn read_job_file(path: &Path) -> Result<JobDefinition> {
     let (mut flags, mut programs, mut arguments) = (Vec::new(), Vec::new(), Vec::new());
-    for (key, value) in read_toml::<toml::Table>(path)? {
+    let (table, source) = (read_toml::<toml::Table>(path)?, std::fs::read_to_string(path)?);
+    let document = DeValue::Table(DeTable::parse(&source)?.into_inner());
+    for (key, value) in table {
         let flag = format!("--{}", key.replace('_', "-"));
-        let format_value = |value: &Value| match value.as_str() {
+        let format_value = |value: &Value, syntax| match value.as_str() {
             Some(text) if PATH_KEYS.contains(&key.as_str()) => {
                 get_parent_directory(path).join(text).display().to_string()
             }
             Some(text) => text.to_owned(),
-            None => value.to_string(),
+            None => format_literal(value, syntax, &source),
         };
+        let syntax = document.get(&key);
         let texts = match &value {
-            Value::Array(items) => items.iter().map(format_value).collect(),
-            Value::Table(table) => {
-                table.iter().map(|(name, item)| format!("{name}={}", format_value(item))).collect()
-            }
-            single => vec![format_value(single)],
+            Value::Array(items) => (items.iter().enumerate())
+                .map(|(index, item)| format_value(item, syntax.and_then(|array| array.get_ref().get(index))))
+                .collect(),
+            Value::Table(table) => (table.iter())
+                .map(|(name, item)| {
+                    let text = format_value(item, syntax.and_then(|table| table.get_ref().get(name)));
+                    format!("{name}={text}")
+                })
+                .collect(),
+            single => vec![format_value(single, syntax)],
         };
         match (flag.as_str(), value.as_bool()) {
             ("--program", _) => programs = texts,
@@ -193,6 +204,18 @@ fn read_job_file(path: &Path) -> Result<JobDefinition> {
     }
     JobDefinition::try_parse_from([flags, vec!["--".into()], programs, arguments].concat())
         .map_err(|error| create_error(&summarize_error(&error)))
+}
+
+/// Floats and dates keep their text in `source`, because parsing loses digits: `3.10` and `3.1` are one float.
+fn format_literal(value: &Value, syntax: Option<&Spanned<DeValue>>, source: &str) -> String {
+    match (value, syntax) {
+        (Value::Float(_) | Value::Datetime(_), Some(syntax)) => source[syntax.span()].replace('_', ""),
+        (Value::Array(items), Some(syntax)) => {
+            let format_item = |(index, item)| format_literal(item, syntax.get_ref().get(index), source);
+            format!("[{}]", Vec::from_iter(items.iter().enumerate().map(format_item)).join(", "))
+        }
+        _ => value.to_string(),
+    }
 }
 
 fn parse_array(text: &str) -> Result<(Option<TaskArray>, Option<u32>), String> {
@@ -267,6 +290,26 @@ mod tests {
         assert_eq!(["512", "2g", "4KB"].map(parse_size), [Ok(512 << 20), Ok(2 << 30), Ok(4096)]);
         for text in ["", "-1", "1:2:3:4", "many", "99999999999999999999T"] {
             assert!(parse_time_ms(text).is_err() && parse_size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn floats_in_a_job_file_keep_their_digits() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("job.toml");
+        let load_definition = |value: &str| {
+            let contents = format!("\u{feff}program = 'a'\r\narguments = [{value}]\r\nexport.A = {value}");
+            std::fs::write(&path, contents).unwrap();
+            read_job_file(&path).unwrap()
+        };
+        for text in ["3.10", "1e-7", "0.12345678901234567890", "[3.9, 3.10]", "2027-01-09 10:00:00.50"] {
+            let definition = load_definition(text);
+            assert_eq!(definition.arguments, [text]);
+            assert_eq!(definition.export, [("A".into(), text.into())]);
+        }
+        // These have the text, and therefore the job id, of release 0.3.0.
+        for text in ["0.5", "1.0", "1_000.5", "1_000", "0x10", "true", "[1,'a',0.5]", "[]", "{ a = 1 }"] {
+            assert_eq!(load_definition(text).arguments, [text.parse::<Value>().unwrap().to_string()]);
         }
     }
 
