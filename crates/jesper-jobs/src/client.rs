@@ -129,6 +129,13 @@ impl JobClient {
         if !has_current_spec && !self.store.save_spec(id, &job.upload_files(&self.store).await?).await? {
             return Ok(None);
         }
+        // Another submission can have queued the job during the upload. A further queue record would restart it.
+        match self.get_status(id).await.map(|status| status.state) {
+            Ok(JobState::Queued | JobState::Running | JobState::Completed) => return Ok(Some(id)),
+            Ok(JobState::Deleted) => return Err(create_deleted_error()),
+            Ok(JobState::Failed | JobState::Cancelled) | Err(JobError::NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
         let summary = JobSummary {
             name: job.spec.name,
             header,
@@ -165,7 +172,7 @@ impl JobClient {
         Ok(())
     }
 
-    /// Returns the job that was last submitted with the name `reference`, preferably by this client's key,
+    /// Returns the job that was last submitted with the name `reference`, preferably by this client's user,
     /// or else the job whose id starts with `reference`.
     pub async fn resolve_job(&self, reference: &str) -> Result<JobId> {
         if let Ok(Ok(hash)) = hex::decode(reference).map(TryInto::try_into) {

@@ -1,7 +1,10 @@
-//! Job names. Each submission points its name at its job, so the order of submissions depends on no clock,
+//! Job names. Each submission points its name at its job, so the order of one key's submissions depends on no clock,
 //! and includes those that find their job already finished.
 
-use jesper_types::{JobId, encode, wire::Condition};
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use jesper_types::{JobId, PublicKey, encode, wire::Condition};
 
 use crate::{
     Result,
@@ -18,20 +21,52 @@ impl JobStore {
         tokio::try_join!(update_record(user_hash), update_record(lab_hash)).map(drop)
     }
 
-    /// Returns the job that this client's key last submitted as `name`, or else the one that its lab did.
+    /// Returns the job that this client's user last submitted as `name`, or else the one that its lab did.
     pub async fn find_named_job(&self, name: &str) -> Result<Option<JobId>> {
-        for hash in self.compute_name_hashes(name)? {
-            if let Some((id, _)) = self.read_record(JobRecord::Name(hash)).await? {
-                return Ok(Some(id));
-            }
+        let [user_hash, lab_hash] = self.compute_name_hashes(name)?;
+        if let Some(id) = self.read_name_record(user_hash).await? {
+            return Ok(Some(id));
         }
-        Ok(None)
+        let Some(lab_job) = self.read_name_record(lab_hash).await? else { return Ok(None) };
+        Ok(self.find_job_of_former_keys(name).await?.or(Some(lab_job)))
+    }
+
+    async fn read_name_record(&self, hash: blake3::Hash) -> Result<Option<JobId>> {
+        Ok(self.read_record(JobRecord::Name(hash)).await?.map(|(id, _)| id))
+    }
+
+    /// A key ring does not order its revoked keys, so the writer's timestamps order their records.
+    async fn find_job_of_former_keys(&self, name: &str) -> Result<Option<JobId>> {
+        self.client.records().refresh_membership().await?;
+        let reads = self.list_former_keys().into_iter().map(|key| async move {
+            let hash = self.compute_name_hash(Some(key), name)?;
+            let header = self.read_header(&JobRecord::Name(hash).to_key()).await?;
+            Result::<_>::Ok(header.filter(|header| header.is_live).map(|header| (header.modified_at, hash)))
+        });
+        match try_join_all(reads).await?.into_iter().flatten().max_by_key(|&(timestamp, _)| timestamp) {
+            Some((_, hash)) => self.read_name_record(hash).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the revoked keys that had the name of this client's user.
+    fn list_former_keys(&self) -> BTreeSet<PublicKey> {
+        let records = self.client.records();
+        let membership = records.get_membership();
+        let Some(lab) = membership.get_lab(&records.lab()) else { return BTreeSet::new() };
+        let user_name = lab.find_user(&records.environment().public_key()).map(|user| &user.name);
+        let revoked_keys = lab.key_rings.iter().flat_map(|ring| &ring.revoked_keys);
+        revoked_keys.filter(|&(_, name)| Some(name) == user_name).map(|(&key, _)| key).collect()
     }
 
     /// Returns the hash of `name` for this client's key, and then for the whole lab.
     fn compute_name_hashes(&self, name: &str) -> Result<[blake3::Hash; 2]> {
+        let key = self.client.records().environment().public_key();
+        Ok([self.compute_name_hash(Some(key), name)?, self.compute_name_hash(None, name)?])
+    }
+
+    fn compute_name_hash(&self, submitter: Option<PublicKey>, name: &str) -> Result<blake3::Hash> {
         let hash_key = self.get_namespace_key()?.derive_child("job name", &[]);
-        let submitters = [Some(self.client.records().environment().public_key()), None];
-        Ok(submitters.map(|submitter| blake3::keyed_hash(hash_key.as_bytes(), &encode(&(submitter, name)))))
+        Ok(blake3::keyed_hash(hash_key.as_bytes(), &encode(&(submitter, name))))
     }
 }

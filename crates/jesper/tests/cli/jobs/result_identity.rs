@@ -1,9 +1,10 @@
 //! A job's results, logs and inputs are its own.
 
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command, time::Duration};
 
 use jesper_client::Client;
-use jesper_types::Key;
+use jesper_jobs::{JobClient, JobRequest, ProgramSource};
+use jesper_types::{ClientConfig, Key};
 
 use super::JobPool;
 use crate::harness::{EXECUTABLE, run_command};
@@ -25,6 +26,41 @@ fn name_means_the_last_submission_of_the_same_user() {
     run_as_user("job submit fit.sh --wait");
     assert_eq!(run_as_user("job results fit.sh"), "C");
     assert_eq!(pool.run_line("job results fit.sh").into_text(), "A");
+
+    // The lab's last submission is that of `admin`, and `ada` has one more former key in each iteration.
+    for value in ["D", "E", "F"] {
+        pool.write_file("fit.sh", format!("printf {value}"));
+        run_as_user("job submit fit.sh --wait");
+        pool.write_file("fit.sh", "printf A");
+        pool.run_job("fit.sh");
+        pool.run_line("user rotate ada --lab-dir pool/lab-00").assert_success();
+        assert_eq!(run_as_user("job results fit.sh"), value);
+    }
+}
+
+#[test]
+fn slow_submission_leaves_a_job_that_was_queued_during_its_upload() {
+    let pool = JobPool::start(|_| {});
+    pool.write_file("task.sh", "sleep 300");
+    let mut config = ClientConfig::load(&pool.get_client_config_path(0)).unwrap();
+    config.timeout = Some(Duration::from_secs(300));
+    config.save(&pool.get_client_config_path(0)).unwrap();
+    let request = JobRequest::new("task.sh".to_owned(), ProgramSource::File(pool.get_path("task.sh")));
+    pool.runtime.block_on(async {
+        let connect_client =
+            async || JobClient::new(Client::connect(pool.get_client_config_path(0)).await.unwrap());
+        let (slow_client, fast_client) = (connect_client().await, connect_client().await);
+        // The submission advances only when it is polled, so it is suspended soon after its upload.
+        let mut slow_submission = Box::pin(slow_client.submit_job(&request));
+        while pool.run_line("ls lab-00:_jobs/file/").stdout.is_empty() {
+            assert!(futures::poll!(&mut slow_submission).is_pending());
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let id = fast_client.submit_job(&request).await.unwrap();
+        let expected = fast_client.get_status(id).await.unwrap().submitted_at;
+        assert_eq!(slow_submission.await.unwrap(), id);
+        assert_eq!(fast_client.get_status(id).await.unwrap().submitted_at, expected);
+    });
 }
 
 #[test]
