@@ -53,6 +53,8 @@ pub enum ServiceRequest {
     ExtendLease {
         lease_id: u64,
     },
+    /// From the node's own lab. Returns the tiers and the number of removed labs that they omit, and starts no scan.
+    GetEarnedTiers,
 }
 
 /// A requester's request to run one task. It is soft state on both sides.

@@ -186,6 +186,7 @@ impl JobService {
                 encode(&self.tally.create_current_report(Duration::from_millis(timeout_ms.into())).await?)
             }
             ServiceRequest::GetTiers => encode(&self.tally.handle_poll()?),
+            ServiceRequest::GetEarnedTiers => encode(&self.tally.get_earned_tiers()),
             ServiceRequest::ListPenalizedLabs => encode(&self.tally.list_penalized_labs().await?),
         })
     }

@@ -15,7 +15,7 @@ use crate::{
     JobError, PinnedArchive, PinnedFile, Program, Result, Runtime, SchedulingOptions, TaskArray,
     TaskDefinition,
     environment::{PreparedEnvironment, prepare_environment},
-    fetch_penalized_labs, fetch_tally,
+    fetch_penalized_labs, fetch_tally, fetch_tiers,
     program::{convert_script, convert_script_file, describe_file_error, detect_runtime, open_regular_file},
     run_blocking,
     sandbox::TaskLimits,
@@ -195,8 +195,12 @@ impl SpecBuilder<'_> {
         if base_result.is_ok() || fetch_penalized_labs(client).await?.contains(&lab) {
             return base_result;
         }
-        let tier =
-            membership.tier_table().compute_tier(&fetch_tally(client).await?.list_requester_counts(lab));
+        let report = fetch_tally(client).await?;
+        let mut tier = membership.tier_table().compute_tier(&report.list_requester_counts(lab));
+        if !report.unread_shards.is_empty() && check_job_size(&membership, lab, tier, task_count).is_err() {
+            // The counts are lower bounds, and workers enforce the tier that was earned.
+            tier = tier.max(fetch_tiers(client).await?.get(&lab).copied().unwrap_or(0));
+        }
         check_job_size(&membership, lab, tier, task_count)
     }
 

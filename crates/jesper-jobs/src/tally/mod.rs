@@ -2,6 +2,7 @@
 //! empty cursor or from a saved one. Neither keeps receipts in memory.
 
 mod claim;
+mod earned_tiers;
 mod progress;
 mod scan;
 mod service;

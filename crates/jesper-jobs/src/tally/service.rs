@@ -3,7 +3,6 @@
 //! The files are caches: without them the next scan starts from the beginning.
 
 use std::{
-    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
@@ -22,12 +21,14 @@ use tokio::{
 };
 
 use super::{
-    TallyReport, Tiers, UnreadShard, check_job_size, fetch_tally,
+    TallyReport, Tiers, UnreadShard, check_job_size,
+    earned_tiers::EarnedTiers,
+    fetch_tally,
     scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner, TallyState},
 };
 use crate::{
     JobError, Result,
-    protocol::{ServiceRequest, call_any_node},
+    protocol::{ServiceRequest, call_any_node, call_node},
 };
 
 /// The interval between two background passes over all owners, each of which is spread over that interval.
@@ -62,29 +63,6 @@ pub(crate) struct TallyService {
     /// The penalized labs with the time at which the node reported them.
     penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
     on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
-}
-
-#[derive(Clone, PartialEq)]
-struct EarnedTiers {
-    tiers: Tiers,
-    /// The number of removed labs whose receipts `tiers` omits.
-    removal_count: u64,
-}
-
-impl EarnedTiers {
-    /// Only a removal lowers a tier, so a directory node that is still catching up cannot.
-    fn merge_tiers(&self, mut other: Self) -> Self {
-        match other.removal_count.cmp(&self.removal_count) {
-            Ordering::Less => self.clone(),
-            Ordering::Greater => other,
-            Ordering::Equal => {
-                for (&lab, &tier) in &self.tiers {
-                    other.tiers.entry(lab).and_modify(|merged| *merged = tier.max(*merged)).or_insert(tier);
-                }
-                other
-            }
-        }
-    }
 }
 
 /// Serializes the scans of one owner. No scan waits for that of another owner.
@@ -133,19 +111,43 @@ impl TallyService {
         if nodes.contains(&self.node) {
             self.start_pass_if_older(STANDBY_SCAN_INTERVAL);
             self.publish_counts().await;
+            self.start_peer_queries();
         }
         let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await else { return };
         let membership = self.client.get_membership();
-        let polled = EarnedTiers { tiers, removal_count: count_removals(&membership) };
-        if polled.removal_count == 0 {
-            return self.adopt_tiers(polled).await;
+        let removal_count = count_removals(&membership);
+        let polled = EarnedTiers { tiers, removal_count };
+        if removal_count == 0 {
+            return self.update_tiers(|earned| earned.raise_tiers(&polled)).await;
         }
         // Tiers do not show which removals the directory node knows, so a change needs its counts per requester.
-        let current = self.earned_tiers.lock().clone();
-        if current.merge_tiers(polled) != current
+        let current = self.get_earned_tiers();
+        let has_higher_tier = polled.tiers.iter().any(|(lab, tier)| Some(tier) > current.tiers.get(lab));
+        if has_higher_tier {
+            self.start_peer_queries();
+        }
+        if (has_higher_tier || current.removal_count < removal_count)
             && let Ok(report) = fetch_tally(&self.client).await
         {
-            self.adopt_report(&report, &membership).await;
+            let table = membership.tier_table();
+            self.update_tiers(|earned| earned.apply_current_report(&report, table, removal_count)).await;
+        }
+    }
+
+    pub fn get_earned_tiers(&self) -> EarnedTiers {
+        self.earned_tiers.lock().clone()
+    }
+
+    /// Adopts the tiers of the lab's other directory nodes, which can rest on receipts that are unreadable now.
+    fn start_peer_queries(self: &Arc<Self>) {
+        let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
+        for node in nodes.into_iter().filter(|&node| node != self.node) {
+            let service = self.clone();
+            tokio::spawn(async move {
+                if let Ok(other) = call_node(&service.client, node, &ServiceRequest::GetEarnedTiers).await {
+                    service.update_tiers(|earned| earned.raise_tiers(&other)).await;
+                }
+            });
         }
     }
 
@@ -279,20 +281,17 @@ impl TallyService {
     async fn publish_counts(&self) -> TallyReport {
         let membership = self.client.get_membership();
         let report = self.scanner.state.lock().create_report(&membership);
-        self.adopt_report(&report, &membership).await;
+        let tiers = report.compute_tiers(membership.tier_table());
+        let counted = EarnedTiers { tiers, removal_count: count_removals(&membership) };
+        self.update_tiers(|earned| earned.raise_tiers(&counted)).await;
         report
     }
 
-    /// `report` omits the requesters that `membership` has removed.
-    async fn adopt_report(&self, report: &TallyReport, membership: &Membership) {
-        let tiers = report.compute_tiers(membership.tier_table());
-        self.adopt_tiers(EarnedTiers { tiers, removal_count: count_removals(membership) }).await;
-    }
-
-    async fn adopt_tiers(&self, other: EarnedTiers) {
+    async fn update_tiers(&self, update: impl FnOnce(&mut EarnedTiers)) {
         // An earlier change must not overwrite the files of a later one.
         let _guard = self.tiers_save_lock.lock().await;
-        let merged = self.earned_tiers.lock().merge_tiers(other);
+        let mut merged = self.get_earned_tiers();
+        update(&mut merged);
         if std::mem::replace(&mut *self.earned_tiers.lock(), merged.clone()) == merged {
             return;
         }

@@ -1,7 +1,11 @@
 //! Earning a tier, its enforcement, and tier claims.
 
 use jesper_client::{ProofClaim, ProofFile};
-use jesper_jobs::{Attempt, fetch_tiers, run_attempt};
+use jesper_jobs::{
+    Attempt, Tiers, fetch_tiers,
+    protocol::{ServiceRequest, call_node},
+    run_attempt,
+};
 use jesper_types::{
     CertifiedHead, LabId, Proof, ShardId, Succession, Tier, TierTable, decode, encode, wire::Record,
 };
@@ -54,6 +58,27 @@ fn lab_at_its_limits_earns_the_next_tier_and_then_succeeds() {
     pool.run_line(submit).assert_success();
     println!("both succeeded {:.1?} after the last receipt", earned_at.elapsed());
     assert_eq!(pool.run(4, &["tier", "lab-00", "--json"]).parse_json()["tier"], 1);
+}
+
+#[test]
+fn new_disk_learns_tiers_from_its_lab_while_receipts_are_unreadable() {
+    let pool = JobPool::start(|layout| {
+        layout.node_counts[0] = 2;
+        let table = &mut layout.settings.tier_table;
+        (table.min_requesters, table.tiers[1].threshold) = (1, 2);
+    });
+    let nodes = Vec::from_iter(pool.list_lab_nodes(0));
+    let has_tier = |index: usize| {
+        let call =
+            call_node::<(Tiers, u64)>(&pool.clients[0], nodes[index].id, &ServiceRequest::GetEarnedTiers);
+        pool.runtime.block_on(call).is_ok_and(|(tiers, _)| tiers.get(&pool.clients[0].lab()) == Some(&1))
+    };
+    accept_tasks(&pool, 1, 0, 2);
+    wait_until("the second node has tier 1", || has_tier(1));
+    pool.nodes().iter().filter(|node| node.id != nodes[1].id).for_each(|node| node.kill().unwrap());
+    nodes[0].wipe().unwrap();
+    pool.start_nodes([nodes[0]]).unwrap();
+    wait_until("the node with the new disk has tier 1", || has_tier(0));
 }
 
 #[test]
