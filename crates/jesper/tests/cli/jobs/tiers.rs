@@ -74,11 +74,16 @@ fn new_disk_learns_tiers_from_its_lab_while_receipts_are_unreadable() {
         pool.runtime.block_on(call).is_ok_and(|(tiers, _)| tiers.get(&pool.clients[0].lab()) == Some(&1))
     };
     accept_tasks(&pool, 1, 0, 2);
-    wait_until("the second node has tier 1", || has_tier(1));
-    pool.nodes().iter().filter(|node| node.id != nodes[1].id).for_each(|node| node.kill().unwrap());
-    nodes[0].wipe().unwrap();
-    pool.start_nodes([nodes[0]]).unwrap();
-    wait_until("the node with the new disk has tier 1", || has_tier(0));
+    wait_until("the first node has tier 1", || has_tier(0));
+    pool.nodes().iter().filter(|node| node.id != nodes[0].id).for_each(|node| node.kill().unwrap());
+    // The second node then answers its own polls.
+    wait_until("the first node passes polls on", || {
+        let call = call_node::<Tiers>(&pool.clients[0], nodes[0].id, &ServiceRequest::GetTiers);
+        pool.runtime.block_on(call).is_err()
+    });
+    nodes[1].wipe().unwrap();
+    pool.start_nodes([nodes[1]]).unwrap();
+    wait_until("the node with the new disk has tier 1", || has_tier(1));
 }
 
 #[test]
