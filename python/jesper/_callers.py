@@ -21,12 +21,33 @@ def find_aborting_exception() -> BaseException | None:
             is_leaving_with_block = dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START"
             return error if is_wrapper or is_leaving_with_block else None
         if not is_wrapper:
-            break
+            return find_exception_argument(frame) if is_forwarding_exit(frame) else None
         # fsspec closes the layers of a file with an `ExitStack` of its own, which never sees the exception.
         is_internal_stack = get_package(frame) == "contextlib" and get_package(frame.f_back) == "fsspec"
         if frame.f_code.co_name in ("__exit__", "__aexit__") and not is_internal_stack:
             return find_exception_argument(frame)
     return None
+
+
+def is_forwarding_exit(frame: FrameType) -> bool:
+    """Returns whether `frame` is an `__exit__` whose current call passes variables to another `__exit__`."""
+    if frame.f_code.co_name not in ("__exit__", "__aexit__") or "__exit__" not in frame.f_code.co_names:
+        return False
+    *instructions, call = (entry for entry in dis.get_instructions(frame.f_code) if entry.offset <= frame.f_lasti)
+    if "CALL" not in call.opname or (start := get_source_start(call)) is None:
+        return False
+    has_variable_argument = False
+    for instruction in reversed(instructions):
+        # A native callee has no frame. Its expression starts where that of the call does.
+        if instruction.opname.startswith("LOAD_") and get_source_start(instruction) == start:
+            return instruction.argval == "__exit__" and has_variable_argument
+        has_variable_argument |= instruction.opname.startswith(("LOAD_FAST", "LOAD_DEREF"))
+    return False
+
+
+def get_source_start(instruction: dis.Instruction) -> tuple[int | None, int] | None:
+    positions = instruction.positions
+    return None if positions is None or positions.col_offset is None else (positions.lineno, positions.col_offset)
 
 
 def find_finalized_wrapper() -> object:

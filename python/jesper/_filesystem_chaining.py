@@ -187,6 +187,9 @@ def find_pending_writer(cache: Any, path: str) -> CachedWriter | None:
 
 def find_local_copy(original: Method, cache: Any, path: str) -> Any:
     if (file := find_pending_writer(cache, path)) is None:
+        # The cached copy is older than a change in the target's transaction.
+        target = find_target(cache)
+        target._require_readable(target._parse_path(cache._strip_protocol(path)))
         return original(cache, path)
     if isinstance(cache, SimpleCacheFileSystem):
         return file.name

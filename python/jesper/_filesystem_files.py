@@ -14,6 +14,7 @@ from typing import Any, BinaryIO, Self
 
 from fsspec.compression import compr, register_compression
 
+from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Writer
 from jesper._types import BytesLike
 from jesper.errors import ConflictError, JesperError
@@ -49,7 +50,7 @@ class TransactionalWriter(ObjectWriter):
         self._save_contents()
         writer, self._closed_writer = self._closed_writer, None
         if writer is not None:
-            with convert_conflict(self.path):
+            with convert_conflict(self.path), invalidate_copies(self.address):
                 super()._finish_upload(writer)
 
     def _finish_upload(self, writer: Writer) -> None:

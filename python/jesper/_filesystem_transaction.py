@@ -14,6 +14,7 @@ from fsspec.transaction import Transaction
 
 from jesper._event_loop import run_operation
 from jesper._filesystem_files import CompressedWriter, TransactionalWriter, close_writers, sequence_numbers
+from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import Operation, Saved, StagedWrite
 from jesper.errors import InvalidArgumentError, JesperError
 
@@ -33,7 +34,7 @@ class KeyChange:
     sequence_number: int = field(default_factory=lambda: next(sequence_numbers))
 
     async def commit(self) -> None:
-        with self.convert_errors():
+        with self.convert_errors(), invalidate_copies(self.address):
             await run_operation(self.create_operation())
 
     def discard(self) -> None:

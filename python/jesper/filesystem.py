@@ -25,7 +25,8 @@ from fsspec.utils import glob_translate
 
 from jesper._callers import has_literal_caller, has_omitting_mapper
 from jesper._event_loop import run_operation
-from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client
+from jesper._filesystem_cache import InstanceCache, find_default_config, open_shared_client, register_cache_token
+from jesper._filesystem_cached_reads import register_read_overrides, require_no_version_option
 from jesper._filesystem_chaining import omit_missing_files, raise_read_failure, register_cache_overrides
 from jesper._filesystem_files import (
     TextFile,
@@ -34,6 +35,7 @@ from jesper._filesystem_files import (
     create_exists_error,
     register_closing_codecs,
 )
+from jesper._filesystem_invalidation import invalidate_copies
 from jesper._filesystem_overlay import describe_overlay
 from jesper._filesystem_sources import escape_local_path, pair_local_source, pair_local_sources
 from jesper._filesystem_transaction import (
@@ -62,6 +64,8 @@ _are_paths_literal = ContextVar("are_paths_literal", default=False)
 # In fsspec 2025.3, a child would wait for ever for the I/O thread of its parent.
 os.register_at_fork(after_in_child=reset_lock)
 register_cache_overrides()
+register_read_overrides()
+register_cache_token()
 register_copy_checks()
 
 
@@ -96,6 +100,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self, config: FilePath | None = None, timeout: float | None = None, snapshot: str | None = None, **options: Any
     ) -> None:
         """`config` and `timeout` are those of `Client`. With `snapshot`, it is a read-only view of that snapshot."""
+        require_no_version_option(options)
         super().__init__(**options)
         self._config = find_default_config() if config is None else os.fspath(config)
         self._timeout = timeout
@@ -361,7 +366,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             await self._commit_change(KeyChange(address, writer.commit, lambda: convert_conflict(path)))
             return
         require_no_aborted_transaction(self)
-        with convert_conflict(path):
+        with convert_conflict(path), invalidate_copies(address):
             await self.client.put(address, value, if_absent=if_absent)
 
     async def _put_file(self, lpath: FilePath, rpath: str, mode: str = "overwrite", **options: Any) -> None:
@@ -374,8 +379,13 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _copy(self, path1: Paths, path2: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         if not (isinstance(path1, list) and isinstance(path2, list)):
             await self._require_unopened_matches(path1, recursive)
-        if isinstance(path1, str) and isinstance(path2, str) and await self._has_literal_magic(path1):
-            path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
+        maxdepth = arguments[1] if len(arguments) > 1 else options.get("maxdepth")
+        if isinstance(path1, str) and isinstance(path2, str):
+            is_literal = not has_magic(path1) or await self._has_literal_magic(path1)
+            if is_literal and recursive and maxdepth is not None and await self._isdir(path1):
+                path1, path2 = await self._pair_directory_files(path1, path2, maxdepth)
+            elif is_literal and has_magic(path1):
+                path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
         with group_changes():
             await super()._copy(path1, path2, recursive, *arguments, **options)
 
@@ -611,7 +621,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if self._intrans:
             return await self._defer_deletions(targets, recursive)
         require_no_aborted_transaction(self)
-        results = await self.client.delete_many(parts.address for parts in targets)
+        with invalidate_copies(*(parts.address for parts in targets)):
+            results = await self.client.delete_many(parts.address for parts in targets)
         errors = {parts: result for parts, result in zip(targets, results) if isinstance(result, NotFoundError)}
         if recursive:
             # These are directories, whose markers `jesper sync` or the S3 gateway can have written.
@@ -668,6 +679,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if (is_directory or destination.endswith("/")) and not source.endswith("/"):
             destination = f"{destination.rstrip('/')}/{source.rpartition('/')[2]}"
         return ([source], [destination]) if await self._isfile(source) else (source, destination)
+
+    async def _pair_directory_files(self, source: str, destination: str, maxdepth: int) -> tuple[Paths, Paths]:
+        """fsspec would replace the common prefix of the files, which can be longer than `source`."""
+        directory, target = self._strip_protocol([source, destination])
+        if not source.endswith("/") and (destination.endswith("/") or await self._isdir(destination)):
+            target = f"{target}/{directory.rpartition('/')[2]}"
+        paths = await self._find(directory, maxdepth)
+        return paths, [target + path.removeprefix(directory) for path in paths]
 
     async def _find_object(self, parts: PathParts) -> ObjectInfo | None:
         self._require_readable(parts)
