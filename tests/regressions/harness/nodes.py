@@ -4,10 +4,13 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import urllib.request
 from pathlib import Path
+
+from .support import require_within
 
 BINARY = os.environ["JESPER_BINARY"]
 BENCH_BINARY = f"{BINARY}-bench"
@@ -79,6 +82,15 @@ class NodeSet:
     def start_nodes(self, nodes):
         for node in nodes:
             self.start_node(node)
+
+    def wait_until_listening(self, nodes):
+        def is_listening(node):
+            config = (self.get_node_directory(node) / "node.toml").read_text()
+            host = re.search(r'listen_address = "(127\.[^":]+):', config)[1]
+            with socket.socket() as connection:
+                return connection.connect_ex((host, self.get_port(node))) == 0
+
+        require_within(lambda: all(map(is_listening, nodes)), 60, f"{nodes} to listen")
 
     def signal_nodes(self, nodes, signal_number):
         for node in nodes:

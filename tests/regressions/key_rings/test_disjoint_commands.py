@@ -4,7 +4,7 @@ import pytest
 
 from regressions.harness.membership import copy_lab_directory, run_lab_command
 from regressions.harness.pool import Pool
-from regressions.harness.support import describe_result, require_within
+from regressions.harness.support import describe_result, require, require_within
 
 
 def run_on_disjoint_nodes(pool, is_control, first_command, second_command):
@@ -14,8 +14,10 @@ def run_on_disjoint_nodes(pool, is_control, first_command, second_command):
     results = [first_command()]
     pool.stop_nodes(odd_nodes)
     pool.start_nodes(even_nodes)
+    pool.wait_until_listening(even_nodes)
     results.append(second_command())
     pool.start_nodes(odd_nodes)
+    pool.wait_until_listening(odd_nodes)
     print(*map(describe_result, results), sep="\n")
     paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.nodes]
     require_within(lambda: len({path.exists() and path.read_bytes() for path in paths}) == 1, 120, "equal memberships")
@@ -32,6 +34,7 @@ def test_disjoint_commands_replace_node_change(is_control):
             for port in [1, 2]:
                 arguments = ["node", "add", f"spare-{port}", "--address", f"127.0.0.1:{port}"]
                 result = run_lab_command(pool, second_copy, *arguments)
+                require(result.returncode == 0, f"{arguments} gave {describe_result(result)}")
             return result
 
         set_weight = lambda: run_lab_command(pool, first_copy, "node", "set", "n00", "--weight", "150")

@@ -24,9 +24,11 @@ def test_partitioned_rotation_undoes_revocation(is_control):
         print(describe_result(run_lab_command(pool, rotating_copy, "lab", "publish")))
         pool.stop_nodes(minority)
         pool.start_nodes(majority)
+        pool.wait_until_listening(majority)
         revoke_user = lambda: run_lab_command(pool, revoking_copy, "user", "revoke", "alice").returncode == 0
         require_within(revoke_user, 60, "the revocation")
         pool.start_nodes(minority)
+        pool.wait_until_listening(minority)
 
         # Each node saves what it has learned.
         paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.nodes]

@@ -21,10 +21,12 @@ def check_confirmed_key(failed_commands):
             print(describe_result(run_lab_command(pool, failed_copy, *arguments)))
         pool.stop_nodes(minority)
         pool.start_nodes(majority)
+        pool.wait_until_listening(majority)
         rotate_admin = lambda: run_lab_command(pool, confirmed_copy, "user", "rotate", "admin").returncode == 0
         require_within(rotate_admin, 60, "the rotation")
         require_lab_success(pool, confirmed_copy, "user", "add", "bob")
         pool.start_nodes(minority)
+        pool.wait_until_listening(minority)
 
         paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.nodes]
         count_memberships = lambda: len({path.exists() and path.read_bytes() for path in paths})
