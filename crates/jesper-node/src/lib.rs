@@ -137,8 +137,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         disk_limit_bytes: config.disk_limit_bytes.unwrap_or(u64::MAX),
         ..StoreConfig::default()
     };
-    let has_restored_segment =
-        store_origin::has_restored_segment(&config.data_directory).map_err(StoreError::Io)?;
+    let file_times = store_origin::FileTimes::read(&config.data_directory).map_err(StoreError::Io)?;
     let mut ledger = match Ledger::open(disk.clone(), store_config.clone()) {
         Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
             // The node has forgotten its receipts and promises, so it must never join a quorum as the same member again.
@@ -151,7 +150,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         }
         result => result?,
     };
-    store_origin::check_origin(&mut ledger, node, &config.data_directory, has_restored_segment)?;
+    store_origin::check_origin(&mut ledger, node, &config.data_directory, &file_times)?;
     let mount = store_mount::MountIdentity::read(&config.data_directory).map_err(StoreError::Io)?;
     store_mount::check_mount(&mut ledger, &mount);
     if ledger.is_unverified() {

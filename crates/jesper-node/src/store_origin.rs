@@ -13,9 +13,25 @@ use crate::NodeError;
 
 const METADATA_KEY: &[u8] = b"origin";
 
+/// What the times of a store's files show. Opening the store changes them, so they are read before that.
+pub struct FileTimes {
+    /// `None` without a store.
+    identity_change_time: Option<(i64, i64)>,
+    has_restored_segment: bool,
+}
+
+impl FileTimes {
+    pub fn read(directory: &Path) -> io::Result<Self> {
+        let identity_change_time = match read_identity_change_time(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        Ok(Self { identity_change_time, has_restored_segment: has_restored_segment(directory)? })
+    }
+}
+
 /// Returns whether a program such as `rsync` has replaced the last segment, and kept its modification time.
-/// Opening the store changes that time.
-pub fn has_restored_segment(directory: &Path) -> io::Result<bool> {
+fn has_restored_segment(directory: &Path) -> io::Result<bool> {
     let mut paths =
         fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
@@ -29,7 +45,7 @@ pub fn check_origin(
     ledger: &mut Ledger,
     node: NodeId,
     directory: &Path,
-    has_restored_segment: bool,
+    times_before_open: &FileTimes,
 ) -> Result<(), NodeError> {
     let stored: Option<(NodeId, (i64, i64))> = ledger
         .get_metadata(METADATA_KEY)
@@ -38,17 +54,21 @@ pub fn check_origin(
     if stored.map_or_else(|| Core::has_peer_position(ledger, &node), |(owner, _)| owner != node) {
         return Err(NodeError::ForeignStore(directory.into()));
     }
-    let identity = fs::metadata(directory.join(jesper_store::log::IDENTITY_FILE)).map_err(StoreError::Io)?;
-    let origin = (node, get_change_time(&identity));
+    // Raising the format version replaces `identity`.
+    let origin = (node, read_identity_change_time(directory).map_err(StoreError::Io)?);
     // Without an origin, only the segment can show a copy.
-    let is_copy = stored.is_some_and(|stored| stored != origin);
-    if is_copy || has_restored_segment {
+    let is_copy = stored.is_some_and(|(_, time)| Some(time) != times_before_open.identity_change_time);
+    if is_copy || times_before_open.has_restored_segment {
         ledger.mark_unverified().map_err(StoreError::Io)?;
     }
     if stored != Some(origin) {
         ledger.put_metadata(METADATA_KEY, encode(&origin));
     }
     Ok(())
+}
+
+fn read_identity_change_time(directory: &Path) -> io::Result<(i64, i64)> {
+    Ok(get_change_time(&fs::metadata(directory.join(jesper_store::log::IDENTITY_FILE))?))
 }
 
 /// No program can set this time, so a copy of a file has a later one.
@@ -70,12 +90,12 @@ mod tests {
     fn open_store(directory: &Path, lab_index: usize) -> Result<bool, NodeError> {
         let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[lab_index].get_node(0);
         let disk = Arc::new(FileDisk::open(directory)?);
-        let is_restored = has_restored_segment(directory)?;
+        let times = FileTimes::read(directory)?;
         let mut ledger = match Ledger::open(disk.clone(), StoreConfig::default()) {
             Err(StoreError::Empty) => Ledger::format(disk, StoreConfig::default(), 0)?,
             result => result?,
         };
-        check_origin(&mut ledger, node, directory, is_restored)?;
+        check_origin(&mut ledger, node, directory, &times)?;
         if let Some(batch) = ledger.take_write_batch() {
             ledger.finish_write_batch(batch.execute())?;
         }
@@ -100,8 +120,24 @@ mod tests {
             let mut ledger = Ledger::format(disk, StoreConfig::default(), 0).unwrap();
             ledger.put_metadata(b"key", vec![1]);
             let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
-            check_origin(&mut ledger, node, directory.path(), is_restored).unwrap();
+            let times = FileTimes { identity_change_time: Some((0, 0)), has_restored_segment: is_restored };
+            check_origin(&mut ledger, node, directory.path(), &times).unwrap();
             assert_eq!(ledger.is_unverified(), is_restored);
+        }
+    }
+
+    #[test]
+    fn identity_that_opening_replaces_leaves_the_store_verified() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let mut ledger = Ledger::format(disk, StoreConfig::default(), 0).unwrap();
+        let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
+        let replaced_time = (1, 0);
+        ledger.put_metadata(METADATA_KEY, encode(&(node, replaced_time)));
+        for time in [replaced_time, read_identity_change_time(directory.path()).unwrap()] {
+            let times = FileTimes { identity_change_time: Some(time), has_restored_segment: false };
+            check_origin(&mut ledger, node, directory.path(), &times).unwrap();
+            assert!(!ledger.is_unverified(), "{time:?}");
         }
     }
 
