@@ -26,6 +26,17 @@ pub struct Config {
     pub restores_promises: bool,
     /// With `Some`, a restored replica can also be full. It then stays unverified and stores nothing.
     pub full_replica_vote: Option<FullReplicaVote>,
+    /// With `Some`, the write is a seal, and a learner with an unverified store asks the replicas for their logs.
+    pub learner_rule: Option<LearnerRule>,
+}
+
+/// When a learner concludes that the seal was not saved, so that it has signed nothing in the successor.
+#[derive(Clone, Copy, Debug)]
+pub struct LearnerRule {
+    /// How many replicas must lack the seal. The protocol requires three.
+    pub replica_count: u32,
+    /// False in the protocol.
+    pub counts_unverified_replicas: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,16 +69,23 @@ struct Member {
 pub struct State {
     members: [Member; MEMBER_COUNT],
     rollback_count: u8,
+    /// The bit set of the replicas that the learner has counted as lacking the write.
+    learner_peers: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
+    AnswerLearner { replica: usize },
     Store { member: usize },
     Restore { member: usize, is_full: bool },
     Compare { member: usize, peer: usize },
 }
 
 impl State {
+    fn is_write_saved(&self) -> bool {
+        self.members.iter().any(|member| member.has_receipted)
+    }
+
     fn can_join_quorum(&self, member: usize) -> bool {
         member == WRITER || !self.members[member].is_unverified || self.members[member].has_min_vote
     }
@@ -99,7 +117,7 @@ impl Model for Config {
                     ..Member::default()
                 }
             }),
-            rollback_count: 0,
+            ..State::default()
         };
         let promiser_sets: &[u8] = if self.has_failover { &[0b001_1110, 0b100_1110] } else { &[0] };
         let is_initial = |holders: &u8| match holders.count_ones() as usize {
@@ -127,6 +145,14 @@ impl Model for Config {
                     actions.push(Action::Restore { member, is_full: false });
                 }
             }
+            if let Some(rule) = self.learner_rule
+                && !matches!(member, WRITER | FORMER_WRITER)
+                && !own.has_write
+                && state.is_write_saved()
+                && (!own.is_unverified || rule.counts_unverified_replicas)
+            {
+                actions.push(Action::AnswerLearner { replica: member });
+            }
             let last_writer = if self.has_failover && !own.has_write { FORMER_WRITER } else { WRITER };
             let is_covered = |peer: &usize| {
                 *peer != member
@@ -146,6 +172,7 @@ impl Model for Config {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
+            Action::AnswerLearner { replica } => next.learner_peers |= 1 << replica,
             Action::Store { member } => {
                 next.members[member].has_write = true;
                 next.members[member].has_promise = true;
@@ -198,7 +225,7 @@ impl Model for Config {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no quorum lacks the saved write", |_, state: &State| {
-                !state.members.iter().any(|member| member.has_receipted) || !state.has_quorum_without_write()
+                !state.is_write_saved() || !state.has_quorum_without_write()
             }),
             Property::always("a verified member has each promise that it signed", |_, state: &State| {
                 state
@@ -209,6 +236,12 @@ impl Model for Config {
             Property::always("a full replica votes each promise that it signed", |_, state: &State| {
                 let mut voters = state.members.iter().filter(|member| member.has_min_vote);
                 voters.all(|member| member.has_compared_promise >= member.has_signed_promise)
+            }),
+            Property::always("no learner excludes a saved seal", |config: &Config, state: &State| {
+                !state.is_write_saved()
+                    || config
+                        .learner_rule
+                        .is_none_or(|rule| state.learner_peers.count_ones() < rule.replica_count)
             }),
             Property::sometimes(COVERAGE_PROPERTY, |config: &Config, state: &State| {
                 state.rollback_count == config.rollback_count

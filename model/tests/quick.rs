@@ -107,7 +107,21 @@ const OLD_DISKS_CONFIG: old_disks::Config = old_disks::Config {
     reads_former_writer_promise: true,
     restores_promises: true,
     full_replica_vote: None,
+    learner_rule: None,
 };
+
+#[test]
+fn only_three_verified_replicas_show_a_learner_that_no_seal_was_saved() {
+    let create_config = |replica_count, counts_unverified_replicas| old_disks::Config {
+        learner_rule: Some(old_disks::LearnerRule { replica_count, counts_unverified_replicas }),
+        ..OLD_DISKS_CONFIG
+    };
+    let outcome = check_model(create_config(3, false), false);
+    assert_eq!((outcome.violation, outcome.has_coverage), (None, true));
+    for config in [create_config(2, false), create_config(3, true)] {
+        assert!(check_model(config, true).violation.is_some(), "{config:?} was not detected");
+    }
+}
 
 #[test]
 fn votes_of_full_replicas_with_old_disks_hide_no_write_and_no_promise() {

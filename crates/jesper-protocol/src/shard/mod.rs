@@ -194,9 +194,7 @@ impl LocalShard {
             }
             ShardMessage::Witness(witness) => self.handle_witness(context, from, *witness),
             ShardMessage::RequestMove(node) => self.handle_move_request(context, from, node),
-            ShardMessage::RequestLogState(request_id) if self.is_member_node(&from) => {
-                self.send_log_state(context, from, request_id)
-            }
+            ShardMessage::RequestLogState(request_id) => self.send_log_state(context, from, request_id),
             ShardMessage::LogState(state) => self.handle_log_state(context, gossip, from, *state),
             _ => {}
         }

@@ -10,7 +10,7 @@ use jesper_types::{
     *,
 };
 
-use super::{LocalShard, election::select_term_number};
+use super::{LocalShard, election::select_term_number, validation::REPLICA_MAJORITY};
 use crate::{
     MILLISECOND,
     context::Context,
@@ -36,6 +36,8 @@ pub(crate) struct Rejoin {
     /// The lowest last counter that would verify the log, with the promise that it would restore. It stays valid,
     /// because an unverified replica signs nothing.
     verification_target: Option<(Counter, Term)>,
+    /// On a learner: per replica, the last counter in its first state as a verified member.
+    verified_counters: BTreeMap<NodeId, Option<Counter>>,
     requested_at: Timestamp,
     retirement_request_count: usize,
 }
@@ -57,7 +59,18 @@ impl Rejoin {
     /// Makes the successor shard `id` repeat only the checks that `parent` has not finished.
     pub fn inherit_checks(&mut self, context: &mut Context, id: &ShardId, parent: &Self) {
         self.may_be_retired = parent.may_be_retired;
-        self.set_log_unverified(context, id, parent.is_log_unverified);
+        let creation = context.directory.get_shard(id).and_then(|shard| shard.creation.clone());
+        let is_new_shard = creation.is_some_and(|succession| parent.precedes_certificate(&succession));
+        self.set_log_unverified(context, id, parent.is_log_unverified && !is_new_shard);
+    }
+
+    /// Returns whether this learner opened the shard before its seal was certified, so that no earlier process has signed
+    /// anything in a successor. Three replicas hold a certified seal, and any three verified ones include one of them.
+    fn precedes_certificate(&self, succession: &Succession) -> bool {
+        let seal_counter = succession.seal.successors[0].origin.as_ref().map(|origin| origin.counter);
+        let earlier_count =
+            self.verified_counters.values().filter(|counter| **counter < seal_counter).count();
+        !succession.is_forced() && earlier_count >= REPLICA_MAJORITY
     }
 
     /// Makes the replica verify its log like an old disk. Must run before the ledger erases the shard.
@@ -139,6 +152,15 @@ impl LocalShard {
             {
                 self.probe_for_retirement(context);
             }
+        } else if self.is_unverified_learner(context)
+            && self.is_following(context)
+            && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
+        {
+            for node in self.list_peers(context) {
+                if !self.rejoin.verified_counters.contains_key(&node) && !context.is_down(&node) {
+                    self.send_message(context, node, ShardMessage::RequestLogState(self.opened_at));
+                }
+            }
         }
     }
 
@@ -169,6 +191,16 @@ impl LocalShard {
         if let Some(election) = self.role.as_candidate_mut() {
             election.add_confirmation(from, &state);
         }
+        if self.is_unverified_learner(context) {
+            let sender = Member { node: from, incarnation: state.incarnation };
+            if state.request_id == self.opened_at
+                && !state.is_unverified
+                && self.descriptor().replicas.contains(&sender)
+            {
+                self.rejoin.verified_counters.entry(from).or_insert(state.last_counter);
+            }
+            return;
+        }
         // A target that moves with every write might never be reached.
         let last_counter = self.get_quorum_head(context).map(|head| head.counter);
         let is_awaited = |known: &LogState| {
@@ -197,6 +229,10 @@ impl LocalShard {
         let term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
         let targets = [self.rejoin.verification_target, counter.map(|counter| (counter, term))];
         self.rejoin.verification_target = targets.into_iter().flatten().min();
+    }
+
+    fn is_unverified_learner(&self, context: &Context) -> bool {
+        self.rejoin.is_log_unverified && !self.is_owner(context) && self.get_replica_index(context).is_none()
     }
 
     fn is_checked_member(&self, context: &Context) -> bool {

@@ -11,7 +11,7 @@ use super::Roles;
 use crate::{
     checkers::{CheckResult, ensure},
     liar::{carries_commits, is_fetch_reply},
-    network::{Endpoint, Payload},
+    network::{Endpoint, Packet, Payload},
     node::open_ledger,
     scheduler::{MILLISECOND, SECOND},
     simulation::Simulation,
@@ -317,6 +317,77 @@ pub fn open_shard_after_second_restart(
         Ok((request_count.get() == 0).then_some("the new replica has compared no log"))
     })?;
     simulation.finish_run()
+}
+
+/// Two replicas are down, and one seal moves two others to nodes that have rebooted before.
+pub fn move_two_replicas_to_rebooted_nodes(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    move_to_rebooted_nodes(simulation, roles)?;
+    simulation.require_put()?;
+    simulation.require_get()?;
+    simulation.finish_run()
+}
+
+/// Both new replicas return from backups that predate the move, and a delayed message makes them learners again.
+/// The two replicas that missed the seal must not verify them.
+pub fn restore_two_learners_after_move(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let Roles { writers, replicas } = roles;
+    let learners = move_to_rebooted_nodes(simulation, roles)?;
+    simulation.require_put()?;
+    restart_from_backups(simulation, &learners)?;
+    let nodes = [&learners[..], &replicas[..2]].concat();
+    simulation.connect_only(&nodes);
+    for index in learners {
+        let message = PeerMessage::Shard(get_first_shard(simulation), ShardMessage::Learn);
+        simulation.network.blocked_links.remove(&(Endpoint::Node(writers[1]), Endpoint::Node(index)));
+        simulation.send_peer_message(writers[1], index, message);
+    }
+    simulation.run_for(2 * SECOND)?;
+    simulation.connect_only(&[&nodes[..], &[replicas[2], writers[1]]].concat());
+    simulation.run_for(5 * SECOND)?;
+    simulation.try_get()?;
+    simulation.finish_run()
+}
+
+/// Moves replicas 2 and 3 in one seal, while only they, replica 4 and the writer are reachable.
+/// Returns the new replicas, which have backups from before the move.
+fn move_to_rebooted_nodes(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult<[usize; 2]> {
+    let shard = get_first_shard(simulation);
+    let create_filter = |is_dropped: fn(&ShardMessage) -> bool| {
+        Box::new(
+            move |packet: &Packet| matches!(&packet.payload, Payload::Peer(PeerMessage::Shard(id, message)) if *id == shard && is_dropped(message)),
+        )
+    };
+    simulation.network.filter =
+        Some(create_filter(|message| matches!(message, ShardMessage::Learn | ShardMessage::Propose(_))));
+    replicas[2..4].iter().try_for_each(|&index| simulation.replace_node(index, NodeState::Draining))?;
+    let mut nodes = Vec::from_iter(0..simulation.nodes.len());
+    let mut spare_nodes = nodes.clone();
+    spare_nodes.retain(|index| !replicas.contains(index) && !writers.contains(index));
+    for &index in &spare_nodes {
+        simulation.crash_node(index, false);
+        mark_unverified(simulation, index);
+        simulation.start_node(index)?;
+    }
+    simulation.run_for(5 * SECOND)?;
+    spare_nodes.iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    nodes.retain(|index| !replicas[..2].contains(index) && !writers[1..].contains(index));
+    simulation.connect_only(&nodes);
+    simulation.network.filter = Some(create_filter(|message| matches!(message, ShardMessage::Propose(_))));
+    simulation.run_for(3 * SECOND)?;
+    simulation.network.filter = None;
+    let find_succession = |simulation: &Simulation| {
+        simulation.merge_directories().map(|directory| directory.get_succession(&shard))
+    };
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok(find_succession(simulation)?.is_none().then_some("the shard has not moved"))
+    })?;
+    let members = find_succession(simulation)?.expect("the shard is sealed").seal.successors[0].replicas;
+    spare_nodes.retain(|&index| members.iter().any(|member| member.node == simulation.nodes[index].id));
+    ensure!(spare_nodes.len() == 2, Convergence, "the seal added the replicas {spare_nodes:?}");
+    Ok([spare_nodes[0], spare_nodes[1]])
 }
 
 /// One unverified disk costs no availability, and neither does a pool of them while five members are up.
