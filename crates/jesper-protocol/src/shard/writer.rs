@@ -426,6 +426,7 @@ impl LocalShard {
                     tokens.into_iter().for_each(|token| {
                         context.send_refusal(token, Refusal::Unavailable(error.to_string()))
                     });
+                    self.record_commit_failure(context);
                     self.stop_writer(context, "the writer cannot build a commit");
                     break;
                 }

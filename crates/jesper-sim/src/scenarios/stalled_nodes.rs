@@ -300,3 +300,16 @@ fn partition_nodes(simulation: &mut Simulation, first: &[usize], second: &[usize
     simulation.block_links(&first, &second);
     simulation.block_links(&second, &first);
 }
+
+/// An overwrite needs the key's previous record, which the writer cannot read. Another node must take over.
+pub fn fail_reads_of_writer(simulation: &mut Simulation, Roles { writers, .. }: Roles) -> CheckResult {
+    simulation.run_for(15 * SECOND)?;
+    simulation.nodes[writers[0]].disk.evict_page_cache();
+    simulation.nodes[writers[0]].disk.set_read_failure(true);
+    simulation.require_put()?;
+    // The shard returns to the first writer meanwhile.
+    simulation.run_for(200 * SECOND)?;
+    simulation.require_put()?;
+    simulation.nodes[writers[0]].disk.set_read_failure(false);
+    simulation.finish_run()
+}

@@ -180,7 +180,10 @@ impl SegmentLog {
         let mut open_files = self.open_files.borrow_mut();
         let file = open_files.open_file(name, |name| self.disk.open_file(name));
         let result = file.and_then(|file| read_with_filler(file, output, start_offset));
-        if result.as_ref().map_or_else(is_media_error, |bad_blocks| !bad_blocks.is_empty()) {
+        // `Other` is a media error in a file without a readable block. No system call returns that kind.
+        let is_disk_error =
+            |error: &std::io::Error| is_media_error(error) || error.kind() == ErrorKind::Other;
+        if result.as_ref().map_or_else(is_disk_error, |bad_blocks| !bad_blocks.is_empty()) {
             self.read_error_count.set(self.read_error_count.get() + 1);
         }
         result.map_err(|error| describe_read_error(&name.to_string(), error))?;

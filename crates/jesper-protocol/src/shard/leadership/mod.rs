@@ -32,6 +32,8 @@ pub(super) struct Leadership {
     redirected_at: Timestamp,
     /// The times of the first and the latest report in a series from clients that cannot reach the writer.
     unreachable_report_times: Option<(Timestamp, Timestamp)>,
+    /// The times of the first and the latest failure in a series of commits that this node could not build.
+    commit_failure_times: Option<(Timestamp, Timestamp)>,
     pub competing_writers: CompetingWriters,
 }
 

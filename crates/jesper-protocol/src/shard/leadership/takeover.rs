@@ -27,6 +27,8 @@ const MIN_WRITER_SPACE_BYTES: u64 = MAX_VALUE_BYTES as u64;
 const MIN_DELEGATE_SPACE_BYTES: u64 = 2 * MIN_WRITER_SPACE_BYTES;
 /// A longer pause ends a series of clients' reports of an unreachable writer.
 const MAX_REPORT_INTERVAL: u64 = 6 * SECOND;
+/// A longer pause ends a series of failures to build a commit. A node with a delegate builds none, so it then tries again.
+const MAX_FAILURE_INTERVAL: u64 = 60 * SECOND;
 
 pub(super) struct Stall {
     started_at: Timestamp,
@@ -78,7 +80,8 @@ impl LocalShard {
         let has_disk = !context.disk_stalls.is_own_disk_stalled()
             && context.disk_stalls.longest_sync_duration() <= request.max_sync_duration
             && (!request.needs_space || context.ledger.has_space(MIN_DELEGATE_SPACE_BYTES))
-            && !self.lacks_index_space(context);
+            && !self.lacks_index_space(context)
+            && !self.has_repeated_commit_failures(context);
         if has_replicas && has_disk && !context.is_stopping && context.membership.is_active(&context.me.node)
         {
             let me = context.me.node;
@@ -117,6 +120,23 @@ impl LocalShard {
         }
     }
 
+    /// Records that the writer's store could not supply what a commit needs, as after a read error.
+    pub(in crate::shard) fn record_commit_failure(&mut self, context: &Context) {
+        let started_at = self.get_commit_failure_times(context).map_or(context.now, |(first, _)| first);
+        self.leadership.commit_failure_times = Some((started_at, context.now));
+    }
+
+    fn get_commit_failure_times(&self, context: &Context) -> Option<(Timestamp, Timestamp)> {
+        self.leadership
+            .commit_failure_times
+            .filter(|(_, latest)| !context.has_elapsed(*latest, MAX_FAILURE_INTERVAL))
+    }
+
+    fn has_repeated_commit_failures(&self, context: &Context) -> bool {
+        self.get_commit_failure_times(context)
+            .is_some_and(|(first, latest)| latest.abs_diff(first) >= TAKEOVER_DELAY)
+    }
+
     /// Returns what another node must have to do better than this one, if this one cannot make progress.
     fn build_takeover_request(&self, context: &Context) -> Option<TakeoverRequest> {
         let remaining_count = self.list_remaining_replicas(context).count();
@@ -135,6 +155,8 @@ impl LocalShard {
         } else if !context.ledger.has_space(MIN_WRITER_SPACE_BYTES) {
             // This node still saves removals, so the failover must not depend on a promise that it may fail to store.
             (QUORUM_SIZE, u64::MAX, true)
+        } else if self.has_repeated_commit_failures(context) {
+            (REPLICA_MAJORITY, u64::MAX, true)
         } else {
             return None;
         };
