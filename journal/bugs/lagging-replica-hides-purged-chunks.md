@@ -7,4 +7,4 @@
 - **Fix of the test:** its owner has two nodes and every other lab one, so exactly one group division happens. The test waits until the two shards share no replica, and checks after the purge that neither has moved. Its assertions are unchanged.
 - **Wrong guesses:** a stalled forced seal, and survivors that copy the purge from the writer. The first version of the new test passed without the fix, because the snapshot's upload marker shared a shard with the chunks.
 - **Cost:** one header read per index chunk, only after a possible loss.
-- **Test:** `test_lagging_replica_hides_purged_chunks` (4 of 6 runs fail without the fix).
+- **Test:** `test_lagging_replica_hides_purged_chunks`. Without the fix it failed in 4 of 6 runs on a busy machine, but in none of 10 runs by a model acting as tester: nothing forces a client to ask the lagging replica.
