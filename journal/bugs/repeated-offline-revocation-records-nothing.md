@@ -2,7 +2,7 @@
 
 - **Found by** a model acting as tester. Release 0.3.0 has both cases.
 - **First case:** a copy revoked a name offline again, after another copy had added it again. Its stale `pool.updates` made the first revocation look unpublished, so the command recorded nothing.
-- **Fix:** every `user revoke` of a known name starts a generation and records the name with it. It skips that only if a quorum of labs shows that the name is absent. `pool publish` needs a quorum for such a file.
+- **Fix:** every `user revoke` of a known name starts a generation and records the name with it. An online one skips that if no responding lab lists the name ([why](repeated-revocation-removes-other-user.md)). `pool publish` needs a quorum for such a file.
 - **Second case:** a `lab.toml` of version 2 has no record, so its names came from the users that `pool.updates` still listed. That failed if `pool.updates` was current, lacked the user, or was written by 0.2.0.
 - **Fix:** the names come from the key rings. They are those of the keys that only the file revokes. If the file has more unpublished generations than such keys and root key rotations,
   both copies have revoked some key, and every name that the file has removed counts. The results for the old and the fetched membership are intersected.

@@ -115,7 +115,7 @@ impl LabDirectory {
         let list = file.as_ref().map_or_else(create_placeholder, |file| file.lab.clone());
         let mut lab = Self { membership, file, ..Self::new(path, list, secrets, lock) };
         if let (Some(revocations), Some(file)) = (lab.infer_user_revocations(), &mut lab.file) {
-            file.user_revocations = revocations;
+            file.user_revocations = revocations.user_revocations;
         }
         lab.adopt_published_list();
         Ok(lab)

@@ -1,6 +1,6 @@
 //! Extends a revocation to the keys that other copies of the lab directory have issued to the same user.
 //!
-//! Every revocation starts a generation, which `lab.toml` records with the user's name. A published list whose key
+//! A revocation starts a generation, which `lab.toml` records with the user's name. A published list whose key
 //! ring lacks that generation was signed without knowledge of the revocation, so the next list omits the name.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,13 @@ use jesper_types::{GenerationId, KeyRing, PublicKey, UserEntry};
 
 use crate::public_files::{MIN_EXPLICIT_LAB_FILE_VERSION, select_lab_file_version};
 use crate::{AdminError, LabDirectory, LabFile};
+
+/// What one membership shows about a `lab.toml` of version 2.
+pub(crate) struct InferredRevocations {
+    /// The file's generations that the membership lacks.
+    unpublished_ids: Vec<GenerationId>,
+    pub(crate) user_revocations: BTreeMap<String, GenerationId>,
+}
 
 impl LabDirectory {
     /// Returns whether the next list must omit the published `user`.
@@ -37,7 +44,7 @@ impl LabDirectory {
 
     /// Derives `user_revocations` for a file of version 2: the names whose revocation can be unpublished. Returns
     /// `None` if the membership has all the file's generations, as release 0.2.0 also saves it before their publication.
-    pub(crate) fn infer_user_revocations(&self) -> Option<BTreeMap<String, GenerationId>> {
+    pub(crate) fn infer_user_revocations(&self) -> Option<InferredRevocations> {
         let file =
             self.file.as_ref().filter(|file| file.format_version == Some(MIN_EXPLICIT_LAB_FILE_VERSION))?;
         let (ring, published) = (file.key_ring.as_ref()?, self.find_published_lab()?);
@@ -56,21 +63,26 @@ impl LabDirectory {
                 && file.lab.nodes.iter().all(|node| node.key != **key)
                 && file.lab.users.iter().all(|user| user.name != **name)
         });
-        Some(revoked_users.map(|(_, name)| (name.clone(), newest_id)).collect())
+        let user_revocations = revoked_users.map(|(_, name)| (name.clone(), newest_id)).collect();
+        Some(InferredRevocations { unpublished_ids, user_revocations })
     }
 
     /// Saves the result of [`Self::infer_user_revocations`], without the names that `earlier_revocations`, its result
-    /// for the previous membership, excludes.
+    /// for the previous membership, excludes. That result stays valid while none of its generations is published.
     pub(crate) fn save_inferred_revocations(
         &mut self,
-        earlier_revocations: Option<BTreeMap<String, GenerationId>>,
+        earlier_revocations: Option<InferredRevocations>,
     ) -> Result<(), AdminError> {
         let path = self.get_lab_file_path();
         match (self.infer_user_revocations(), &mut self.file) {
-            (Some(mut user_revocations), Some(file)) => {
-                user_revocations.retain(|name, _| {
-                    earlier_revocations.as_ref().is_none_or(|earlier| earlier.contains_key(name))
-                });
+            (Some(InferredRevocations { unpublished_ids, mut user_revocations }), Some(file)) => {
+                if let Some(earlier) = earlier_revocations {
+                    if earlier.unpublished_ids == unpublished_ids {
+                        user_revocations = earlier.user_revocations;
+                    } else {
+                        user_revocations.retain(|name, _| earlier.user_revocations.contains_key(name));
+                    }
+                }
                 let format_version = Some(select_lab_file_version(file.key_ring.is_some()));
                 let upgraded_file = LabFile { format_version, user_revocations, ..file.clone() };
                 upgraded_file.save(&path)?;

@@ -153,7 +153,7 @@ pub async fn publish_lab_file(
     Ok(())
 }
 
-/// Fails if `file` can undo a revocation by release 0.1.0, or revokes a user whom its signer may never have known.
+/// Fails if `file` can undo a revocation by release 0.1.0, or omits a user or node that its signer may never have known.
 pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<()> {
     if !file.has_unknown_ancestry(published) {
         return Ok(());
@@ -165,7 +165,7 @@ pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<(
         published_users.iter().filter(|user| !own_users.contains(user) && !is_revoked(&user.key));
     let added_names = Vec::from_iter(added_users.map(|user| user.name.as_str())).join(", ");
     let omitted_names = Vec::from_iter(omitted_users.map(|user| user.name.as_str())).join(", ");
-    // `--force` confirms both differences, so one error names both.
+    // `--force` confirms all differences, so one error names them all.
     let mut errors = Vec::new();
     if !added_names.is_empty() {
         errors.push(format!(
@@ -175,6 +175,15 @@ pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<(
     if !omitted_names.is_empty() {
         errors.push(format!(
             "lab.toml lacks users that the pool lists, and another copy of the lab directory can have added them: {omitted_names}; confirm their removal with `jesper pool publish lab.toml --force`, or move lab.toml away to discard its unpublished changes"
+        ));
+    }
+    // No command deletes a node's entry, so a successor has them all.
+    let nodes = published.get_current_list().nodes.iter();
+    let omitted_nodes = nodes.filter(|node| file.lab.nodes.iter().all(|own| own.key != node.key));
+    let node_names = Vec::from_iter(omitted_nodes.map(|node| node.name.as_str())).join(", ");
+    if !node_names.is_empty() {
+        errors.push(format!(
+            "lab.toml lacks nodes that another copy of the lab directory has added: {node_names}; move lab.toml away to discard its unpublished changes, or drain those nodes with `jesper pool publish lab.toml --force`"
         ));
     }
     ensure!(errors.is_empty(), errors.join("\n"));

@@ -68,9 +68,15 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let mut session = lab.open_session(context).await?;
                 // An earlier attempt can have reached too few labs.
                 session.needs_lab_quorum = true;
-                // Only a quorum can show that no later user has the name of a revoked one.
-                if !(session.lab.has_revoked_user(&name) && session.require_lab_quorum().is_ok()) {
+                // That quorum shows any later user of the name. At fewer labs, a new generation could diverge from a
+                // confirmed key ring, and so remove every user who was added again.
+                let is_repeated = session.is_online && session.lab.has_revoked_user(&name);
+                if !is_repeated {
                     session.lab.revoke_user(&name)?;
+                } else if session.require_lab_quorum().is_err() {
+                    eprintln!(
+                        "warning: too few labs respond to show whether user {name} was added again; repeat this command when a quorum responds"
+                    );
                 }
                 session.commit_list(json!({ "user": name }), format!("Revoked the key of user {name}.")).await
             }

@@ -1,0 +1,125 @@
+"""A copy of a lab directory lacks a change that another one has published. `--control` omits the trigger."""
+
+import re
+import shutil
+
+import pytest
+
+from regressions.harness.membership import copy_lab_directory, require_lab_success, run_lab_command
+from regressions.harness.pool import Pool
+from regressions.harness.support import describe_result, require_within
+from regressions.key_rings.test_offline_revocation_by_name import (
+    REVOKED_EXIT_CODE,
+    convert_to_version_2,
+    require_exit_code,
+)
+
+
+def run_commands(pool, directory, *commands):
+    for command in commands:
+        require_lab_success(pool, directory, *command.split())
+
+
+def start_with_copy(pool, *commands):
+    """Returns the lab directory and a copy of it, both after `commands`."""
+    pool.start_all()
+    run_commands(pool, pool.get_lab_directory(), *commands)
+    return pool.get_lab_directory(), copy_lab_directory(pool, "copy")
+
+
+def set_running_nodes(pool, nodes):
+    pool.stop_nodes([node for node in pool.processes if node not in nodes])
+    pool.start_nodes([node for node in nodes if node not in pool.processes])
+    pool.wait_until_listening(nodes)
+
+
+def wait_for_equal_memberships(pool):
+    paths = [pool.get_node_directory(node) / "pool.updates" for node in pool.nodes]
+    require_within(lambda: len({path.exists() and path.read_bytes() for path in paths}) == 1, 120, "equal memberships")
+
+
+def test_repeated_revocation_removes_other_user(is_control):
+    with Pool() as pool:
+        additions = [f"user add {name}" for name in ("alice", "bob", "eve")]
+        original, copy = start_with_copy(pool, *additions, "user revoke bob", "user revoke eve")
+        set_running_nodes(pool, pool.nodes[:4])
+        run_commands(pool, original, "user add bob", "user rotate alice")
+        set_running_nodes(pool, pool.nodes[4:])
+        if not is_control:
+            print(describe_result(run_lab_command(pool, copy, "user", "revoke", "eve")))
+        set_running_nodes(pool, pool.nodes)
+        run_commands(pool, original, "lab publish")
+        require_exit_code(pool, "bob", 0)
+
+
+def test_version_2_generation_with_two_keys(is_control):
+    with Pool() as pool:
+        original, copy = start_with_copy(pool)
+        run_commands(pool, original, "user add eve")
+        if not is_control:
+            run_commands(pool, copy, "user add discarded --offline")
+        shutil.copy(original / "pool.updates", copy)
+        run_commands(pool, copy, "user revoke eve --offline")
+        convert_to_version_2(copy)
+        run_commands(pool, original, "user rotate eve")
+        run_commands(pool, copy, "lab publish")
+        require_exit_code(pool, "eve", REVOKED_EXIT_CODE)
+
+
+@pytest.mark.xfail(reason="a lab.toml of version 2 does not show which key a generation revokes", strict=False)
+def test_version_2_retirement_removes_user(is_control):
+    with Pool() as pool:
+        add_node = "node add spare --address 127.0.0.1:1 --weight 1"
+        original, copy = start_with_copy(pool, "user add bob", "user revoke bob", add_node)
+        if not is_control:
+            run_commands(pool, copy, "node retire spare --force --offline")
+        convert_to_version_2(copy)
+        run_commands(pool, original, "user add bob", "node retire spare --force")
+        shutil.copy(original / "pool.updates", copy)
+        run_commands(pool, copy, "lab publish")
+        require_exit_code(pool, "bob", 0)
+
+
+@pytest.mark.xfail(
+    reason="a repeated online revocation records nothing if no responding lab has the name", strict=False
+)
+def test_confirmed_revocation_misses_outage_key(is_control):
+    with Pool() as pool:
+        original, copy = start_with_copy(pool, "user add eve", "user revoke eve")
+        set_running_nodes(pool, pool.nodes if is_control else pool.nodes[4:])
+        run_commands(pool, copy, "user add eve --offline")
+        print(describe_result(run_lab_command(pool, copy, "lab", "publish")))
+        set_running_nodes(pool, pool.nodes if is_control else pool.nodes[:4])
+        run_commands(pool, original, "user revoke eve")
+        set_running_nodes(pool, pool.nodes)
+        wait_for_equal_memberships(pool)
+        run_commands(pool, original, "lab publish")
+        result = pool.run_command("pool", "labs", config=copy / "users/eve/client.toml")
+        assert result.returncode == REVOKED_EXIT_CODE, f"expected a revoked key; got exit code {result.returncode}"
+
+
+def check_node_change(is_control, command, node, expected):
+    """Publishes a `lab.toml` of version 1 that lacks `command`. `node` must keep the fields `expected`."""
+    with Pool() as pool:
+        original, copy = start_with_copy(pool)
+        run_commands(pool, original, command)
+        if is_control:
+            copy = copy_lab_directory(pool, "current")
+        run_commands(pool, copy, *(f"node add new-{port} --address 127.0.0.1:{port} --offline" for port in (2, 3)))
+        path = copy / "lab.toml"
+        path.write_text(re.sub(r"(?m)^(format_version|ancestors) = .*\n", "", path.read_text()))
+        result = pool.run_command("pool", "publish", path)
+        assert result.returncode == 0 or not is_control, describe_result(result)
+        row = next(row for row in pool.query_checked("node", "list") if row["node"] == node)
+        assert expected.items() <= row.items(), f"expected {expected}; got {row}"
+
+
+def test_old_lab_file_omits_node(is_control):
+    check_node_change(
+        is_control, "node add spare --address 127.0.0.1:1 --weight 1", "lab-00.spare", {"state": "active"}
+    )
+
+
+@pytest.mark.xfail(reason="a lab.toml of version 1 does not show which copy has changed a node", strict=False)
+def test_old_lab_file_reverts_nodes(is_control):
+    check_node_change(is_control, "node set n00 --weight 150", "lab-00.n00", {"weight": 150})
