@@ -1,4 +1,4 @@
-"""A failed `user rotate admin` reaches two labs. While those are down, another copy repeats it and adds a user.
+"""A failed `user rotate admin` reaches two labs. While those are down, another copy repeats it and adds users.
 
 The confirmed key must stay valid once all nodes run. --control omits the failed rotation.
 """
@@ -24,7 +24,9 @@ def check_confirmed_key(failed_commands):
         pool.wait_until_listening(majority)
         rotate_admin = lambda: run_lab_command(pool, confirmed_copy, "user", "rotate", "admin").returncode == 0
         require_within(rotate_admin, 60, "the rotation")
-        require_lab_success(pool, confirmed_copy, "user", "add", "bob")
+        # The additions give this copy the higher version. Nodes would keep both lists of a tie.
+        for name in ("bob", "carol"):
+            require_lab_success(pool, confirmed_copy, "user", "add", name)
         pool.start_nodes(minority)
         pool.wait_until_listening(minority)
 
