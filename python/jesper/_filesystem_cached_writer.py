@@ -125,7 +125,9 @@ class CachedWriter(TransactionalWriter):
         if self._unmodified_digest is None:
             super()._finish_upload(writer)
         else:
-            self._remove_local_copies()
+            # The key is unchanged, and other readers can be using `_cache_path`.
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(self.name)
 
     def _remove_local_copies(self) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -12,7 +12,7 @@ from jesper._callers import has_omitting_mapper
 from jesper._filesystem_cached_writer import CachedWriter
 from jesper._filesystem_files import close_writers, create_exists_error
 from jesper._filesystem_overlay import overlay_files
-from jesper._filesystem_transaction import FileTransaction, KeyChange, create_order_error
+from jesper._filesystem_transaction import FileTransaction, IndexedEntryQueue, KeyChange, create_order_error
 
 Method = Callable[..., Any]
 
@@ -26,16 +26,20 @@ OVERRIDDEN_ATTRIBUTES = VALUE_READS | METADATA_READS | {"transaction_type", "_in
 class CacheTransaction(FileTransaction):
     """Defers the files that a cache opens. The target runs the other calls, and refuses to change those files."""
 
+    files: IndexedEntryQueue
+    queue_type = IndexedEntryQueue
+
     def __init__(self, cache: Any, **options: object) -> None:
         super().__init__(cache, **options)
         self._target = find_target(cache)
         self._target._cache_transactions[id(self)] = self
 
-    def list_closed_addresses(self) -> list[str]:
+    def list_closed_addresses(self, prefix: str) -> list[str]:
         """A file that is still open follows every call so far, so its commit cannot reorder them."""
         if (cache := self.fs) is None or not cache._intrans:
             return []
-        return [file.address for file in list(self.files) if file.closed and file.is_pending]
+        files = self.files.entries_by_prefix.get(prefix, []) if prefix else self.files
+        return [file.address for file in list(files) if file.closed and file.is_pending]
 
     def _commit_entries(self, entries: list[Any]) -> None:
         if self._target._intrans:
@@ -57,6 +61,7 @@ def register_cache_overrides() -> None:
         override_method(owner, "_check_file", find_local_copy)
         override_method(owner, "info", get_info)
         override_method(owner, "pipe_file", pipe_file)
+    override_method(SimpleCacheFileSystem, "ls", list_directory)
     override_method(WholeFileCacheFileSystem, "open_many", open_many_files)
     override_method(WholeFileCacheFileSystem, "commit_many", commit_many_files)
     override_method(CachingFileSystem, "start_transaction", start_transaction)
@@ -204,6 +209,15 @@ def get_info(original: Method, cache: Any, path: str, **options: Any) -> Any:
     if cache._intrans and any(file.path == path for file in list(cache.transaction.files)):
         return cache.fs.info(path, **options)
     return original(cache, path, **options)
+
+
+def list_directory(original: Method, cache: Any, path: str, detail: bool = True, **options: Any) -> Any:
+    """The original adds an entry for each writer of the transaction, and raises if that has no local file."""
+    if not cache._intrans:
+        return original(cache, path, detail, **options)
+    files = list_overlay_files(cache) + [file for file in list(cache.transaction.files) if file.is_pending]
+    with overlay_files(sorted(files, key=lambda file: file.sequence_number)):
+        return cache.fs.ls(cache._strip_protocol(path), detail=detail, **options)
 
 
 def copy_current_value(cache: Any, file: CachedWriter) -> None:

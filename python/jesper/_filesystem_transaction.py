@@ -80,7 +80,23 @@ class DeferredChanges:
 class EntryQueue(deque[Any]):
     def append(self, entry: Any, /) -> None:
         """fsspec 2026.6 queues a compressor instead of its file."""
-        super().append(entry._writer if isinstance(entry, CompressedWriter) else entry)
+        self._add_entry(entry._writer if isinstance(entry, CompressedWriter) else entry)
+
+    def _add_entry(self, entry: Any) -> None:
+        super().append(entry)
+
+
+class IndexedEntryQueue(EntryQueue):
+    """Also stores each appended entry under every prefix of `ADDRESS/` that ends with `/`."""
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.entries_by_prefix: dict[str, list[Any]] = {}
+
+    def _add_entry(self, entry: Any) -> None:
+        super()._add_entry(entry)
+        for prefix in itertools.accumulate(f"{segment}/" for segment in entry.address.split("/")):
+            self.entries_by_prefix.setdefault(prefix, []).append(entry)
 
 
 class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
@@ -88,6 +104,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
 
     fs: Any
     files: deque[Any]
+    queue_type = EntryQueue
     aborted_filesystem: object = None
 
     def __init__(self, filesystem: object, **options: object) -> None:
@@ -125,7 +142,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
         if self.fs is not None:
             self.aborted_filesystem = None if commit else self.fs
             self.fs._intrans, self.fs._transaction, self.fs = False, None, None
-        queue, self.files = self.files, EntryQueue()
+        queue, self.files = self.files, self.queue_type()
         self._complete_entries(list(queue), commit)
 
     def _complete_entries(self, entries: list[Any], commit: bool) -> None:
@@ -142,7 +159,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
 
     def _reset_state(self) -> None:
         self.pid = os.getpid()
-        self.files = EntryQueue()
+        self.files = self.queue_type()
         self.changes = DeferredChanges()
         self._depth = 0
         self._has_failed = False

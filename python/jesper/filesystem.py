@@ -14,7 +14,7 @@ import re
 import warnings
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Mapping
 from contextvars import ContextVar
 from datetime import datetime
 from glob import has_magic
@@ -339,9 +339,12 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         with self._require_snapshot_data():
             await run_operation(reader.write_file(lpath))
 
-    async def _pipe(self, *arguments: Any, **options: Any) -> Any:
+    async def _pipe(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(path, Mapping) and self._has_cache_transaction():
+            for name in path:
+                self._require_no_cached_write(self._parse_writable_path(name).address)
         with group_changes():
-            return await super()._pipe(*arguments, **options)
+            return await super()._pipe(path, *arguments, **options)
 
     async def _put(self, lpath: Paths, rpath: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> Any:
         if isinstance(lpath, os.PathLike):
@@ -354,12 +357,15 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             lpath = list(map(os.fspath, lpath))
             if any(escape_local_path(path) != path for path in lpath):
                 lpath, rpath = pair_local_sources(lpath, self._strip_protocol(rpath), recursive, maxdepth)
+        if self._has_cache_transaction():
+            lpath, rpath = collect_paths(lpath), collect_paths(rpath)
+            await super()._put(lpath, rpath, recursive, maxdepth=maxdepth, is_dry_run=True)
         with group_changes():
             return await super()._put(lpath, rpath, recursive, *arguments, **options)
 
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
         address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
-        self._require_no_cached_write(address.__eq__)
+        self._require_no_cached_write(address)
         if self._intrans:
             writer = self.client._session.open_writer(address, (None, if_absent, None), None)
             await run_operation(writer.write(value))
@@ -369,10 +375,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         with convert_conflict(path), invalidate_copies(address):
             await self.client.put(address, value, if_absent=if_absent)
 
-    async def _put_file(self, lpath: FilePath, rpath: str, mode: str = "overwrite", **options: Any) -> None:
+    async def _put_file(
+        self, lpath: FilePath, rpath: str, mode: str = "overwrite", is_dry_run: bool = False, **options: Any
+    ) -> None:
         if not os.path.isdir(lpath):
             address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
-            self._require_no_cached_write(address.__eq__)
+            self._require_no_cached_write(address)
+            if is_dry_run:
+                return
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
             await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
 
@@ -386,6 +396,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
                 path1, path2 = await self._pair_directory_files(path1, path2, maxdepth)
             elif is_literal and has_magic(path1):
                 path1, path2 = await self._pair_literal_source(path1, path2, await self._isdir(path2))
+        if "planned_copies" not in options and self._has_cache_transaction():
+            # This dry run raises for a pending file before any copy takes effect.
+            path1, path2 = collect_paths(path1), collect_paths(path2)
+            dry_run_options = options | {"on_error": "ignore", "maxdepth": maxdepth, "planned_copies": set()}
+            await super()._copy(path1, path2, recursive, **dry_run_options)
         with group_changes():
             await super()._copy(path1, path2, recursive, *arguments, **options)
 
@@ -401,7 +416,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         source, destination = self._parse_path(path1), self._parse_writable_path(path2)
         if version is None:
             self._deferred_changes.require_unopened(lambda address: f"{address}/".startswith(source.prefix_address))
-            self._require_no_cached_write(lambda address: f"{address}/".startswith(source.prefix_address))
+            for address in self._list_cached_writes(source.prefix_address):
+                raise create_order_error(address)
         if version is not None or await self._find_object(source):
             addresses = source.address, destination.address
         elif not await self._is_directory(source):
@@ -411,7 +427,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             addresses = source.prefix_address, destination.prefix_address
         else:
             return
-        self._require_no_cached_write(addresses[1].__eq__)
+        self._require_no_cached_write(addresses[1])
         if planned_copies is None:
             await self._copy_object(*addresses, version)
         else:
@@ -488,7 +504,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     def _open_writer(self, path: str, if_absent: bool, cache_transaction: object) -> Writer:
         """`cache_transaction` is the transaction of a cache that will commit the file, or None."""
         session, address = self.client._session, self._parse_writable_path(path).address
-        self._require_no_cached_write(address.__eq__, cache_transaction)
+        self._require_no_cached_write(address, cache_transaction)
         exists = self._deferred_changes.existence_by_address.get(address)
         if if_absent and exists is not False:
             # The condition of the write decides a race, but only when the file is closed.
@@ -501,18 +517,22 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         register_closing_codecs()
         return session.open_writer(address, (None, if_absent, None), None)
 
-    def _list_cached_writes(self, excluded_transaction: object = None) -> list[str]:
-        """Returns the addresses that the transactions of this file system's caches will write."""
+    def _has_cache_transaction(self) -> bool:
+        transactions = [reference() for reference in self._cache_transactions.valuerefs()]
+        return any(transaction is not None and transaction.files for transaction in transactions)
+
+    def _list_cached_writes(self, prefix: str = "", excluded_transaction: object = None) -> list[str]:
+        """Returns the addresses at or below `prefix` that the transactions of this file system's caches will write."""
         return [
             address
             for reference in self._cache_transactions.valuerefs()
             if (transaction := reference()) is not None and transaction is not excluded_transaction
-            for address in transaction.list_closed_addresses()
+            for address in transaction.list_closed_addresses(prefix)
         ]
 
-    def _require_no_cached_write(self, is_selected: Callable[[str], bool], excluded_transaction: object = None) -> None:
+    def _require_no_cached_write(self, address: str, excluded_transaction: object = None) -> None:
         """A call on this file system would take effect before an earlier write in the transaction of a cache."""
-        for address in filter(is_selected, self._list_cached_writes(excluded_transaction)):
+        if address in self._list_cached_writes(f"{address}/", excluded_transaction):
             raise create_order_error(address)
 
     async def _require_unopened_matches(self, paths: Paths, recursive: bool) -> None:
@@ -526,7 +546,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if recursive:
             prefixes = tuple(self._parse_path(path).prefix_address for path in paths)
             changes.require_unopened(lambda address: address.startswith(prefixes))
-            self._require_no_cached_write(lambda address: f"{address}/" in prefixes)
+            for prefix in prefixes:
+                self._require_no_cached_write(prefix.removesuffix("/"))
         if _are_paths_literal.get():
             return
         expressions = []
@@ -617,7 +638,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _delete_paths(self, paths: list[str], recursive: bool) -> None:
         """Saves tombstones, and deletes no namespace."""
         targets = [self._parse_writable_path(path) for path in paths]
-        self._require_no_cached_write({parts.address for parts in targets}.__contains__)
+        for parts in targets:
+            self._require_no_cached_write(parts.address)
         if self._intrans:
             return await self._defer_deletions(targets, recursive)
         require_no_aborted_transaction(self)
@@ -777,6 +799,11 @@ def warn_if_stale(info: Object | ReadInfo) -> None:
     if info.is_stale:
         message = f"version {info.version} of {info.address!r} may be stale: only one replica confirmed it"
         warnings.warn(message, RuntimeWarning, stacklevel=2)
+
+
+def collect_paths(paths: Any) -> Any:
+    """Returns an iterator's paths as a tuple, so that a dry run does not consume them."""
+    return tuple(paths) if isinstance(paths, Iterator) else paths
 
 
 def describe_file(name: str, info: ObjectInfo) -> Entry:

@@ -290,3 +290,60 @@ def test_only_a_modified_file_behind_a_cache_is_saved(cache, client, root, mode,
 def test_an_overlapping_append_through_another_spelling_is_refused(cache, root):
     with cache.open(f"{root}/a", "ab"), pytest.raises(jesper.InvalidArgumentError, match="unsaved"):
         cache.open(f"{root}/a".replace(":", "/"), "ab")
+
+
+@pytest.mark.parametrize("method", ["cp", "cp_lists", "mv", "put", "pipe"])
+def test_a_refused_transfer_changes_no_other_file(cache, root, tmp_path, method):
+    source, output, local_directory = f"{root}/source/", f"{root}/output/", tmp_path / "source"
+    values = {f"{source}a": b"new", f"{source}b": b"new", f"{output}a": b"old"}
+    cache.fs.pipe(values)
+    cache.fs.get(source, str(local_directory), recursive=True)
+    # With `batch_size=1`, the transfer of `a` would end before that of `b` starts.
+    run_transfer = {
+        "cp": lambda: cache.cp(source, output, recursive=True),
+        "cp_lists": lambda: cache.cp([f"{source}a", f"{source}b"], [f"{output}a", f"{output}b"]),
+        "mv": lambda: cache.mv(source, output, recursive=True),
+        "put": lambda: cache.put(f"{local_directory}/", output, recursive=True, batch_size=1),
+        "pipe": lambda: cache.fs.pipe({f"{output}a": b"new", f"{output}b": b"new"}, batch_size=1),
+    }[method]
+    with cache.transaction:
+        write_file(cache, f"{output}b", b"pending")
+        with pytest.raises(jesper.InvalidArgumentError, match="only at its end"):
+            run_transfer()
+    assert cache.fs.cat(root, recursive=True) == values | {f"{output}b": b"pending"}
+    with cache.transaction:
+        write_file(cache, f"{output}c", b"unrelated")
+        run_transfer()
+    assert [cache.fs.cat(output + name) for name in "abc"] == [b"new", b"new", b"unrelated"]
+
+
+def test_a_copy_inspects_no_unrelated_pending_file(cache, root, monkeypatch):
+    cache.fs.pipe(f"{root}/source", b"value")
+    with cache.transaction, monkeypatch.context() as patch:
+        write_file(cache, f"{root}/pending", b"")
+        inspected_files = []
+        patch.setattr(type(cache.transaction.files[0]), "is_pending", property(inspected_files.append))
+        cache.cp_file(f"{root}/source", f"{root}/copy")
+        assert inspected_files == []
+
+
+@pytest.mark.parametrize("has_transaction", [False, True])
+def test_an_unmodified_file_keeps_the_cached_copy(cache, client, root, has_transaction):
+    client.put(f"{root}/a", b"old")
+    with cache.open(f"{root}/a") as reader:
+        with cache.transaction if has_transaction else contextlib.nullcontext():
+            cache.open(f"{root}/a", "r+b").close()
+        assert os.path.exists(reader.name)
+
+
+def test_a_listing_in_a_cache_transaction_has_each_file_once(cache, root):
+    cache.fs.pipe({f"{root}/rewritten": b"old", f"{root}/unmodified": b"old"})
+    with cache.transaction:
+        cache.open(f"{root}/unmodified", "r+b").close()
+        cache.open(f"{root}/discarded", "wb").discard()
+        for name in ["rewritten", "directory/a", "directory/b"]:
+            write_file(cache, f"{root}/{name}", b"value")
+        entries = [(entry["name"], entry["size"]) for entry in cache.ls(root)]
+        assert entries == [(f"{root}/directory", 0), (f"{root}/rewritten", 5), (f"{root}/unmodified", 3)]
+        for path in [f"{root}/unmodified", f"{root}/directory/a"]:
+            assert cache.ls(path, detail=False) == [path]
