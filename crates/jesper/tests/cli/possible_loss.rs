@@ -62,16 +62,16 @@ fn retired_replicas_that_restart_stop_serving_their_old_state() {
         std::fs::remove_file(node.directory.join("pool.updates")).unwrap();
     }
     delete_owner_state(&pool);
-    let is_absent_for_new_client = || {
-        let exit_code = run_line(&pool, 0, "get lab-00:raw/key").exit_code;
+    let read_as_new_client = || {
+        let output = run_line(&pool, 0, "get lab-00:raw/key");
         delete_owner_state(&pool);
-        exit_code == Some(3)
+        output
     };
     run_line(&pool, 0, "repair --force --timeout 20s").assert_success();
-    assert!(is_absent_for_new_client());
+    read_as_new_client().assert_exit_code(3);
     pool.start_nodes(replicas).unwrap();
     wait_until("ten new clients in a row get the current state", || {
-        (0..10).all(|_| is_absent_for_new_client())
+        (0..10).all(|_| read_as_new_client().exit_code == Some(3))
     });
 }
 
