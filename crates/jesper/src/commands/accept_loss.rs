@@ -21,7 +21,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
-        let quorum_result = if arguments.id.is_none() { wait_for_quorums(&client).await } else { Ok(()) };
+        let quorum_result =
+            if arguments.id.is_none() { wait_for_quorums(&client, &KeyRange::full()).await } else { Ok(()) };
         let loss_ids = match arguments.id {
             Some(id) => vec![id],
             None => list_unaccepted_ids(&client, &KeyRange::full()).await?,
@@ -50,6 +51,8 @@ pub(super) async fn resume_with_loss(
     is_acceptable: fn(&PossibleLoss) -> bool,
 ) -> Result<()> {
     client.force_resume_shard(shard).await?;
+    // The directory nodes learn the seal after the owner has replied. A quorum read follows it, even if it then fails.
+    let _ = wait_for_quorums(client, &shard.descriptor.range).await;
     let lineage = client.get_lineage(&shard.id);
     for loss in list_unaccepted_losses(client, &shard.descriptor.range).await? {
         if is_acceptable(&loss) && lineage.iter().all(|earlier| earlier.parent() != loss.get_id()) {
@@ -60,8 +63,8 @@ pub(super) async fn resume_with_loss(
 }
 
 /// A possible loss exists only after its forced seal, and the range has no quorum until then.
-async fn wait_for_quorums(client: &RecordClient) -> Result<()> {
-    let shards = client.list_shards(client.lab(), &KeyRange::full()).await?;
+async fn wait_for_quorums(client: &RecordClient, range: &KeyRange) -> Result<()> {
+    let shards = client.list_shards(client.lab(), range).await?;
     let reads =
         stream::iter(&shards).map(Ok).try_for_each_concurrent(MAX_SHARD_READS_IN_FLIGHT, |shard| async {
             client.locate(client.lab(), &shard.descriptor.range.start).await.map(drop)
