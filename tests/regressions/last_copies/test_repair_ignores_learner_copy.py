@@ -44,6 +44,7 @@ def check_pool(pool, is_control):
     time.sleep(2)
     # The empty disks and lab0 lack lab1's newest node list.
     pool.start_node("lab0.n0")
+    pool.wait_until_listening(DESTROYED_NODES)
     pool.run_admin("lab1", "lab", "publish")
     if not is_control:
         pool.deploy_node("lab1.n2")

@@ -182,8 +182,17 @@ fn run_lease(pool: &JobPool, client: &RecordClient, index: u32, lease_id: u64) -
     definition.variables.push(("INPUT".into(), lease_id.to_string()));
     let request =
         ServiceRequest::StartLease(Box::new(Lease { lease_id, job, index, definition, task_input: None }));
-    let call_worker =
-        |request| pool.runtime.block_on(call_node::<LeaseReply>(client, worker, &request)).unwrap().state;
+    let call_worker = |request| {
+        let mut state = LeaseState::Busy;
+        wait_until("the worker is reachable and has a free slot", || {
+            match pool.runtime.block_on(call_node::<LeaseReply>(client, worker, &request)) {
+                Err(error) if error.is_transient() => eprintln!("lease {lease_id}: {error}"),
+                reply => state = reply.unwrap().state,
+            }
+            !matches!(state, LeaseState::Busy)
+        });
+        state
+    };
     let mut state = call_worker(request);
     loop {
         match state {
