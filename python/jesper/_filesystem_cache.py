@@ -43,6 +43,8 @@ def register_cache_token() -> None:
     original = metaclass.__call__
 
     def create_instance(cls: type, /, *arguments: Any, **options: Any) -> Any:
+        if issubclass(cls, CachingFileSystem):
+            options = resolve_target_config(options)
         instance = original(cls, *arguments, **options)
         layer = options if issubclass(cls, CachingFileSystem) else {}
         while layer:
@@ -57,6 +59,15 @@ def register_cache_token() -> None:
         return instance
 
     metaclass.__call__ = create_instance
+
+
+def resolve_target_config(options: dict[str, Any]) -> dict[str, Any]:
+    """Returns a cache's `options` with an absolute `config`, because a pickled cache consists of its options."""
+    if not (target_options := options.get("target_options")):
+        return options
+    if options.get("target_protocol") == "jesper" and target_options.get("config"):
+        target_options = {**target_options, "config": resolve_config_path(target_options["config"])}
+    return {**options, "target_options": resolve_target_config(target_options)}
 
 
 def find_default_config() -> str | None:

@@ -1,15 +1,17 @@
 """Makes a read behind `simplecache::` and `filecache::` return the value that it selects."""
 
+import contextlib
 import functools
 import hashlib
 import os
+import uuid
 from glob import has_magic
 from typing import Any
 
 from fsspec.asyn import sync
 from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
-from jesper._filesystem_chaining import Method, find_target, override_method
+from jesper._filesystem_chaining import Method, find_pending_writer, find_target, override_method, start_lookup
 from jesper._filesystem_invalidation import CacheDirectory, CacheRead
 from jesper.errors import InvalidArgumentError, JesperError
 
@@ -76,29 +78,57 @@ def start_read(cache: Any, arguments: tuple[Any, ...], options: dict[str, Any], 
 def read_value(name: str, original: Method, cache: Any, /, *arguments: Any, **options: Any) -> Any:
     if (target := select_uncached_target(cache, options)) is None:
         with start_read(cache, arguments, options, name) as read:
+            result = None
             try:
-                if not read.is_removal_error(result := original(cache, *arguments, **options)):
-                    return result
-                target = select_fallback_target(cache, result)
+                if cache.compression or not read.may_find_outdated_copy():
+                    result = original(cache, *arguments, **options)
+                    if not read.is_removal_error(result):
+                        return result
             except Exception as error:
-                if not read.is_removal_error(error):
+                if not read.is_removal_error(result := error):
                     raise
-                target = select_fallback_target(cache, error)
+        target = select_fallback_target(cache, result)
+        if name == "_open":
+            return open_new_copy(cache, arguments[0])
     return getattr(target, name)(*arguments, **options)
 
 
 async def read_value_async(name: str, original: Method, cache: Any, /, *arguments: Any, **options: Any) -> Any:
     if (target := select_uncached_target(cache, options)) is None:
         with start_read(cache, arguments, options, name) as read:
+            result = None
             try:
-                if not read.is_removal_error(result := await original(cache, *arguments, **options)):
-                    return result
-                target = select_fallback_target(cache, result)
+                if cache.compression or not read.may_find_outdated_copy():
+                    result = await original(cache, *arguments, **options)
+                    if not read.is_removal_error(result):
+                        return result
             except Exception as error:
-                if not read.is_removal_error(error):
+                if not read.is_removal_error(result := error):
                     raise
-                target = select_fallback_target(cache, error)
+        target = select_fallback_target(cache, result)
     return await getattr(target, name)(*arguments, **options)
+
+
+def open_new_copy(cache: Any, path: str) -> Any:
+    """Opens a download before it becomes the cached copy, so that no other thread can remove or replace it."""
+    path = cache._strip_protocol(path)
+    if (writer := find_pending_writer(cache, path)) is not None:
+        return open(writer.name, "rb")
+    start_lookup(cache, path)
+    cache._mkcache()
+    cache_path = os.path.join(cache.storage[-1], cache._mapper(path))
+    download_path = os.path.join(cache.storage[-1], f"{uuid.uuid4().hex}.part")
+    with start_read(cache, (path,), {}, "_open"):
+        try:
+            cache.fs.get_file(path, download_path)
+            # `open_local` returns the file's `name`.
+            file: Any = open(cache_path, "rb", opener=lambda _, flags: os.open(download_path, flags))  # noqa: SIM115
+            os.replace(download_path, cache_path)
+        finally:
+            with contextlib.suppress(OSError):
+                os.remove(download_path)
+    file.original = path
+    return file
 
 
 def open_selected_value(original: Method, cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
@@ -112,9 +142,10 @@ def open_selected_value(original: Method, cache: Any, path: str, mode: str = "rb
 
 def open_selected_values(original: Method, cache: Any, open_files: Any, **options: Any) -> Any:
     require_no_version_option(cache.storage_options)
-    with CacheRead(cache._jesper_directory, None) as read:
+    with start_read(cache, ([opener.path for opener in open_files],), {}, "open_many") as read:
         try:
-            return original(cache, open_files, **options)
+            if not read.may_find_outdated_copy():
+                return original(cache, open_files, **options)
         except FileNotFoundError as error:
             if "r" not in open_files.mode or not read.is_removal_error(error):
                 raise

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 from jesper._filesystem_files import TransactionalWriter
+from jesper._filesystem_invalidation import invalidate_copies
 from jesper._native import CHUNK_BYTES, Writer
 from jesper._types import BytesLike
 from jesper.errors import InvalidArgumentError, JesperError
@@ -23,6 +24,7 @@ class CachedWriter(TransactionalWriter):
         self.name = f"{cache_path}.{uuid.uuid4().hex}"
         self.mode = mode
         self._cache_path = cache_path
+        self._is_copy_outdated = False
         self._pid = os.getpid()
         # The hash of the loaded value, until the file is known to be modified.
         self._unmodified_digest: bytes | None = None
@@ -88,14 +90,26 @@ class CachedWriter(TransactionalWriter):
                 self._file.close()
 
     def commit(self) -> None:
-        super().commit()
-        if not self._is_discarded:
+        is_replaced = False
+        try:
+            super().commit()
             with contextlib.suppress(FileNotFoundError):
                 if self.saved is not None:
+                    # If the copy were removed first, another process could replace it with an earlier download.
                     os.replace(self.name, self._cache_path)
-                else:
+                    is_replaced = True
+                elif not self._is_discarded:
                     # The commit is deferred until the process exits.
-                    self._remove_local_copies()
+                    os.remove(self.name)
+        finally:
+            if self._is_copy_outdated and not is_replaced:
+                with contextlib.suppress(OSError):
+                    os.remove(self._cache_path)
+            self._is_copy_outdated = False
+
+    def _invalidate_copies(self) -> contextlib.AbstractContextManager[None]:
+        self._is_copy_outdated = True
+        return invalidate_copies(self.address, excluded_path=self._cache_path)
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
         # A forked child shares the descriptor, and flushes its copies of all buffers when it exits.
@@ -128,11 +142,6 @@ class CachedWriter(TransactionalWriter):
             # The key is unchanged, and other readers can be using `_cache_path`.
             with contextlib.suppress(FileNotFoundError):
                 os.remove(self.name)
-
-    def _remove_local_copies(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            os.remove(self.name)
-            os.remove(self._cache_path)
 
     def _compute_digest(self) -> bytes:
         digest = hashlib.sha256()

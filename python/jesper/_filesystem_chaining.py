@@ -61,6 +61,9 @@ def register_cache_overrides() -> None:
         override_method(owner, "_check_file", find_local_copy)
         override_method(owner, "info", get_info)
         override_method(owner, "pipe_file", pipe_file)
+    # Earlier versions of fsspec call `_check_file` instead.
+    if hasattr(WholeFileCacheFileSystem, "_check_file_async"):
+        override_method(WholeFileCacheFileSystem, "_check_file_async", find_local_copy_async)
     override_method(SimpleCacheFileSystem, "ls", list_directory)
     override_method(WholeFileCacheFileSystem, "open_many", open_many_files)
     override_method(WholeFileCacheFileSystem, "commit_many", commit_many_files)
@@ -190,11 +193,24 @@ def find_pending_writer(cache: Any, path: str) -> CachedWriter | None:
     return entries[-1] if entries and isinstance(entries[-1], CachedWriter) else None
 
 
+def start_lookup(cache: Any, path: str) -> None:
+    """Raises if the cached copy is older than a change in the target's transaction."""
+    target = find_target(cache)
+    parts = target._parse_path(cache._strip_protocol(path))
+    target._require_readable(parts)
+    cache._jesper_directory.record_access(parts.address)
+
+
+async def find_local_copy_async(original: Method, cache: Any, path: str) -> Any:
+    if (file := find_pending_writer(cache, path)) is not None:
+        return file.name
+    start_lookup(cache, path)
+    return await original(cache, path)
+
+
 def find_local_copy(original: Method, cache: Any, path: str) -> Any:
     if (file := find_pending_writer(cache, path)) is None:
-        # The cached copy is older than a change in the target's transaction.
-        target = find_target(cache)
-        target._require_readable(target._parse_path(cache._strip_protocol(path)))
+        start_lookup(cache, path)
         return original(cache, path)
     if isinstance(cache, SimpleCacheFileSystem):
         return file.name
@@ -246,6 +262,7 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
     autocommit = options.get("autocommit", True)
     writer = target._open_writer(path, "x" in mode, None if autocommit else cache._transaction)
     address = target._parse_path(path).address
+    cache._jesper_directory.record_access(address)
     file = CachedWriter(writer, path, address, autocommit and not target._intrans, cache_path, mode)
     try:
         if "r" in mode or "a" in mode:

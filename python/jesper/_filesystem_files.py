@@ -50,8 +50,11 @@ class TransactionalWriter(ObjectWriter):
         self._save_contents()
         writer, self._closed_writer = self._closed_writer, None
         if writer is not None:
-            with convert_conflict(self.path), invalidate_copies(self.address):
+            with convert_conflict(self.path), self._invalidate_copies():
                 super()._finish_upload(writer)
+
+    def _invalidate_copies(self) -> contextlib.AbstractContextManager[None]:
+        return invalidate_copies(self.address)
 
     def _finish_upload(self, writer: Writer) -> None:
         self._closed_writer, self.sequence_number = writer, next(sequence_numbers)

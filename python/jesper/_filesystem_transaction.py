@@ -30,11 +30,13 @@ class KeyChange:
     convert_errors: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
     staged_write: StagedWrite | None = None
     is_deletion: bool = False
+    # The local file of an upload, which can be an edited copy in a cache.
+    source_path: str | None = None
     batch: object = field(default_factory=lambda: _current_batch.get() or object())
     sequence_number: int = field(default_factory=lambda: next(sequence_numbers))
 
     async def commit(self) -> None:
-        with self.convert_errors(), invalidate_copies(self.address):
+        with self.convert_errors(), invalidate_copies(self.address, excluded_path=self.source_path):
             await run_operation(self.create_operation())
 
     def discard(self) -> None:

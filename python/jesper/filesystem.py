@@ -384,7 +384,9 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             if is_dry_run:
                 return
             write = await run_operation(self.client._session.stage_file(address, lpath, arguments))
-            await self._commit_change(KeyChange(address, write.commit, lambda: convert_conflict(rpath), write))
+            source_path = os.path.abspath(os.fsdecode(lpath))
+            change = KeyChange(address, write.commit, lambda: convert_conflict(rpath), write, source_path=source_path)
+            await self._commit_change(change)
 
     async def _copy(self, path1: Paths, path2: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         if not (isinstance(path1, list) and isinstance(path2, list)):

@@ -3,9 +3,11 @@
 import contextlib
 import io
 import os
+import pickle
 import subprocess
 import sys
 import zipfile
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -157,3 +159,106 @@ def test_a_cache_reads_an_archive_in_a_pool(client, root):
         archive.writestr("member", root)
     with fsspec.open(f"simplecache::zip://member::jesper://{root}/archive", jesper={"timeout": 60}) as file:
         assert file.read() == root.encode()
+
+
+def test_an_unpickled_cache_keeps_its_relative_config(protocol, pool, tmp_path, monkeypatch):
+    monkeypatch.chdir(pool.directory / "lab-00")
+    fsspec.get_filesystem_class("jesper")
+    cache = create_cache(protocol, tmp_path, config="client.toml")
+    monkeypatch.chdir(pool.directory / "lab-01")
+    assert pickle.loads(pickle.dumps(cache)).fs.client.lab == "lab-00"
+
+
+def test_a_change_removes_no_other_file_with_the_same_name(protocol, root, tmp_path):
+    target = fsspec.filesystem("jesper", timeout=60)
+    cache = fsspec.filesystem(protocol, fs=target, cache_storage=str(tmp_path), same_names=True)
+    target.pipe(f"{root}/input/data", b"old")
+    assert cache.cat(f"{root}/input/data") == b"old"
+    (tmp_path / "notes").write_bytes(b"local")
+    target.pipe({f"{root}/output/data": b"", f"{root}/notes": b""})
+    assert [(tmp_path / name).read_bytes() for name in ["data", "notes"]] == [b"old", b"local"]
+    target.pipe(f"{root}/input/data", b"new")
+    assert cache.cat(f"{root}/input/data") == b"new"
+
+
+def test_an_upload_keeps_its_source_in_the_cache(cache, client, root):
+    path = f"{root}/a"
+    client.put(path, b"old")
+    with cache.open(path) as file:
+        local_path = Path(file.name)
+    local_path.write_bytes(b"edited")
+    with pytest.raises(FileExistsError):
+        cache.fs.put_file(local_path, path, mode="create")
+    cache.fs.put_file(local_path, path)
+    assert local_path.read_bytes() == client.get(path).value == b"edited"
+
+
+def test_a_cached_write_replaces_the_copy_atomically(cache, client, root, monkeypatch):
+    path, removed_paths = f"{root}/a", []
+    client.put(path, b"old")
+    with cache.open(path) as reader, monkeypatch.context() as patch:
+        patch.setattr(os, "remove", removed_paths.append)
+        with cache.open(path, "wb") as writer:
+            writer.write(b"new")
+    assert reader.name not in removed_paths
+    assert cache.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("has_file_list", [False, True])
+def test_a_read_ignores_the_outdated_download_of_another_read(cache, client, root, monkeypatch, has_file_list):
+    path, results = f"{root}/a", []
+    client.put(path, b"old")
+    original_get = cache.fs.get
+
+    def download_and_write(*arguments, **options):
+        original_get(*arguments, **options)
+        cache.fs.pipe(path, b"new")
+
+    class ReadingCallback(fsspec.Callback):
+        def set_size(self, size):
+            """`cat` calls this after it has moved its download into the cache."""
+            opener = fsspec.core.OpenFile(cache, path)
+            with fsspec.core.OpenFiles([opener], fs=cache) if has_file_list else opener as opened:
+                file = opened[0] if has_file_list else opened
+                results.append((file.read(), os.path.dirname(file.name)))
+
+    monkeypatch.setattr(cache.fs, "get", download_and_write)
+    cache.cat(path, callback=ReadingCallback())
+    assert results == [(b"new", cache.storage[-1])]
+
+
+def test_a_removed_copy_in_a_relative_directory_is_no_missing_key(client, root, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    cache, path = create_cache("simplecache", "relative"), f"{root}/a"
+    client.put(path, b"old")
+    local_type = fsspec.get_filesystem_class("file")
+    original = local_type.cat_ranges
+
+    def write_and_read(*arguments, **options):
+        cache.fs.pipe(path, b"new")
+        return original(*arguments, **options)
+
+    assert cache.cat(path) == b"old"
+    monkeypatch.setattr(local_type, "cat_ranges", write_and_read)
+    assert cache.cat_ranges([path], [0], [2]) == [b"ne"]
+
+
+def test_an_async_read_returns_no_copy_that_a_transaction_has_outdated(cache, client, root):
+    path = f"{root}/a"
+    client.put(path, b"old")
+    assert cache.cat(path) == b"old"
+    with cache.fs.transaction:
+        cache.fs.pipe(path, b"new")
+        with pytest.raises(jesper.InvalidArgumentError):
+            fsspec.asyn.sync(cache.fs.loop, cache._cat_file, path)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/write-leaves-cached-copies.md")
+def test_a_write_outdates_the_copy_in_a_read_only_directory(client, root, tmp_path):
+    path, directories = f"{root}/a", [str(tmp_path / "read-only"), str(tmp_path / "writable")]
+    client.put(path, b"old")
+    create_cache("simplecache", tmp_path).cat(path)
+    os.rename(tmp_path / "c", directories[0])
+    cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("jesper", timeout=60), cache_storage=directories)
+    cache.pipe(path, b"new")
+    assert cache.cat(path) == b"new"
