@@ -106,7 +106,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]  # fsspec has no type 
 
     fs: Any
     files: deque[Any]
-    queue_type = EntryQueue
+    queue_type: type[EntryQueue] = EntryQueue
     aborted_filesystem: object = None
 
     def __init__(self, filesystem: object, **options: object) -> None:

@@ -401,8 +401,8 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if "planned_copies" not in options and self._has_cache_transaction():
             # This dry run raises for a pending file before any copy takes effect.
             path1, path2 = collect_paths(path1), collect_paths(path2)
-            dry_run_options = options | {"on_error": "ignore", "maxdepth": maxdepth, "planned_copies": set()}
-            await super()._copy(path1, path2, recursive, **dry_run_options)
+            overrides: dict[str, Any] = {"on_error": "ignore", "maxdepth": maxdepth, "planned_copies": set()}
+            await super()._copy(path1, path2, recursive, **options | overrides)
         with group_changes():
             await super()._copy(path1, path2, recursive, *arguments, **options)
 
