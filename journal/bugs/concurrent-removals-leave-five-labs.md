@@ -6,3 +6,4 @@
 - **Fix:** A command counts the labs and the remaining copies under the pool's [membership lock](concurrent-command-pairs.md).
 - **Later:** A removal also [needs a quorum](disjoint-commands.md).
 - **Tests:** `test_concurrent_removals_leave_five_labs`.
+- **Expected to fail:** `test_forced_removals_leave_five_labs` shows that `--force` skips that quorum.

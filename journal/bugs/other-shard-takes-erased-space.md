@@ -8,3 +8,4 @@
 - **Cost:** format 4 gains one metadata entry. If the shard outgrows the node before the transfer ends, the replica still stays empty, and the reserved space stays unused.
 - **Limit:** commits in flight, shrinking transfers and other programs ignore the reservation.
 - **Tests:** `test_other_shard_takes_erased_space`, `an_erasure_leaves_other_shards_their_free_space_and_no_more`, and the scenario `write_other_shard_after_erasure`, which failed in 8 of 8 seeds before.
+- **Expected to fail:** `test_erased_replica_stays_empty` shows a shard that outgrows the node, and the failover that then fails.

@@ -8,3 +8,4 @@
 - **Cost:** The shard returns to that node after the minute, so such overwrites pause again for a few seconds until the disk is replaced.
 - **Limit:** The file is still not repaired. A lab's only node refuses those overwrites, and a replica stays behind.
 - **Test:** The scenario `fail_reads_of_writer`, 400 seeds.
+- **Expected to fail:** `test_unreadable_file_blocks_only_writer` and `test_unreadable_file_stalls_replica` show that limit.

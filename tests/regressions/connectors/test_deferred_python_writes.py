@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from regressions.harness.pool import Pool
 
 ADDRESS = "lab-00:raw/a"
@@ -62,6 +64,16 @@ def test_write_only_exit_replaces_later_put(is_control):
 
 def test_write_only_exit_reverses_files(is_control):
     check_later_write('second_file = write_text("new")', is_control)
+
+
+@pytest.mark.xfail(reason="a write-only user cannot learn a version, so the commit is unconditional", strict=False)
+def test_write_only_exit_replaces_external_put(is_control):
+    later_write = """
+import os, subprocess
+command = [os.environ["JESPER_BINARY"], "--timeout=60s", "put", "-", PATH]
+atexit.register(subprocess.run, command, input=b"new", check=True)
+"""
+    check_later_write(later_write, is_control)
 
 
 def test_cache_transaction_moves_old_value(is_control):

@@ -41,3 +41,22 @@ def test_disjoint_commands_replace_node_change(is_control):
         result, _ = run_on_disjoint_nodes(pool, is_control, set_weight, add_two_nodes)
         weight = next(row["weight"] for row in pool.query_checked("node", "list") if row["node"] == "lab-00.n00")
         assert result.returncode != 0 or weight == 150, f"expected the confirmed weight 150; got {weight}"
+
+
+def check_two_removals(pool, is_control, *flags):
+    for lab in ["lab-05", "lab-06"]:
+        steps = [["remove", lab, "-o", f"{lab}.toml"], *[["sign", f"{lab}.toml"]] * 3]
+        for index, step in enumerate(steps):
+            pool.run_checked("pool", *step, "--offline", "--lab-dir", pool.get_lab_directory(f"lab-0{index}"))
+    publish_first = lambda: pool.run_checked("pool", "publish", "lab-05.toml", *flags)
+    publish_second = lambda: pool.run_command("pool", "publish", "lab-06.toml", *flags, lab="lab-02")
+    run_on_disjoint_nodes(pool, is_control, publish_first, publish_second)
+    lab_count = sum(row["state"] != "removed" for row in pool.query_checked("pool", "labs"))
+    assert lab_count == 6, f"expected 6 labs; got {lab_count}"
+
+
+@pytest.mark.xfail(reason="a forced removal needs no quorum of labs", strict=False)
+def test_forced_removals_leave_five_labs(is_control):
+    with Pool("--labs=7", "--nodes-per-lab=1") as pool:
+        pool.start_all()
+        check_two_removals(pool, is_control, "--force")

@@ -1,0 +1,61 @@
+"""Every read of one compacted segment fails with EIO on one node. `--control` injects no error."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from regressions.harness.pool import Pool
+from regressions.harness.support import describe_result, require_within, wait_until
+
+ADDRESS = "lab-00:data/key"
+
+pytestmark = pytest.mark.xfail(reason="an error in every block of a file counts as transient", strict=False)
+
+
+def inject_read_errors(pool, node, path):
+    process_id = pool.processes[node].pid
+    options = ["-e", "trace=pread64,preadv2", "-e", "inject=pread64,preadv2:error=EIO", "-o", "/dev/null", "-P", path]
+    pool.clients.append(subprocess.Popen(["strace", "-qq", "-f", *options, "-p", str(process_id)]))
+
+    def is_attached():
+        paths = Path(f"/proc/{process_id}/task").glob("*/status")
+        return all("TracerPid:\t0\n" not in path.read_text() for path in paths)
+
+    require_within(is_attached, 60, f"strace to attach to {node}")
+
+
+def start_with_unreadable_file(pool, node, is_control):
+    pool.start_all()
+    pool.run_checked("namespace", "create", "data", "--shared")
+    for address in [ADDRESS, *(f"lab-00:data/other-{index}" for index in range(31))]:
+        pool.save_value(address, "first")
+    # The purge starts a compaction.
+    directory = pool.get_data_directory(node)
+    segment = min(directory.glob("*.segment"))
+    pool.run_checked("rm", "--purge", "lab-00:data/other-30")
+    require_within(lambda: any(directory.glob("*.packed")) and not segment.exists(), 60, "a compaction")
+    if not is_control:
+        inject_read_errors(pool, node, min(directory.glob("*.packed")))
+
+
+def check_put(pool, address):
+    put_value = lambda: pool.put_value(address, "last", timeout="10s")
+    assert wait_until(lambda: put_value().returncode == 0, 30), (
+        f"expected a saved put; got {describe_result(put_value())} and {pool.describe_problems()}"
+    )
+
+
+def test_unreadable_file_blocks_only_writer(is_control):
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[0], is_control)
+        check_put(pool, ADDRESS)
+
+
+def test_unreadable_file_stalls_replica(is_control):
+    """The replica must apply an overwrite, because a put of a new key needs it once two other replicas are down."""
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        pool.save_value(ADDRESS, "second")
+        pool.stop_nodes(pool.nodes[2:4])
+        check_put(pool, "lab-00:data/new")
