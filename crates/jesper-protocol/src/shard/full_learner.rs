@@ -131,9 +131,9 @@ impl LocalShard {
     ///
     /// All four other replicas must hold that certified state, which is one more than a saved write needs. None may
     /// hold a later head: its size is unknown, and a replica that cannot fetch it would stay empty and sign no promise.
-    /// For the same reason, the freed space stays reserved until the log is verified.
+    /// For the same reason, the freed space stays reserved until the log is verified or the shard proves too large.
     pub(super) fn erase_obsolete_copy(&mut self, context: &mut Context) {
-        if !self.is_rejoining(context) {
+        if !self.is_rejoining(context) || self.exceeds_reclaimed_space(context) {
             context.ledger.release_reservation(&self.shard.id);
         }
         let space = &self.disk_space.import;
@@ -174,6 +174,14 @@ impl LocalShard {
         } else if !self.has_probed_within(context, ERASURE_DELAY) {
             self.probe_members(context);
         }
+    }
+
+    /// Returns whether a transfer has failed, and its target does not fit although no garbage remains to be freed.
+    fn exceeds_reclaimed_space(&self, context: &Context) -> bool {
+        let space = &self.disk_space.import;
+        let (Some(failed), Some(target)) = (&space.failed_import, space.target_summary) else { return false };
+        !context.ledger.may_reclaim_space()
+            && !context.ledger.has_shard_space(&self.shard.id, failed.byte_count.max(target.byte_count))
     }
 
     /// Returns whether the last state transfer did not fit, and another one of that size must wait.
