@@ -9,5 +9,6 @@
   This was not measured. A shard with one writer costs nothing. Format 4 gains one event and one kind of queued release.
 - **Limit, by reading:** a seal that an earlier release has applied erases nothing. A former writer that has kept its store under a new incarnation is not asked to apply removals, so it erases its values only at the next seal.
 - **Tests:** `test_ancestor_writer_keeps_purged_value` and `an_erasure_of_freed_values_survives_a_restart_and_keeps_records_and_tail`.
-- **Not shown:** the process test also passed in 9 of 9 runs without the erasure at the seal, so no test yet fails without that call.
 - **Expected to fail:** `test_new_incarnation_keeps_purged_value` shows the limit for a new incarnation.
+- **First process test:** it also passed in 9 of 9 runs without the fix, because a purge soon after the split can still reach the former writer.
+  It now expects the erasure before any purge.
