@@ -9,6 +9,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from regressions.harness.network_faults import assign_group_ids, heal_partitions, run_nft
 from regressions.harness.pool import Pool
 from regressions.harness.possible_loss import erase_disks_and_accept_loss
@@ -22,13 +24,14 @@ def test_retried_completion_confirms_lost_chunks(is_control):
     responses, read_result = complete_upload_across_loss(is_control)
     if is_control:
         assert (responses[-1][0], read_result.returncode) == (200, 0), (responses, read_result.stderr)
-    elif read_result.returncode == 0 and read_result.stdout != b"readable":
+    elif read_result.returncode == 0:
         raise MissedTriggerError(f"the current version has lost no chunk: {responses}")
     else:
         assert all(status != 200 for status, *_ in responses), responses
         assert responses[-1][:2] == (400, "InvalidPart"), responses
 
 
+@pytest.mark.xfail(reason="the delayed manifest applies after the loss of its chunks", strict=False)
 def test_failed_completion_replaces_readable_value(is_control):
     _, read_result = complete_upload_across_loss(is_control)
     assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"

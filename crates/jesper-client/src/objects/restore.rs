@@ -2,7 +2,6 @@
 
 use std::{io, sync::Arc, time::SystemTime};
 
-use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use jesper_types::{Key, KeyRange, RecordHeader, wire::Condition};
@@ -110,23 +109,6 @@ impl Client {
         };
         let headers = self.list_headers(self.lab(), range, u64::MAX, true);
         headers.map_ok(spawn_restoration).try_buffered(MAX_RESTORATIONS_IN_FLIGHT).boxed()
-    }
-
-    /// Restores the state before the put `header`, unless the key has a later version.
-    /// The future is boxed, because the completion of an upload and a restoration call each other.
-    pub(super) fn undo_put(&self, header: RecordHeader) -> BoxFuture<'_, ObjectResult<()>> {
-        Box::pin(async move {
-            if header.version == 1 {
-                return self.delete_if(&header.key, Condition::WrittenBy(header.request_id)).await.map(drop);
-            }
-            // A version number recurs after a loss.
-            let latest = self.get_header(self.lab(), &header.key).await?;
-            if let Some(latest) = latest.filter(|latest| has_same_contents(latest, &header)) {
-                let options = RestoreOptions::default();
-                self.restore_header(latest, options, &self.create_restore_context(options)).await?;
-            }
-            Ok(())
-        })
     }
 
     fn create_restore_context(&self, options: RestoreOptions) -> RestoreContext {

@@ -1,8 +1,12 @@
 //! The shard of an upload's chunks fails before the upload is completed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
-use jesper_client::{Environment, ObjectResult, PutOptions};
+use jesper_client::{Client, Environment, ObjectError, ObjectResult, PutOptions, UploadId};
 use jesper_protocol::PeerMessage;
 use jesper_types::{
     KeyRange, REPLICA_COUNT, ShardId,
@@ -33,6 +37,7 @@ enum Phase {
 }
 
 struct PausedUpload {
+    id: Arc<OnceLock<UploadId>>,
     phase: Arc<Mutex<Phase>>,
     task: JoinHandle<ObjectResult<()>>,
 }
@@ -71,7 +76,40 @@ pub fn deliver_manifest_after_chunk_loss(simulation: &mut Simulation, roles: Rol
     let history = simulation
         .retry_task(async |client| client.get_history(client.lab(), &create_object_key(0)).await)?;
     ensure!(history.len() > 1, Convergence, "the manifest did not apply: {result:?}");
-    simulation.require_object_value(OLD_VALUE)
+    Ok(())
+}
+
+/// Another client confirms the upload. The uploader gets no valid reply to its manifest until the chunk is lost.
+pub fn resume_confirmed_upload_after_chunk_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    let (upload, holders) = start_losable_upload(simulation)?;
+    let uploader = Cell::new(None);
+    simulation.network.rewrite = Some(Box::new(move |packet| match &mut packet.payload {
+        Payload::Request(_, Request::Write(write)) if write.key == create_object_key(0) => {
+            uploader.set(uploader.get().or(Some(packet.source)));
+        }
+        Payload::Response(_, Ok(response)) if uploader.get() == Some(packet.destination) => {
+            *response = Response::Done;
+        }
+        _ => {}
+    }));
+    *upload.phase.lock() = Phase::Completing;
+    simulation.run_for(5 * SECOND)?;
+    simulation.require_object_value(NEW_VALUE)?;
+    let id = *upload.id.get().expect("the upload has started");
+    let find_completed_upload =
+        |client: Client| async move { client.find_completed_upload(&create_object_key(0), id).await };
+    let expected = simulation.retry_task(find_completed_upload)?.map(|info| info.header.version);
+    ensure!(expected.is_some(), Convergence, "the upload was not confirmed");
+    destroy_holders(simulation, roles, &holders)?;
+    simulation.network.rewrite = None;
+    let result = simulation.complete_paused_upload(upload)?;
+    let is_lost = matches!(result, Err(ObjectError::LostChunk { .. }));
+    ensure!(is_lost, Durability, "expected a lost chunk; got {result:?}");
+    let history = simulation
+        .retry_task(async |client| client.get_history(client.lab(), &create_object_key(0)).await)?;
+    let latest = history.iter().map(|version| version.info.header.version).max();
+    ensure!(latest == expected, Durability, "version {latest:?} replaced the confirmed {expected:?}");
+    Ok(())
 }
 
 /// Two members of the chunk's shard fail, which leaves four replicas, or three and the owner.
@@ -129,11 +167,13 @@ impl Simulation {
     /// Saves the chunk of [`NEW_VALUE`].
     fn start_paused_upload(&mut self) -> CheckResult<PausedUpload> {
         let phase = Arc::new(Mutex::new(Phase::Uploading));
-        let shared_phase = phase.clone();
+        let id = Arc::new(OnceLock::new());
+        let (shared_id, shared_phase) = (id.clone(), phase.clone());
         let task = self.spawn_task(async move |client| {
             let records = client.records().clone().with_timeout(Duration::from_secs(3600));
             let client = client.with_records(records);
             let upload = client.create_upload(&create_object_key(0), PutOptions::default()).await?;
+            shared_id.get_or_init(|| upload.id());
             let part = upload.write_part(NEW_VALUE).await?;
             *shared_phase.lock() = Phase::Paused;
             while *shared_phase.lock() != Phase::Completing {
@@ -144,7 +184,7 @@ impl Simulation {
         self.wait_until(MILLISECOND, 60 * SECOND, |_| {
             Ok((*phase.lock() != Phase::Paused).then_some("the chunk is not saved"))
         })?;
-        Ok(PausedUpload { phase, task })
+        Ok(PausedUpload { id, phase, task })
     }
 
     fn complete_paused_upload(&mut self, upload: PausedUpload) -> CheckResult<ObjectResult<()>> {

@@ -68,7 +68,7 @@ impl Upload {
         let result = self.client.records.write(self.key().clone(), operation, write_options).await;
         // The collector repeats a clean-up that fails, so its errors do not change the result.
         let _ = match &result {
-            Ok(saved) => Ok(Box::pin(self.finish_completion(&saved.header, &chunks)).await?),
+            Ok(_) => Ok(Box::pin(self.finish_completion(&chunks)).await?),
             Err(Error::InvalidArgument(_)) => {
                 let history = self.client.read_saved_history(self.key()).await?;
                 if let Some(header) = find_manifest(&history, self.id()) {
@@ -138,27 +138,18 @@ impl Upload {
         }
         let operation = Operation::Put { value: manifest, metadata: header.metadata };
         let saved = self.client.records.confirm_write(header.key, operation, header.request_id).await?;
-        Box::pin(self.finish_completion(&saved.header, chunks)).await?;
+        Box::pin(self.finish_completion(chunks)).await?;
         Ok(saved)
     }
 
-    /// Cleans up after the manifest `header` is saved, and fails unless `chunks` still exist. No condition spans
-    /// shards, so a manifest can apply after the loss of a chunk. Such a version is undone.
-    async fn finish_completion(&self, header: &RecordHeader, chunks: &[SavedChunk]) -> ObjectResult<()> {
+    /// Cleans up after the manifest is saved, and fails unless `chunks` still exist. No condition spans
+    /// shards, so a manifest can apply after the loss of a chunk. That version stays current, because another
+    /// call can have confirmed it before the loss.
+    async fn finish_completion(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
         let clean_up = self.clean_up(self.marker.is_multipart);
         match future::join(clean_up, self.require_saved_chunks(chunks)).await.1 {
             Err(ObjectError::Record(Error::Unavailable(answers))) => {
                 Err(Error::OutcomeUnknown(answers).into())
-            }
-            // Any other cause leaves open whether the chunk exists.
-            Err(ObjectError::LostChunk { key, cause })
-                if matches!(cause.as_deref(), None | Some(Error::PossibleLoss { .. })) =>
-            {
-                // The watermarks of this session can be lost heads.
-                if let Err(error) = self.client.new_session().undo_put(header.clone()).await {
-                    tracing::debug!(%error, "cannot undo a version that has lost a chunk");
-                }
-                Err(ObjectError::LostChunk { key, cause })
             }
             result => result,
         }
