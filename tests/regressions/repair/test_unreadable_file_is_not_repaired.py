@@ -26,10 +26,12 @@ def inject_read_errors(pool, node, path):
 
 
 def start_with_unreadable_file(pool, node, is_control):
+    """Returns the node with the unreadable file: `node`, or the writer if that is None."""
     pool.start_all()
     pool.run_checked("namespace", "create", "data", "--shared")
     for address in [ADDRESS, *(f"lab-00:data/other-{index}" for index in range(31))]:
         pool.save_value(address, "first")
+    node = node or pool.locate_key(ADDRESS)["writer"]
     # The purge starts a compaction.
     directory = pool.get_data_directory(node)
     segment = min(directory.glob("*.segment"))
@@ -37,6 +39,7 @@ def start_with_unreadable_file(pool, node, is_control):
     require_within(lambda: any(directory.glob("*.packed")) and not segment.exists(), 60, "a compaction")
     if not is_control:
         inject_read_errors(pool, node, min(directory.glob("*.packed")))
+    return node
 
 
 def check_put(pool, address):
@@ -59,3 +62,18 @@ def test_unreadable_file_stalls_replica(is_control):
         pool.save_value(ADDRESS, "second")
         pool.stop_nodes(pool.nodes[2:4])
         check_put(pool, "lab-00:data/new")
+
+
+def test_takeover_leaves_no_writer(is_control):
+    with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=2", timeout="60s") as pool:
+        writer = start_with_unreadable_file(pool, None, is_control)
+        pool.save_value(ADDRESS, "second")
+        pool.stop_nodes(set(pool.list_lab_nodes("lab-00")) - {writer})
+        check_put(pool, "lab-00:data/new")
+
+
+def test_unreadable_file_blocks_deletion(is_control):
+    with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=2", timeout="60s") as pool:
+        start_with_unreadable_file(pool, None, is_control)
+        delete_key = lambda: pool.run_command("rm", ADDRESS, timeout="10s")
+        assert wait_until(lambda: delete_key().returncode == 0, 30), describe_result(delete_key())

@@ -181,6 +181,32 @@ pub fn purge_while_former_writer_is_cut_off(
     simulation.finish_run()
 }
 
+/// A deposed writer does not follow the successors of its shard, but must not keep a value that one of them purges.
+pub fn purge_value_of_ancestor_writer(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    const VALUE: [u8; 16] = [0xa7; 16];
+    simulation.crash_node(writers[0], false);
+    simulation.require_put()?;
+    // The metadata stays live on a writer, which keeps these segments from an ordinary compaction.
+    for _ in 0..12 {
+        let operation = Operation::Put { value: VALUE.to_vec().into(), metadata: vec![1; 4000] };
+        let put = Write { operation, ..simulation.create_put(create_key(0)) };
+        simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(put))?;
+    }
+    simulation.start_node(writers[0])?;
+    simulation.run_for(60 * SECOND)?;
+    super::seals::split_first_shard(simulation, writers[0])?;
+    let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
+    simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let has_value = simulation.nodes.iter().any(|node| node.disk.contains_bytes(&VALUE));
+        Ok(has_value.then_some("a node keeps the purged value"))
+    })?;
+    simulation.finish_run()
+}
+
 pub(super) fn get_certified_term(simulation: &Simulation) -> Term {
     let shards = simulation.list_cores().flat_map(|(_, core)| core.get_status().shards);
     let owned = shards.filter(|shard| shard.owner == simulation.pool.labs[0].id);

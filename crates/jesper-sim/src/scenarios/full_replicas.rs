@@ -173,6 +173,24 @@ pub fn write_other_shard_after_erasure(
     simulation.finish_run()
 }
 
+/// The shard outgrows the replica between its erasure and its transfer. Other shards must get the freed space.
+pub fn grow_shard_after_erasure(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
+    miss_purge(simulation, replicas[0], replicas[1])?;
+    simulation.start_node(replicas[1])?;
+    wait_for_empty_copy(simulation, replicas[0])?;
+    simulation.network.filter = Some(Box::new(move |packet| {
+        packet.source == Endpoint::Node(replicas[0])
+            && matches!(&packet.payload, Payload::Peer(PeerMessage::Shard(_, ShardMessage::Fetch(_))))
+    }));
+    (0..100).try_for_each(|_| put_value(simulation, vec![2; PURGED_VALUE.len()]))?;
+    simulation.heal_network();
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        let ledger = simulation.get_core(replicas[0]).expect("the node runs").ledger();
+        Ok((!ledger.has_space(60_000)).then_some("the freed space stays reserved"))
+    })?;
+    simulation.finish_run()
+}
+
 /// While the shard only grows, the full replica must get no page that it would discard.
 pub fn write_past_full_replica(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     fill_replicas(simulation, &replicas[..1])?;
