@@ -172,6 +172,8 @@ fn read_job_file(path: &Path) -> Result<JobDefinition> {
                 get_parent_directory(path).join(text).display().to_string()
             }
             Some(text) => text.to_owned(),
+            // The TOML time `01:30` is 01:30:00, whereas `--time` parses that text as MM:SS.
+            None if key == "time" => value.to_string(),
             None => format_literal(value, syntax, &source),
         };
         let syntax = document.get(&key);
@@ -310,6 +312,16 @@ mod tests {
         // These have the text, and therefore the job id, of release 0.3.0.
         for text in ["0.5", "1.0", "1_000.5", "1_000", "0x10", "true", "[1,'a',0.5]", "[]", "{ a = 1 }"] {
             assert_eq!(load_definition(text).arguments, [text.parse::<Value>().unwrap().to_string()]);
+        }
+    }
+
+    #[test]
+    fn unquoted_time_in_a_job_file_starts_with_hours() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("job.toml");
+        for (text, expected_ms) in [("01:30", 5_400_000), ("00:30:00.0", 1_800_000), ("'01:30'", 90_000)] {
+            std::fs::write(&path, format!("program = 'a'\ntime = {text}")).unwrap();
+            assert_eq!(read_job_file(&path).unwrap().time, Some(expected_ms), "time = {text}");
         }
     }
 
