@@ -6,4 +6,4 @@
   which learn the seal by gossip. `evidence resume --force` shares that code. This follows from the code and from one failure's `status`.
 - **Fix:** Both commands first read the range with a quorum, which follows the seal, as `accept-loss` does.
 - **Cost:** One read per shard, and up to one timeout if the range has no quorum.
-- **Test:** The one above, which shows the bug only rarely. Delaying each packet of the owner by 2 to 30 ms did not reproduce it in 25 runs.
+- **Test:** The one above, which shows the bug only rarely. Delaying each packet of the owner by 2 to 30 ms did not reproduce it in 25 runs. With the fix, the test passed 600 of 600 runs.

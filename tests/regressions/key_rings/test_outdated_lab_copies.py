@@ -52,6 +52,21 @@ def test_repeated_revocation_removes_other_user(is_control):
         require_exit_code(pool, "bob", 0)
 
 
+@pytest.mark.xfail(reason="each repetition without a quorum publishes a higher version", strict=False)
+def test_retried_revocation_removes_confirmed_user(is_control):
+    with Pool() as pool:
+        original, copy = start_with_copy(pool, "user add eve", "user revoke eve")
+        set_running_nodes(pool, pool.nodes[:4])
+        run_commands(pool, original, "user add carl")
+        set_running_nodes(pool, pool.nodes[4:])
+        for _ in range(1 if is_control else 2):
+            print(describe_result(run_lab_command(pool, copy, "user", "revoke", "eve")))
+        set_running_nodes(pool, pool.nodes)
+        wait_for_equal_memberships(pool)
+        print(describe_result(run_lab_command(pool, original, "lab", "publish")))
+        require_exit_code(pool, "carl", 0)
+
+
 def test_version_2_generation_with_two_keys(is_control):
     with Pool() as pool:
         original, copy = start_with_copy(pool)
