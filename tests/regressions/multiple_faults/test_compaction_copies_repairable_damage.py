@@ -8,15 +8,12 @@ import signal
 import struct
 import time
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within
 
 FRAME_HEADER_BYTES, ARCHIVE_KIND = 17, 7
 
 
-@pytest.mark.xfail(reason="a compaction copies corrupt blocks without using parity", strict=False)
 def test_compaction_copies_repairable_damage(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_record_count=10") as pool:
         pool.start_all()

@@ -1,10 +1,11 @@
 //! Compaction: copies the live extents of adjacent sealed segments into one packed segment.
 //!
-//! It parses no entry and changes no position. The packed file replaces its sources when it is
+//! It changes no position. The packed file replaces its sources when it is
 //! renamed; recovery deletes any source that a crash left behind.
 
 use std::ops::Range;
 
+use super::entry_copy::CopiedRange;
 use super::frame::encode_file_part;
 use super::segment::{Extent, Segment, normalize_extents};
 use super::{FileOperation, SegmentLog};
@@ -23,6 +24,8 @@ pub struct Compaction {
     source_indexes: Range<usize>,
     /// The extents still to copy, the next one last. None spans two source segments.
     remaining: Vec<Extent>,
+    /// The bytes of the next extent that earlier steps have copied.
+    copied_bytes: u64,
     output: Segment,
     written_bytes: u64,
     is_published: bool,
@@ -45,7 +48,14 @@ impl SegmentLog {
         let range = sources[0].name.get_start()..sources[sources.len() - 1].end;
         let output = Segment::new_packed(range, &extents, written_bytes);
         self.submit_operation(FileOperation::WriteTemporary { offset: 0, bytes });
-        Some(Compaction { source_indexes, remaining, output, written_bytes, is_published: false })
+        Some(Compaction {
+            source_indexes,
+            remaining,
+            copied_bytes: 0,
+            output,
+            written_bytes,
+            is_published: false,
+        })
     }
 
     /// Does the next step, after the previous file operation has succeeded. Returns `None` at the end.
@@ -98,24 +108,28 @@ impl SegmentLog {
 
     /// Returns the copy of the next live bytes of one source file, if any remain.
     fn plan_copy(&self, compaction: &mut Compaction) -> Option<FileOperation> {
-        let Compaction { remaining, written_bytes, .. } = compaction;
-        let first_position = remaining.last()?.start;
+        let Compaction { remaining, copied_bytes, written_bytes, .. } = compaction;
+        let first_position = remaining.last()?.start + *copied_bytes;
         let segment = &self.segments[self.find_segment_index(first_position)];
         let find_offset = |position| segment.locate_position(position).expect("a live extent is stored").1;
         let (offset, step_bytes) = (*written_bytes, self.config.step_bytes as u64);
         let block_end = find_offset(first_position) + MAX_READ_STEP_MULTIPLE * step_bytes;
         let mut ranges = Vec::new();
-        while let Some(extent) = remaining.last_mut().filter(|extent| extent.start < segment.end) {
-            let start = find_offset(extent.start);
-            let end =
-                block_end.min(start + (extent.end - extent.start).min(offset + step_bytes - *written_bytes));
+        while let Some(extent) = remaining.last().filter(|extent| extent.start < segment.end) {
+            let extent_offset = find_offset(extent.start);
+            let (start, extent_end) =
+                (extent_offset + *copied_bytes, extent_offset + (extent.end - extent.start));
+            let end = block_end.min(extent_end).min(start + (offset + step_bytes - *written_bytes));
             if start >= end {
                 break;
             }
-            ranges.push(start..end);
-            extent.start += end - start;
+            ranges.push(CopiedRange { offsets: start..end, extent: extent.clone(), extent_offset });
             *written_bytes += end - start;
-            remaining.pop_if(|extent| extent.is_empty());
+            *copied_bytes += end - start;
+            if end == extent_end {
+                remaining.pop();
+                *copied_bytes = 0;
+            }
         }
         Some(FileOperation::CopyToTemporary { offset, source: segment.name.to_string(), ranges })
     }

@@ -8,6 +8,7 @@ mod append;
 mod batch;
 mod cache_misses;
 mod compaction;
+mod entry_copy;
 mod flipped_bits;
 pub(crate) mod frame;
 mod garbage;
@@ -180,7 +181,7 @@ impl SegmentLog {
             }
             FileOperation::CopyToTemporary { ranges, .. } => {
                 self.written_bytes.compaction +=
-                    ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+                    ranges.iter().map(|range| range.offsets.end - range.offsets.start).sum::<u64>();
             }
             _ => {}
         }

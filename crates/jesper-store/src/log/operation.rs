@@ -4,11 +4,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::entry_copy::{CopiedRange, read_ranges};
 use super::identity::DAMAGE_FILE;
 use super::parity::{ParityLock, append_parity, get_parity_name, punch_holes, remove_parity};
 use super::quarantine::{create_entry, write_cause};
 use super::read::describe_read_error;
-use crate::disk::{make_fatal, read_with_filler};
+use crate::disk::make_fatal;
 use crate::{Disk, DiskFile, StoreError};
 
 pub(super) const TEMPORARY_FILE: &str = "temporary";
@@ -23,7 +24,7 @@ pub(crate) enum FileOperation {
     CopyToTemporary {
         offset: u64,
         source: String,
-        ranges: Vec<Range<u64>>,
+        ranges: Vec<CopiedRange>,
     },
     /// Makes the temporary file durable under this name.
     PublishTemporary(String),
@@ -139,20 +140,4 @@ fn write_temporary(disk: &dyn Disk, bytes: &[u8], offset: u64) -> io::Result<Arc
     append_parity(disk, TEMPORARY_FILE, &*file, offset, bytes);
     // The log's syncs then queue behind at most one step.
     file.write_back().map(|()| file)
-}
-
-/// Returns the concatenated `ranges` of the file `name`, with one read. Like corrupt bytes, unreadable ones
-/// are copied as such, so that they do not prevent all later compactions and checkpoints.
-fn read_ranges(disk: &dyn Disk, name: &str, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
-    let block_start = ranges.first().map_or(0, |range| range.start);
-    let mut block = vec![0; ranges.last().map_or(0, |range| range.end - block_start) as usize];
-    read_with_filler(&*disk.open_file(name)?, &mut block, block_start)?;
-    let mut length = 0;
-    for range in ranges {
-        let indexes = (range.start - block_start) as usize..(range.end - block_start) as usize;
-        block.copy_within(indexes.clone(), length);
-        length += indexes.len();
-    }
-    block.truncate(length);
-    Ok(block)
 }

@@ -66,6 +66,33 @@ fn a_corrupt_zeroed_or_unreadable_block_loses_nothing() {
 }
 
 #[test]
+fn a_compaction_repairs_the_entries_that_it_copies() {
+    let mut original = TestNode::with_parity(1);
+    let shard_id = original.create_shard(0, true);
+    original.commit(&shard_id, vec![create_put("key", "value")]);
+    // Only a restart reads archive entries. The longest one spans several steps of the compaction.
+    let expected = [5000, 100, 15_000, 300, 5000].map(|length| generate_value(length as u64, length));
+    expected.iter().for_each(|entry| original.ledger.append_to_archive(entry));
+    original.flush();
+    let name = "0000000000000000.segment";
+    for offset in (BLOCK_BYTES..20_000).step_by(1500) {
+        for byte in [Some(0x55), Some(0), None] {
+            let mut node = TestNode::open(original.disk.copy_disk()).unwrap();
+            match byte {
+                Some(byte) => overwrite_block(&node.disk, name, offset..u64::MAX, byte),
+                None => node.disk.add_bad_block(name, offset).unwrap(),
+            }
+            node.commit(&shard_id, vec![create_mutation("key", Operation::Purge)]);
+            node.run_for_seconds(3);
+            assert!(node.disk.open_file(name).is_err(), "{name} is not compacted");
+            node.restart_after_power_loss();
+            let entries = Vec::from_iter(node.ledger.read_archive().map(Result::unwrap));
+            assert!(entries == expected, "{byte:?} at offset {offset}");
+        }
+    }
+}
+
+#[test]
 fn a_start_adds_the_missing_parity_of_the_checkpoint_and_the_replayed_log() {
     let mut node = TestNode::new(1);
     populate_store(&mut node);
