@@ -114,6 +114,7 @@ fn fixtures_are_unchanged() {
         ("format-1", "fd502bc2d27bd6b12d0047e2302ac25cd8bbe086c8a4a2d3066683a4c67332e8"),
         ("format-2", "2768a262b1fd2fbe089a526d5b255e8e4019ae7a1b37da94a8faf87603e22e01"),
         ("format-3", "efbcbe0ddc43202712767aefbd23ac8242d3a8252f9f3dccb9136760138f1de9"),
+        ("format-4", "fe378a8c9e0f55b7e4bef994c7736a0f646bb64d06188239b864445e7ce01312"),
     ] {
         let mut hasher = blake3::Hasher::new();
         for name in ["main.tar.xz", "main.json", "forced-seal.tar.xz", "forced-seal.json"] {
@@ -139,6 +140,11 @@ fn format_3_pool_serves_all_of_its_contents_and_accepts_changes() {
 }
 
 #[test]
+fn format_4_pool_serves_all_of_its_contents_and_accepts_changes() {
+    check_main_pool_with_cursor(&FixturePool::start("format-4/main"));
+}
+
+#[test]
 fn format_2_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
     check_pool_with_losses(&FixturePool::start("format-2/forced-seal"));
 }
@@ -146,6 +152,11 @@ fn format_2_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
 #[test]
 fn format_3_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
     check_pool_with_losses(&FixturePool::start("format-3/forced-seal"));
+}
+
+#[test]
+fn format_4_pool_with_sites_keeps_its_accepted_and_unaccepted_losses() {
+    check_pool_with_losses(&FixturePool::start("format-4/forced-seal"));
 }
 
 fn check_main_pool_with_cursor(fixture: &FixturePool) {
