@@ -9,6 +9,7 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt},
     },
+    sync::{Arc, Mutex},
 };
 
 use super::{
@@ -30,11 +31,17 @@ const MEMINFO_INDEXES: [libc::c_int; 4] = [
 /// The approximate size of a tmpfs inode with its directory entry. The `size` of a tmpfs does not include it.
 const INODE_BYTES: u64 = 1 << 10;
 
+/// Held while a measurement has a duplicate of one of the task's sockets, which keeps a closed socket's address in use.
+pub(super) type SocketLock = Arc<Mutex<()>>;
+/// The calls that would fail with `EADDRINUSE` because of such a duplicate. They wait for the [`SocketLock`].
+pub(super) const BINDING_CALLS: [libc::c_long; 2] = [libc::SYS_bind, libc::SYS_listen];
+
 /// `pids` are the task's processes, with parents before their children.
-pub(super) fn measure_kernel_memory(pids: &[u32]) -> u64 {
+pub(super) fn measure_kernel_memory(pids: &[u32], socket_lock: &SocketLock) -> u64 {
     // Bubblewrap's two processes can still see the host's file systems.
     let count_inodes = |path| pids.iter().skip(2).find_map(|&pid| count_task_inodes(pid, path)).unwrap_or(0);
-    WRITABLE_PATHS.into_iter().map(count_inodes).sum::<u64>() * INODE_BYTES + measure_socket_memory(pids)
+    WRITABLE_PATHS.into_iter().map(count_inodes).sum::<u64>() * INODE_BYTES
+        + measure_socket_memory(pids, socket_lock)
 }
 
 /// Returns `None` if process `pid` has exited or sees the host's own `path`.
@@ -52,7 +59,7 @@ fn count_task_inodes(pid: u32, path: &str) -> Option<u64> {
     Some(status.f_files.saturating_sub(status.f_ffree))
 }
 
-fn measure_socket_memory(pids: &[u32]) -> u64 {
+fn measure_socket_memory(pids: &[u32], socket_lock: &SocketLock) -> u64 {
     let count_sockets = || pids.iter().find_map(|&pid| count_namespace_sockets(pid)).unwrap_or(0);
     let first_count = count_sockets();
     if first_count <= MAX_UNMEASURED_SOCKETS {
@@ -67,6 +74,7 @@ fn measure_socket_memory(pids: &[u32]) -> u64 {
                 && !bytes_by_inode.contains_key(&metadata.ino())
                 && let Ok(descriptor) = entry.file_name().to_string_lossy().parse()
             {
+                let _guard = socket_lock.lock();
                 bytes_by_inode.extend(measure_socket(pid, descriptor));
             }
         }

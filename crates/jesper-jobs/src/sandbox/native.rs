@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use super::{
     AppendFunction, Capture, Execution, FIXED_FILE_TIME_SECONDS, Invocation, TaskError, TaskLimits,
     background::BackgroundMonitor,
-    kernel_memory::measure_kernel_memory,
+    kernel_memory::{SocketLock, measure_kernel_memory},
     process_tree::measure_process_tree,
     seccomp::{create_filter_file, create_tracing_filter_file},
     tracer::{TracedProcess, spawn_traced},
@@ -120,10 +120,12 @@ impl NativeSandbox {
     }
 
     async fn supervise_command(&self, invocation: &Invocation, capture: &Capture) -> Result<(), TaskError> {
+        let socket_lock = SocketLock::default();
         let process = spawn_traced(
             self.build_command(invocation),
             invocation.limits.memory_bytes,
             invocation.mounted_files.clone(),
+            socket_lock.clone(),
         )
         .await;
         let TracedProcess { pid, mut stdin, stdout, stderr, exit_pipe, exit_code, kill_guard: _kill_guard } =
@@ -154,7 +156,7 @@ impl NativeSandbox {
         tokio::select! {
             status = run => status,
             () = monitor.wait_until_idle(|| capture.get_output_length()) => Err(TaskError::BackgroundOutput),
-            error = wait_for_excess_usage(pid, invocation.limits.memory_bytes) => Err(error),
+            error = wait_for_excess_usage(pid, invocation.limits.memory_bytes, socket_lock) => Err(error),
             status = time_out => status,
         }
     }
@@ -219,13 +221,14 @@ async fn copy_pipe(
     Ok(())
 }
 
-async fn wait_for_excess_usage(pid: u32, memory_limit: u64) -> TaskError {
+async fn wait_for_excess_usage(pid: u32, memory_limit: u64, socket_lock: SocketLock) -> TaskError {
     let mut previous_kernel_bytes = 0;
     loop {
         tokio::time::sleep(USAGE_POLL_INTERVAL).await;
+        let socket_lock = socket_lock.clone();
         let measure_usage = move || {
             let usage = measure_process_tree(pid, MAX_SANDBOX_THREADS);
-            (measure_kernel_memory(&usage.pids), usage)
+            (measure_kernel_memory(&usage.pids, &socket_lock), usage)
         };
         let (kernel_bytes, mut usage) = tokio::task::spawn_blocking(measure_usage).await.unwrap_or_default();
         // One measurement overestimates the sockets that are opened, closed or inherited during it.

@@ -6,7 +6,7 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
-use super::{file_status::STATUS_CALLS, listing::LISTING_CALLS};
+use super::{file_status::STATUS_CALLS, kernel_memory::BINDING_CALLS, listing::LISTING_CALLS};
 
 const DENIED_SYSCALLS: [i64; 12] = [
     // Memory that belongs to no process.
@@ -46,10 +46,12 @@ pub(super) fn create_filter_file() -> Result<File, Box<dyn Error>> {
     write_filter(rules, denial)
 }
 
-/// Returns a second filter, which stops a task for its tracer whenever it reads a directory, and optionally a file's status.
+/// Returns a second filter, which stops a task for its tracer whenever it reads a directory or binds a socket,
+/// and optionally when it reads a file's status.
 pub(super) fn create_tracing_filter_file(traces_status: bool) -> Result<File, Box<dyn Error>> {
     let status_calls = STATUS_CALLS.iter().filter(|_| traces_status).map(|call| &call.number);
-    let rules = LISTING_CALLS.iter().chain(status_calls).map(|&number| (number, Vec::new()));
+    let rules =
+        LISTING_CALLS.iter().chain(&BINDING_CALLS).chain(status_calls).map(|&number| (number, Vec::new()));
     write_filter(rules.collect(), SeccompAction::Trace(0))
 }
 

@@ -1,5 +1,5 @@
-//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`], and to
-//! normalize the status of its [`MountedFiles`].
+//! Runs a native task under `ptrace`, to answer its `getdents64` calls from [`SortedListings`], to
+//! normalize the status of its [`MountedFiles`], and to delay its [`BINDING_CALLS`].
 //!
 //! One thread per task is the parent and the tracer of all its processes, which the kernel kills when that thread
 //! ends. The tracer is no security boundary: it reads only directories that the task has open.
@@ -22,6 +22,7 @@ use tokio::{
 use super::{
     MountedFiles,
     file_status::{STATUS_CALLS, StatusCall},
+    kernel_memory::{BINDING_CALLS, SocketLock},
     listing::{LISTING_CALLS, SortedListings},
 };
 
@@ -79,6 +80,7 @@ pub(super) async fn spawn_traced(
     mut command: Command,
     max_listing_bytes: u64,
     mounted_files: MountedFiles,
+    socket_lock: SocketLock,
 ) -> io::Result<TracedProcess> {
     if !IS_X86_64 && !cfg!(target_arch = "aarch64") {
         return Err(io::Error::other("native tasks need x86-64 or AArch64"));
@@ -100,7 +102,7 @@ pub(super) async fn spawn_traced(
         // Without a receiver this drops the kill guard. The loop then reaps the child.
         drop(process_sender.send(process));
         let listings = SortedListings::new(max_listing_bytes, mounted_files.clone());
-        if let Some(code) = trace_until_exit(child.id() as pid_t, listings, &mounted_files) {
+        if let Some(code) = trace_until_exit(child.id() as pid_t, listings, &mounted_files, &socket_lock) {
             let _ = exit_code_sender.send(code);
         }
     })?;
@@ -140,6 +142,7 @@ fn trace_until_exit(
     root_pid: pid_t,
     mut listings: SortedListings,
     mounted_files: &MountedFiles,
+    socket_lock: &SocketLock,
 ) -> Option<i32> {
     let mut events = VecDeque::new();
     loop {
@@ -161,6 +164,11 @@ fn trace_until_exit(
             (libc::PTRACE_EVENT_SECCOMP, _) => match read_registers(thread_id) {
                 Ok(registers) if find_status_call(&registers).is_some() => {
                     TraceRequest::ContinueToSyscallExit
+                }
+                Ok(registers) if BINDING_CALLS.contains(&(registers[NUMBER_REGISTER] as c_long)) => {
+                    // A later measurement cannot duplicate a descriptor that was closed before this call.
+                    drop(socket_lock.lock());
+                    TraceRequest::Continue { signal: 0 }
                 }
                 registers => {
                     // After an error, such as for an invalid descriptor, the kernel answers the call.
