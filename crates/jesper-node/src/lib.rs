@@ -134,6 +134,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
     let (node, membership) = (config.get_node_id(), config.load_membership()?);
     let disk = Arc::new(FileDisk::open(&config.data_directory)?);
     let store_config = StoreConfig {
+        node: Some(node),
         disk_limit_bytes: config.disk_limit_bytes.unwrap_or(u64::MAX),
         ..StoreConfig::default()
     };

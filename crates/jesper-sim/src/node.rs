@@ -108,7 +108,8 @@ impl Simulation {
         if node.process.is_some() || node.is_destroyed {
             return Ok(());
         }
-        let result = match open_ledger(node.disk.clone()) {
+        let config = StoreConfig { node: Some(node.id), ..StoreConfig::for_simulation() };
+        let result = match Ledger::open(Arc::new(node.disk.clone()), config.clone()) {
             Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
                 ensure!(
                     node.has_lost_data,
@@ -116,7 +117,7 @@ impl Simulation {
                     "Node({index}) cannot recover its intact disk: {error}"
                 );
                 let incarnation = if is_enforced(Rule::NewIncarnation) { now } else { 0 };
-                Ledger::format(Arc::new(node.disk.clone()), StoreConfig::for_simulation(), incarnation)
+                Ledger::format(Arc::new(node.disk.clone()), config, incarnation)
             }
             result => result,
         };

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
+use jesper_types::NodeId;
+
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
+    /// The node that uses the store. A shard without `keeps_values` erases the settled values of all other signers.
+    /// With `None` it only frees them.
+    pub node: Option<NodeId>,
     /// `has_space` is false once the data directory would exceed this size.
     pub disk_limit_bytes: u64,
     /// File system space that `has_space` keeps free for compaction and purges.
@@ -37,6 +42,7 @@ pub struct StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
+            node: None,
             disk_limit_bytes: u64::MAX,
             min_free_bytes: 64 << 20,
             reserve_bytes: 8 << 20,
@@ -59,6 +65,7 @@ impl StoreConfig {
     /// Thresholds so low that a few dozen commits exercise checkpoints and compaction.
     pub fn for_simulation() -> Self {
         Self {
+            node: None,
             disk_limit_bytes: u64::MAX,
             min_free_bytes: 16 << 10,
             reserve_bytes: 16 << 10,

@@ -6,8 +6,6 @@ The control leaves out the restart.
 import signal
 import time
 
-import pytest
-
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within, wait_until
@@ -15,7 +13,6 @@ from regressions.harness.support import require_within, wait_until
 ADDRESS, VALUE = "lab-00:data/key", "confidential-value-0123456789"
 
 
-@pytest.mark.xfail(reason="a node that only replayed a value does not count as its former writer", strict=False)
 def test_idle_interim_writer_keeps_purged_value(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=2", timeout="60s") as pool:
 

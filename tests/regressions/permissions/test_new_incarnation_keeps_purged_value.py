@@ -6,8 +6,6 @@
 import signal
 import time
 
-import pytest
-
 from regressions.harness.disk_faults import count_occurrences
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, require_within, wait_until
@@ -16,7 +14,6 @@ from regressions.multiple_faults.test_corrupt_sync_marker_costs_incarnation impo
 ADDRESS, VALUE = "lab-00:data/key", "confidential-value-0123456789"
 
 
-@pytest.mark.xfail(reason="a former writer with a new incarnation is not asked to apply removals", strict=False)
 def test_new_incarnation_keeps_purged_value(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=2", timeout="60s") as pool:
 

@@ -274,7 +274,8 @@ impl LocalShard {
             self.catch_up.needs_replacement &=
                 !(has_outdated_target && self.are_base_holders_removed(context));
             self.catch_up.record_failure(context.now, from);
-        } else if was_transfer {
+        } else if was_transfer && (!self.is_owner(context) || self.is_following(context)) {
+            // Any other node of the owner omits the tail, whose values would need a further fetch to settle.
             return self.continue_fetch(context, from);
         }
         self.catch_up.finish_turn(self.get_last_counter(context));

@@ -1,12 +1,13 @@
 //! A former writer's log still holds the values that it wrote, and it erases them only when it applies their removal.
 //! It follows the shard only on request, so the writer repeats that request until it has applied the latest removal.
 //! In a successor it asks only the signer of the base, so the other writers erase all their values at the seal.
+//! Values that a node of the owner has only replayed need no request: the ledger erases them when they settle.
 
 use std::collections::BTreeSet;
 
 use jesper_types::*;
 
-use super::{LocalShard, placement::is_permanently_removed};
+use super::LocalShard;
 use crate::{SECOND, context::Context, message::ShardMessage};
 
 const REQUEST_INTERVAL: u64 = 5 * SECOND;
@@ -34,19 +35,34 @@ impl LatestRemoval {
 impl LocalShard {
     pub(super) fn tick_former_writers(&mut self, context: &mut Context) {
         let Some(removal) = self.role.as_writer_mut().map(|writer| &mut writer.latest_removal) else {
-            return;
+            return self.settle_tail_values(context);
         };
         let counter = removal.counter;
         if counter.is_none() || !context.poll_interval(&mut removal.requested_at, REQUEST_INTERVAL) {
             return;
         }
-        for member in self.list_former_writers(context) {
-            if !context.is_down(&member.node)
-                && self.get_report(&member).is_none_or(|report| report.get_certified_counter() < counter)
+        for node in self.list_former_writers(context) {
+            let report = self.anti_entropy.reports.get(&node);
+            if !context.is_down(&node)
+                && report.is_none_or(|(report, _)| report.get_certified_counter() < counter)
             {
-                self.send_message(context, member.node, ShardMessage::Learn);
-                self.send_probe(context, member.node);
+                self.send_message(context, node, ShardMessage::Learn);
+                self.send_probe(context, node);
             }
+        }
+    }
+
+    /// Makes a node of the owner that does not follow the shard catch up until its tail has no values.
+    /// Only a certificate or a later term ends them, because the tail may hold the last copy of a saved write.
+    fn settle_tail_values(&mut self, context: &mut Context) {
+        if self.is_owner(context)
+            && !self.has_probed_within(context, REQUEST_INTERVAL)
+            && !self.is_following(context)
+            && !self.catch_up.is_fetching()
+            && self.get_state(context).has_tail_values()
+        {
+            self.note_gap(context, self.find_reported_certified_counter(context));
+            self.probe_members(context);
         }
     }
 
@@ -69,10 +85,11 @@ impl LocalShard {
         }
     }
 
-    fn list_former_writers(&self, context: &Context) -> BTreeSet<Member> {
+    /// Includes nodes with a new incarnation, which may have kept their stores.
+    fn list_former_writers(&self, context: &Context) -> BTreeSet<NodeId> {
         self.list_writer_heads(context)
-            .map(|head| head.signer)
-            .filter(|signer| signer.node != context.me.node && !is_permanently_removed(context, signer))
+            .map(|head| head.signer.node)
+            .filter(|node| *node != context.me.node && !context.membership.is_retired(node))
             .collect()
     }
 

@@ -17,6 +17,8 @@ use crate::{
     workload::create_key,
 };
 
+const PURGED_VALUE: [u8; 16] = [0xa7; 16];
+
 /// Every fsync takes 3 to 12 s, so a campaign must wait that long for its promises.
 pub fn restart_pool_on_slow_disks(simulation: &mut Simulation, _: Roles) -> CheckResult {
     let term = get_certified_term(simulation);
@@ -186,22 +188,50 @@ pub fn purge_value_of_ancestor_writer(
     simulation: &mut Simulation,
     Roles { writers, .. }: Roles,
 ) -> CheckResult {
-    const VALUE: [u8; 16] = [0xa7; 16];
     simulation.crash_node(writers[0], false);
     simulation.require_put()?;
-    // The metadata stays live on a writer, which keeps these segments from an ordinary compaction.
-    for _ in 0..12 {
-        let operation = Operation::Put { value: VALUE.to_vec().into(), metadata: vec![1; 4000] };
-        let put = Write { operation, ..simulation.create_put(create_key(0)) };
-        simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(put))?;
-    }
+    put_purged_value(simulation)?;
     simulation.start_node(writers[0])?;
     simulation.run_for(60 * SECOND)?;
     super::seals::split_first_shard(simulation, writers[0])?;
+    purge_value(simulation)
+}
+
+/// A standby replays a replica's tail with its values, and no writer asks it to apply their purge.
+pub fn purge_value_that_standby_replayed(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let request = PeerMessage::Shard(simulation.list_targets()[0].shard, ShardMessage::Learn);
+    // The writer would send an index without values.
+    let [writer, standby] = [writers[0], writers[1]].map(Endpoint::Node);
+    simulation.block_links(&[standby], &[writer]);
+    put_purged_value(simulation)?;
+    simulation.send_peer_message(writers[0], writers[1], request);
+    simulation.run_for(4 * SECOND)?;
+    simulation.heal_network();
+    // After a further commit, no report has the certificate of the standby's last head.
+    if simulation.config.seed.is_multiple_of(2) {
+        simulation.require_put()?;
+    }
+    purge_value(simulation)
+}
+
+fn put_purged_value(simulation: &mut Simulation) -> CheckResult {
+    // The metadata stays live on a writer, which keeps these segments from an ordinary compaction.
+    for _ in 0..12 {
+        let operation = Operation::Put { value: PURGED_VALUE.to_vec().into(), metadata: vec![1; 4000] };
+        let put = Write { operation, ..simulation.create_put(create_key(0)) };
+        simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(put))?;
+    }
+    Ok(())
+}
+
+fn purge_value(simulation: &mut Simulation) -> CheckResult {
     let purge = Write { operation: Operation::Purge, ..simulation.create_put(create_key(0)) };
     simulation.run_call(0, simulation.pool.labs[0].id, Action::Write(purge))?;
     simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
-        let has_value = simulation.nodes.iter().any(|node| node.disk.contains_bytes(&VALUE));
+        let has_value = simulation.nodes.iter().any(|node| node.disk.contains_bytes(&PURGED_VALUE));
         Ok(has_value.then_some("a node keeps the purged value"))
     })?;
     simulation.finish_run()

@@ -74,8 +74,8 @@ impl Ledger {
     }
 
     pub(super) fn apply_replacement(&mut self, parent_id: &ShardId, mut successors: Vec<Descriptor>) {
-        if successors.is_empty() {
-            // The settled values of a dropped shard are only freed too, so erasing these would gain nothing.
+        if successors.is_empty() && self.state.shards[parent_id].keeps_values {
+            // The settled values of such a shard are only freed too, so erasing these would gain nothing.
             for commit in &mut self.state.get_shard_mut(parent_id).tail {
                 self.log.free_extent(std::mem::take(&mut commit.values));
             }

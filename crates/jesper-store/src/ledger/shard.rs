@@ -78,6 +78,10 @@ impl ShardState {
         self.tail_bytes
     }
 
+    pub fn has_tail_values(&self) -> bool {
+        self.tail.iter().any(|commit| !commit.values.is_empty())
+    }
+
     /// The last head of each term in the log, tail included, in ascending order.
     pub fn term_heads(&self) -> &[Signed<Head>] {
         &self.term_heads

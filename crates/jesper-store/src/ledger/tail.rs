@@ -166,7 +166,12 @@ impl Ledger {
             self.forest.release(std::mem::replace(&mut shard.settled_root, commit.root));
             shard.tail_bytes -= commit.byte_count;
             if !shard.keeps_values {
-                self.log.free_extent(commit.values);
+                // Of the owner's nodes, only a commit's signer is asked to apply a later purge.
+                if self.log.config().node.is_some_and(|node| node != commit.head.signer.node) {
+                    self.log.erase_extent(commit.values);
+                } else {
+                    self.log.free_extent(commit.values);
+                }
             }
             for location in commit.removal_locations {
                 let work = ReleaseWork::Removal(location);
