@@ -95,6 +95,7 @@ impl Core {
             }
         }
         self.activate_successions();
+        self.shards.values().for_each(|local| local.erase_values_at_start(&mut self.context));
     }
 
     pub(super) fn open_shard(&mut self, shard: &Arc<Shard>) -> &mut LocalShard {

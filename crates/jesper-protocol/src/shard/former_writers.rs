@@ -74,6 +74,13 @@ impl LocalShard {
         }
     }
 
+    /// Erases the values that an earlier release has only freed, unless the writer asks this node to apply removals.
+    pub fn erase_values_at_start(&self, context: &mut Context) {
+        if self.list_writer_heads(context).all(|head| head.signer.node != context.me.node) {
+            context.ledger.scrub_freed_values(&self.shard.id);
+        }
+    }
+
     /// Erases the settled values if this node has written any, because no later removal will reach them.
     pub(super) fn erase_written_values(&self, context: &mut Context) {
         if self

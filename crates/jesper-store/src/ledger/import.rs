@@ -217,6 +217,8 @@ impl Ledger {
     pub(super) fn apply_import(&mut self, shard_id: &ShardId, imported: ImportedState) {
         self.apply_truncation(shard_id, 0);
         self.damage_search.forget_shard(shard_id);
+        // Only the import of an index can replace a chain.
+        self.scrubber.forget_erased_chain(shard_id);
         let sequence = imported.target.head.counter.sequence;
         let releases =
             imported.releases.into_iter().map(|work| Release { shard_id: *shard_id, sequence, work });

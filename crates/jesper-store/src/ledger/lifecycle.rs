@@ -87,6 +87,7 @@ impl Ledger {
         self.damage_search.forget_shard(parent_id);
 
         successors.retain(|descriptor| self.get_shard(&descriptor.compute_id()).is_none());
+        self.scrubber.move_erasure(parent_id, &successors);
         successors.sort_by(|first, second| first.range.start.cmp(&second.range.start));
         for range in list_uncovered_ranges(&successors) {
             let root = self.forest.restrict(parent.settled_root, &range);

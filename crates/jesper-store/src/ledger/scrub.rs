@@ -1,9 +1,11 @@
 //! Scrubbing: reading every retained record at a limited rate, and repairing corrupt values.
+//! On request, a pass also erases the freed values of a shard without `keeps_values`.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jesper_types::{RecordHeader, ShardId};
+use jesper_types::{Descriptor, RecordHeader, ShardId};
 
 use super::{ChainLink, Ledger, RecordLocation, StoredRecord};
 use crate::ReadError;
@@ -27,6 +29,8 @@ pub(super) struct Scrubber {
     budget_bytes: i64,
     paused_time: Duration,
     corrupt_values: RefCell<Vec<(ShardId, RecordHeader)>>,
+    /// Per shard without `keeps_values`, the log position below which the next pass erases its values.
+    erasure_ends: BTreeMap<ShardId, u64>,
 }
 
 impl Scrubber {
@@ -34,9 +38,32 @@ impl Scrubber {
     pub fn forget_chain(&mut self) {
         self.next_link = None;
     }
+
+    /// As [`Self::forget_chain`], if the current chain is part of an erasure of the values of `shard_id`.
+    pub fn forget_erased_chain(&mut self, shard_id: &ShardId) {
+        if self.erasure_ends.contains_key(shard_id)
+            && self.cursor.as_ref().is_some_and(|(id, _)| id == shard_id)
+        {
+            self.forget_chain();
+        }
+    }
+
+    /// Moves an unfinished erasure of `parent_id` to its `successors`.
+    pub fn move_erasure(&mut self, parent_id: &ShardId, successors: &[Descriptor]) {
+        if let Some(end) = self.erasure_ends.remove(parent_id) {
+            self.erasure_ends.extend(successors.iter().map(|successor| (successor.compute_id(), end)));
+        }
+    }
 }
 
 impl Ledger {
+    /// As [`Self::erase_freed_values`], but in the next scrub pass, so that it delays no purge. It is not durable.
+    pub fn scrub_freed_values(&mut self, shard_id: &ShardId) {
+        if !self.state.shards[shard_id].keeps_values {
+            self.scrubber.erasure_ends.insert(*shard_id, self.durable_position());
+        }
+    }
+
     /// Returns the corrupt values found since the last call. Each pass reports those still unrepaired.
     pub fn take_corrupt_values(&mut self) -> Vec<(ShardId, RecordHeader)> {
         let mut corrupt_values = self.scrubber.corrupt_values.take();
@@ -135,7 +162,15 @@ impl Ledger {
     }
 
     fn select_scrubbed_shard(&mut self, previous: Option<ShardId>) {
-        let shards = self.state.shards.iter().filter(|(_, shard)| shard.keeps_values);
+        let erasure_ends = &mut self.scrubber.erasure_ends;
+        if let Some(previous) = &previous {
+            erasure_ends.remove(previous);
+        }
+        let shards = self
+            .state
+            .shards
+            .iter()
+            .filter(|(id, shard)| shard.keeps_values || erasure_ends.contains_key(id));
         let next = shards.map(|(shard_id, _)| *shard_id).filter(|&shard_id| Some(shard_id) > previous).min();
         self.scrubber.cursor = next.map(|shard_id| (shard_id, Vec::new()));
         self.background.statistics.scrub_pass_count += u64::from(next.is_none());
@@ -144,6 +179,13 @@ impl Ledger {
     fn scrub_link(&mut self, shard_id: &ShardId, location: RecordLocation) -> Result<(), ReadError> {
         let link = self.read_record(location)?;
         self.scrubber.next_link = link.previous;
+        if let Some(&end) = self.scrubber.erasure_ends.get(shard_id) {
+            let extent = link
+                .get_value_extent()
+                .filter(|extent| extent.start < end && self.log.is_stored(extent.start));
+            self.log.erase_extent(extent.unwrap_or_default());
+            return Ok(());
+        }
         if link.value_location.is_none() {
             if link.location() != location && self.lacks_retained_value(shard_id, &link) {
                 self.damage_search.report_location(location);

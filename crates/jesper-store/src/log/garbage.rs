@@ -55,6 +55,12 @@ impl SegmentLog {
         }
     }
 
+    /// Returns whether a segment holds the durable `position`, as a live entry or as garbage.
+    pub fn is_stored(&self, position: u64) -> bool {
+        let segment = self.segments.get(self.find_segment_index(position));
+        segment.is_some_and(|segment| segment.locate_position(position).is_some())
+    }
+
     pub fn pending_garbage(&self) -> &PendingGarbage {
         &self.pending_garbage
     }

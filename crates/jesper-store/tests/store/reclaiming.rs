@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use jesper_store::{FileDisk, Ledger, StoreConfig};
-use jesper_types::{Operation, REQUEST_ID_RETENTION_US, ShardId};
+use jesper_types::{LabId, NodeId, Operation, REQUEST_ID_RETENTION_US, ShardId};
 
 use crate::commits::create_expiry;
 use crate::harness::*;
@@ -222,5 +222,47 @@ fn an_erasure_of_freed_values_survives_a_restart_and_keeps_records_and_tail() {
         node.run_for_seconds(5);
         assert!(node.verify_contents() == expected);
         assert!((0..5).all(|index| node.disk.contains_bytes(&generate_value(index, 16)) == keeps_values));
+    }
+}
+
+#[test]
+fn an_index_erases_only_the_settled_values_of_other_signers_also_after_a_restart() {
+    for (keeps_values, is_signer) in [(false, false), (false, true), (true, false)] {
+        let (mut node, shard_id) = TestNode::with_shard(keeps_values);
+        let create_puts = |seed| vec![create_put(&"k".repeat(1000), generate_value(seed, 16)); 3];
+        let signer = node.commit(&shard_id, create_puts(1)).head.signer.node;
+        node.append(&shard_id, create_puts(2)).unwrap();
+        node.ledger.put_metadata(b"logs the settled head", Vec::new());
+        node.write_batch().unwrap();
+        let expected = node.verify_contents();
+        node.disk.crash();
+        let node_id =
+            if is_signer { signer } else { NodeId { lab: LabId(signer.lab.0.map(|byte| !byte)), ..signer } };
+        let config = StoreConfig { node: Some(node_id), ..StoreConfig::for_simulation() };
+        node.ledger = Ledger::open(Arc::new(node.disk.clone()), config).unwrap();
+        node.run_for_seconds(5);
+        assert!(node.verify_contents() == expected);
+        assert_eq!(node.disk.contains_bytes(&generate_value(1, 16)), keeps_values || is_signer);
+    }
+}
+
+#[test]
+fn a_scrub_of_freed_values_continues_in_successors_and_keeps_records_and_retained_values() {
+    for keeps_values in [false, true] {
+        let (mut node, shard_id) = TestNode::with_shard(keeps_values);
+        let puts = (0..5).map(|index| create_put(&index.to_string().repeat(1000), generate_value(index, 16)));
+        node.commit(&shard_id, puts.collect());
+        node.ledger.scrub_freed_values(&shard_id);
+        let successors = node.plan_split(&shard_id).unwrap();
+        node.ledger.derive_successors(&shard_id, &successors);
+        let expected = node.verify_contents();
+        node.run_for_seconds(8);
+        assert!(node.verify_contents() == expected);
+        assert!((0..5).all(|index| node.disk.contains_bytes(&generate_value(index, 16)) == keeps_values));
+
+        let checkpoint_count = node.ledger.get_statistics().checkpoint_count;
+        successors.iter().for_each(|successor| node.ledger.scrub_freed_values(&successor.compute_id()));
+        node.run_for_seconds(8);
+        assert_eq!(node.ledger.get_statistics().checkpoint_count, checkpoint_count);
     }
 }
