@@ -6,8 +6,6 @@
 import os
 import time
 
-import pytest
-
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
@@ -20,7 +18,6 @@ def find_writer(pool):
     return pool.locate_key(ADDRESS)["writer"]
 
 
-@pytest.mark.xfail(reason="each put times out before it skips the second node, and the next starts again", strict=False)
 def test_large_put_misses_third_node(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=3", timeout="60s") as pool:
         enable_firewall(pool)

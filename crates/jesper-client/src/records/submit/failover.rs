@@ -24,6 +24,8 @@ const MAX_ATTEMPT_TIME_US: u64 = 4_000_000;
 const TIMEOUT_SCALE_KIB: u64 = 1024;
 /// A node takes over after 2 s of reports. One that still redirects after reports for this time cannot take over.
 const MAX_REPORT_DURATION_US: u64 = 2_250_000;
+/// The pause between the attempts of a large write on a node that redirects it to an unreachable writer.
+const REPORT_INTERVAL_US: u64 = MAX_REPORT_DURATION_US / 3;
 
 /// One write's reports to `node` that the writer is unreachable.
 pub(super) struct ReportSeries {
@@ -121,6 +123,27 @@ impl<E: Environment> Submission<'_, E> {
                 is_declined: false,
             });
         }
+    }
+
+    /// Selects `node` again, or the next node once `node` has declined, if a large value still has an open attempt on the
+    /// unreachable `writer`. A second attempt there would delay each report by a timeout that grows with the value.
+    /// Returns false, and changes nothing, otherwise or if no node may take over.
+    pub(super) fn try_skip_unreachable_writer(&mut self, node: NodeId, writer: NodeId) -> bool {
+        if !self.is_large_transfer()
+            || self.target != Some(node)
+            || !self.is_unreachable(writer)
+            || self.get_send_time(writer, Purpose::Attempt).is_none()
+        {
+            return false;
+        }
+        if !self.has_declined_takeover(node) {
+            self.resend_at = self.exchange.now + REPORT_INTERVAL_US;
+            return true;
+        }
+        let writers = self.exchange.membership.list_writers(&self.exchange.route.shard.descriptor);
+        let next = writers.into_iter().find(|&other| self.may_take_over(other));
+        self.target = next.or(self.target);
+        next.is_some()
     }
 
     /// A large transfer never marks a node silent, so its own probe counts too. A probe uses another connection than

@@ -279,6 +279,9 @@ impl<'a, E: Environment> Submission<'a, E> {
             _ => None,
         };
         hint.inspect(|writer| self.report_unreachable_writer(node, *writer));
+        if hint.is_some_and(|writer| self.try_skip_unreachable_writer(node, writer)) {
+            return Ok(());
+        }
         if hint.is_some() && self.target == Some(node) && self.redirect_count < MAX_IMMEDIATE_REDIRECTS {
             (self.target, self.redirect_count) = (hint, self.redirect_count + 1);
             self.publish_redirect(hint);
