@@ -41,8 +41,11 @@ pub struct ServiceContext {
     pub settings: WorkerSettings,
     /// The node's key and data paths. Native tasks are refused if the sandbox would expose one.
     pub protected_paths: Vec<PathBuf>,
-    /// Receives all earned tiers at the start and after each change. It must not block.
-    pub on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+    /// The node's store may be younger than its lab, and so may never have held the lab's tier.
+    pub has_new_disk: bool,
+    /// Receives all earned tiers, and whether the own lab's is only a lower bound, at the start and after each change.
+    /// It must not block.
+    pub on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
     /// Runs the tally's scans, whose pages would delay leases.
     pub scan_runtime: tokio::runtime::Handle,
 }
@@ -66,6 +69,7 @@ impl JobService {
             disk_limit_bytes,
             settings,
             protected_paths,
+            has_new_disk,
             on_tiers,
             scan_runtime,
         } = context;
@@ -85,7 +89,8 @@ impl JobService {
             result => result?,
         }
         let node = NodeId { lab: client.lab(), key: key.public_key() };
-        let tally = TallyService::new(client.records(), node, state_directory, on_tiers, scan_runtime);
+        let tally =
+            TallyService::new(client.records(), node, state_directory, has_new_disk, on_tiers, scan_runtime);
         let executor = Arc::new(Executor::new(
             client.clone(),
             settings.clone(),

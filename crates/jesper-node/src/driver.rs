@@ -205,7 +205,10 @@ impl<I: Interceptor> Driver<I> {
                 self.metrics.disk_read_seconds.observe(latency.as_secs_f64());
                 self.core.finish_disk_read(read, latency);
             }
-            Event::Tiers(tiers) => self.core.set_tiers(tiers),
+            Event::Tiers { tiers, is_own_tier_unknown } => {
+                self.core.set_tiers(tiers);
+                self.core.set_own_tier_unknown(is_own_tier_unknown);
+            }
             Event::EncodeMetrics(reply) => {
                 self.metrics.admission_queue_length.set(self.admission.count_queued_items() as i64);
                 let endpoints = [&self.endpoint, self.services.client.environment().endpoint()];

@@ -21,7 +21,7 @@ pub enum Event {
     RetiredNodeRejected(NodeId),
     WriteFinished(WriteResult),
     ReadFinished(FinishedRead, std::time::Duration),
-    Tiers(BTreeMap<LabId, usize>),
+    Tiers { tiers: BTreeMap<LabId, usize>, is_own_tier_unknown: bool },
     EncodeMetrics(oneshot::Sender<String>),
     Shutdown,
 }

@@ -76,7 +76,11 @@ impl Services {
             disk_limit_bytes: config.disk_limit_bytes,
             settings: config.jobs.clone(),
             protected_paths: vec![node_directory, config.data_directory.clone()],
-            on_tiers: Box::new(move |tiers| inbox.push_event(Event::Tiers(tiers))),
+            has_new_disk: core.member().incarnation > 0
+                || !core.membership().is_first_node(&core.member().node),
+            on_tiers: Box::new(move |tiers, is_own_tier_unknown| {
+                inbox.push_event(Event::Tiers { tiers, is_own_tier_unknown })
+            }),
             scan_runtime: scan_runtime.handle.clone(),
         })?;
         handle.spawn(jobs.clone().run());

@@ -94,6 +94,8 @@ pub(crate) struct Context {
     /// When this node, as a writer, last accepted a lab's request to move its replica of the range with a given start.
     pub move_request_times: BTreeMap<(Vec<u8>, LabId), Timestamp>,
     tiers: BTreeMap<LabId, usize>,
+    /// The own lab's entry in `tiers` is only a lower bound.
+    pub is_own_tier_unknown: bool,
     /// The labs that a recent fork limits to the base tier.
     pub penalized_labs: std::collections::BTreeSet<LabId>,
     /// The labs whose root key has signed two successors.
@@ -136,6 +138,7 @@ impl Context {
             divergences: Divergences::load(&ledger),
             spill_directory: None,
             large_commit_times: Default::default(),
+            is_own_tier_unknown: false,
             tiers: ledger.get_metadata(TIERS_KEY).and_then(|bytes| decode(bytes).ok()).unwrap_or_default(),
             unlogged_heads: UnloggedHeads::load(&ledger, now),
             has_unverified_disk: ledger.is_unverified(),

@@ -3,15 +3,12 @@
 The control keeps the disk. Native tasks need bubblewrap.
 """
 
-import pytest
-
 from regressions.harness.pool import Pool
 from regressions.harness.support import require, require_within, wait_until
 
 LAYOUT = ["--labs=9", "--nodes-per-lab=1", "--allow-native", "--min-requesters=1"]
 
 
-@pytest.mark.xfail(reason="the node has no trusted source of its tier", strict=False)
 def test_only_node_forgets_tier(is_control):
     with Pool(*LAYOUT, "--tier=0,1GB,200", "--tier=1,2GB,1000") as pool:
         pool.start_all()

@@ -1,10 +1,8 @@
 //! The tiers that a node enforces. Counts are lower bounds, so any tally can raise a tier. Only a removal lowers one,
 //! and only to the upper bound of a scan that started after it.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use jesper_types::TierTable;
+use jesper_types::{LabId, TierTable};
 
 use super::{TallyReport, Tiers};
 
@@ -32,17 +30,21 @@ impl EarnedTiers {
     /// `report` is from a scan that started after `removal_count` removals, and omits those labs.
     pub fn apply_current_report(&mut self, report: &TallyReport, table: &TierTable, removal_count: u64) {
         if removal_count > self.removal_count {
-            let unread_owners = BTreeSet::from_iter(report.unread_shards.iter().map(|unread| unread.owner));
             self.tiers.retain(|lab, tier| {
-                let mut counts = report.counts.get(lab).cloned().unwrap_or_default();
-                let requesters = unread_owners.iter().filter(|&owner| owner != lab);
-                counts.extend(requesters.map(|&owner| (owner, table.get_tier(*tier).threshold)));
-                *tier = table.compute_tier(&Vec::from_iter(counts.into_values())).min(*tier);
+                *tier = compute_max_tier(report, table, lab).min(*tier);
                 *tier > 0
             });
         }
         self.raise_tiers(&Self { tiers: report.compute_tiers(table), removal_count });
     }
+}
+
+/// Returns the tier that `lab` would have with any number of receipts from each requester with an unread shard.
+pub(super) fn compute_max_tier(report: &TallyReport, table: &TierTable, lab: &LabId) -> usize {
+    let mut counts = report.counts.get(lab).cloned().unwrap_or_default();
+    let requesters = report.unread_shards.iter().map(|unread| unread.owner).filter(|owner| owner != lab);
+    counts.extend(requesters.map(|owner| (owner, u64::MAX)));
+    table.compute_tier(&Vec::from_iter(counts.into_values()))
 }
 
 #[cfg(test)]

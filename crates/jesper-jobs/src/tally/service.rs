@@ -5,7 +5,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -22,7 +25,7 @@ use tokio::{
 
 use super::{
     TallyReport, Tiers, UnreadShard, check_job_size,
-    earned_tiers::EarnedTiers,
+    earned_tiers::{EarnedTiers, compute_max_tier},
     fetch_tally,
     scan::{MAX_CONCURRENT_OWNERS, ScanMode, Scanner, TallyState},
 };
@@ -41,6 +44,8 @@ const STANDBY_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 const PASSES_PER_IDLE_QUORUM: usize = 6;
 /// A shard counts as unread after this time.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time that one poll waits for a recount. The next poll continues it.
+const RECOUNT_TIMEOUT: Duration = Duration::from_secs(5);
 const PENALTY_CACHE_DURATION: Duration = Duration::from_secs(5);
 const STATE_FILE_NAME: &str = "tally";
 const TIERS_FILE_NAME: &str = "tiers";
@@ -59,10 +64,12 @@ pub(crate) struct TallyService {
     /// The report of the state in the cache file. It is locked during a save.
     saved_report: tokio::sync::Mutex<TallyReport>,
     earned_tiers: Mutex<EarnedTiers>,
+    /// The node has a new disk, so its own lab may have earned a higher tier than the one in `earned_tiers`.
+    is_own_tier_unknown: AtomicBool,
     tiers_save_lock: tokio::sync::Mutex<()>,
     /// The penalized labs with the time at which the node reported them.
     penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
-    on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+    on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
 }
 
 /// Serializes the scans of one owner. No scan waits for that of another owner.
@@ -79,14 +86,17 @@ impl TallyService {
         client: &RecordClient,
         node: NodeId,
         state_directory: PathBuf,
-        on_tiers: Box<dyn Fn(Tiers) + Send + Sync>,
+        has_new_disk: bool,
+        on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
         scan_runtime: Handle,
     ) -> Arc<Self> {
+        let removal_count = load_cache(&state_directory.join(REMOVAL_COUNT_FILE_NAME));
+        let is_own_tier_unknown = has_new_disk && removal_count.is_none();
         let earned_tiers = EarnedTiers {
             tiers: load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default(),
-            removal_count: load_cache(&state_directory.join(REMOVAL_COUNT_FILE_NAME)).unwrap_or_default(),
+            removal_count: removal_count.unwrap_or_default(),
         };
-        on_tiers(earned_tiers.tiers.clone());
+        on_tiers(earned_tiers.tiers.clone(), is_own_tier_unknown);
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
@@ -99,6 +109,7 @@ impl TallyService {
             state_directory,
             last_pass: Mutex::new((Instant::now(), 0)),
             earned_tiers: Mutex::new(earned_tiers),
+            is_own_tier_unknown: is_own_tier_unknown.into(),
             tiers_save_lock: Default::default(),
             penalties: Mutex::default(),
             on_tiers,
@@ -108,12 +119,48 @@ impl TallyService {
     /// Adopts the lab's current tiers. It keeps the old ones if no directory node answers.
     pub async fn poll_tiers(self: &Arc<Self>) {
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
-        if nodes.contains(&self.node) {
+        let is_directory_node = nodes.contains(&self.node);
+        if is_directory_node {
             self.start_pass_if_older(STANDBY_SCAN_INTERVAL);
             self.publish_counts().await;
             self.start_peer_queries();
         }
-        let Ok(tiers) = call_any_node(&self.client, nodes, &ServiceRequest::GetTiers).await else { return };
+        match call_any_node::<Tiers>(&self.client, nodes, &ServiceRequest::GetTiers).await {
+            Ok(tiers) => {
+                let own_tier = tiers.get(&self.node.lab).copied().unwrap_or(0);
+                self.adopt_polled_tiers(tiers).await;
+                self.confirm_own_tier(own_tier).await;
+            }
+            // A directory node that does not know its own lab's tier refuses polls, but still counts the other labs'.
+            Err(_) if !is_directory_node => self.start_peer_queries(),
+            Err(_) if self.is_own_tier_unknown.load(SeqCst) => self.recount_own_tier().await,
+            Err(_) => {}
+        }
+    }
+
+    async fn recount_own_tier(self: &Arc<Self>) {
+        // An outdated membership would omit the receipts of the labs that it lacks.
+        if self.client.refresh_membership().await.is_ok()
+            && let Ok(report) = self.create_current_report(RECOUNT_TIMEOUT).await
+        {
+            let max_tier =
+                compute_max_tier(&report, self.client.get_membership().tier_table(), &self.node.lab);
+            self.confirm_own_tier(max_tier).await;
+        }
+    }
+
+    /// Clears `is_own_tier_unknown` if the own lab's enforced tier has reached `max_tier`, its upper bound.
+    async fn confirm_own_tier(&self, max_tier: usize) {
+        let _guard = self.tiers_save_lock.lock().await;
+        let earned = self.get_earned_tiers();
+        if earned.tiers.get(&self.node.lab).copied().unwrap_or(0) >= max_tier
+            && self.is_own_tier_unknown.swap(false, SeqCst)
+        {
+            self.publish_tiers(earned).await;
+        }
+    }
+
+    async fn adopt_polled_tiers(self: &Arc<Self>, tiers: Tiers) {
         let membership = self.client.get_membership();
         let removal_count = count_removals(&membership);
         let polled = EarnedTiers { tiers, removal_count };
@@ -158,6 +205,11 @@ impl TallyService {
         let nodes = self.client.get_membership().list_directory_nodes(&self.node.lab);
         if nodes.last() != Some(&self.node) && self.scanner.has_failed_for_half_of_owners() {
             return Err(JobError::Unavailable("the directory node cannot read the labs' receipts".into()));
+        }
+        if self.is_own_tier_unknown.load(SeqCst) {
+            return Err(JobError::Unavailable(
+                "the directory node has a new disk, and has not recounted its lab's receipts".into(),
+            ));
         }
         Ok(self.earned_tiers.lock().tiers.clone())
     }
@@ -292,13 +344,21 @@ impl TallyService {
         let _guard = self.tiers_save_lock.lock().await;
         let mut merged = self.get_earned_tiers();
         update(&mut merged);
-        if std::mem::replace(&mut *self.earned_tiers.lock(), merged.clone()) == merged {
-            return;
+        if std::mem::replace(&mut *self.earned_tiers.lock(), merged.clone()) != merged {
+            self.publish_tiers(merged).await;
         }
-        (self.on_tiers)(merged.tiers.clone());
+    }
+
+    /// The caller must hold `tiers_save_lock`.
+    async fn publish_tiers(&self, earned: EarnedTiers) {
+        let is_own_tier_unknown = self.is_own_tier_unknown.load(SeqCst);
+        (self.on_tiers)(earned.tiers.clone(), is_own_tier_unknown);
         // A crash between the files only repeats the replacement.
-        save_cache(self.state_directory.join(TIERS_FILE_NAME), merged.tiers).await;
-        save_cache(self.state_directory.join(REMOVAL_COUNT_FILE_NAME), merged.removal_count).await;
+        save_cache(self.state_directory.join(TIERS_FILE_NAME), earned.tiers).await;
+        // Without this file, the tier is still unknown after a restart.
+        if !is_own_tier_unknown {
+            save_cache(self.state_directory.join(REMOVAL_COUNT_FILE_NAME), earned.removal_count).await;
+        }
     }
 }
 

@@ -245,6 +245,11 @@ impl Core {
         self.context.set_tiers(tiers);
     }
 
+    /// Sets whether the tier of this node's lab is only a lower bound, so that a write above its quota may be retried.
+    pub fn set_own_tier_unknown(&mut self, is_unknown: bool) {
+        self.context.is_own_tier_unknown = is_unknown;
+    }
+
     /// Sets the reading of the process's monotonic clock, by which commits age. Call it before each flush.
     pub fn set_monotonic_time(&mut self, time: std::time::Duration) {
         self.ages.set_monotonic_time(time.as_micros() as u64);

@@ -71,6 +71,11 @@ impl LocalShard {
         let owner = &self.descriptor().owner;
         let (usage, quota, tier) =
             (gossip.get_usage(owner), context.get_quota(owner), context.get_tier(owner));
+        if context.is_own_tier_unknown && !context.penalized_labs.contains(owner) {
+            return Err(Refusal::Unavailable(format!(
+                "the node has a new disk, and cannot tell yet whether its lab has earned more than tier {tier}; `jesper tier` names any unread receipts"
+            )));
+        }
         Err(Refusal::QuotaExceeded(format!(
             "the lab stores {usage} bytes, and the storage quota of tier {tier} is {quota} bytes; purge values (record headers stay) or earn the next tier"
         )))
