@@ -12,6 +12,7 @@ from regressions.harness.support import require, require_within, wait_until
 from regressions.multiple_faults.test_corrupt_sync_marker_costs_incarnation import overwrite_last_frame
 
 ADDRESS, VALUE = "lab-00:data/key", "confidential-value-0123456789"
+OTHER_ADDRESS, REPLAYED_VALUE = "lab-00:data/other", "replayed-value-9876543210"
 
 
 def test_new_incarnation_keeps_purged_value(is_control):
@@ -25,7 +26,13 @@ def test_new_incarnation_keeps_purged_value(is_control):
         time.sleep(3)
         writer = pool.locate_key(ADDRESS)["writer"]
         (interim_writer,) = set(pool.list_lab_nodes("lab-00")) - {writer}
+        pool.save_value(OTHER_ADDRESS, REPLAYED_VALUE)
         pool.stop_node(writer, signal.SIGTERM)
+        pool.save_value(OTHER_ADDRESS, "after the failover")
+        # The compaction that erases the replayed values would also remove `VALUE`.
+        require_within(
+            lambda: not count_occurrences(pool, interim_writer, REPLAYED_VALUE.encode()), 60, "the first compaction"
+        )
         pool.save_value(ADDRESS, VALUE)
         pool.start_node(writer)
         require_within(lambda: pool.get_metrics(writer).get("started_terms_total"), 60, "the writer's return")

@@ -252,6 +252,7 @@ fn a_scrub_of_freed_values_continues_in_successors_and_keeps_records_and_retaine
         let (mut node, shard_id) = TestNode::with_shard(keeps_values);
         let puts = (0..5).map(|index| create_put(&index.to_string().repeat(1000), generate_value(index, 16)));
         node.commit(&shard_id, puts.collect());
+        node.flush();
         node.ledger.scrub_freed_values(&shard_id);
         let successors = node.plan_split(&shard_id).unwrap();
         node.ledger.derive_successors(&shard_id, &successors);
