@@ -9,6 +9,6 @@
   This was not measured. A shard with one writer costs nothing. Format 4 gains one event and one kind of queued release.
 - **Limit, by reading:** a seal that an earlier release has applied erases nothing. A former writer that has kept its store under a new incarnation is not asked to apply removals, so it erases its values only at the next seal.
 - **Tests:** `test_ancestor_writer_keeps_purged_value` and `an_erasure_of_freed_values_survives_a_restart_and_keeps_records_and_tail`. The scenario `purge_value_of_ancestor_writer` passes 0 of 16 seeds without the erasure at the seal, and 100 of 100 with it.
-- **Expected to fail:** `test_new_incarnation_keeps_purged_value` shows the limit for a new incarnation.
+- **Follow-ups** remove both limits: [an earlier release](earlier-release-leaves-purged-value.md) and [a new incarnation](new-incarnation-keeps-purged-value.md).
 - **First process test:** it also passed in 9 of 9 runs without the fix, because a purge soon after the split can still reach the former writer.
   It now expects the erasure before any purge.

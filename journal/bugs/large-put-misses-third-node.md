@@ -1,7 +1,9 @@
-# Puts of 1 MB time out although the lab's third node could take over (open)
+# Puts of 1 MB timed out although the lab's third node could take over
 
-- **Found by** a model acting as tester. Release 0.3.0 has it too.
-- **Symptom:** the client cannot reach the writer, and the second node reaches no replica. Four consecutive puts of 1 MB fail at the default timeout, but 10 bytes are saved.
-- **Cause, by reading:** each write [skips a declining node](client-never-tries-third-node.md) on its own. With timeouts that grow with the value, that takes over 10 s.
-- **No attempt in code.**
-- **Test:** `test_large_put_misses_third_node`, expected to fail. Its setup infers the failover order from observed writers, so it can miss the trigger.
+- **Found by** a model acting as tester. Releases 0.3.0 and 0.4.0 have it.
+- **Symptom:** the client cannot reach the writer, and the second node reaches no replica. Four consecutive puts of 1 MB failed at the default timeout, but 10 bytes were saved.
+- **Cause:** each redirect sent the value to the unreachable writer again, so each [report](client-never-tries-third-node.md) waited for a timeout that grows with the value.
+- **Fix:** while its attempt on that writer is open, a large write retries the redirecting node every 750 ms, and goes directly to the next node once that one has declined.
+  It returns to the writer if that answers or no node may take over.
+- **Cost:** the redirecting node gets the value more often. Each declining node still takes about 3 s of the timeout.
+- **Test:** `test_large_put_misses_third_node`, which fails on 0.4.0.

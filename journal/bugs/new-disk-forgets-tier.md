@@ -5,4 +5,5 @@
 - **Fix:** directory nodes adopt each other's tiers with the new request `GetEarnedTiers`. `job submit` also uses the earned tier if its tally is incomplete.
   Open: if no other directory node of the lab runs, the lower bound is still enforced until the receipts are read. Other labs' tiers are claimed totals, which no lab trusts.
 - **Cost:** two small calls per directory node every 5 s.
-- **Test:** `new_disk_learns_tiers_from_its_lab_while_receipts_are_unreadable`; `test_only_node_forgets_tier` (expected failure).
+- **Test:** `new_disk_learns_tiers_from_its_lab_while_receipts_are_unreadable`.
+- **Follow-up:** [the lower bound is no longer reported as the tier](new-disk-reports-false-quota.md).
