@@ -1,8 +1,16 @@
-# A writer with an unreadable file cannot return after a takeover (open)
+# A file without a readable block stopped its node's part in a shard
 
-- **Found by** a model acting as tester, in the [fix for an unreadable segment](unreadable-segment-blocks-writer.md). After the takeover, the lab's other node stops, and all puts to the shard fail. Before that fix, only overwrites of the file's keys failed.
-- **Cause, by reading:** the former writer needs the unreadable record to replay the overwrite.
-- **Why the fix stays:** the old refusal took one fault and never ended. This one takes two, and by reading ends when the other node returns.
-- **Sibling:** deletions and conditional puts fail in `check_write`, which requests no takeover. Requesting one there would widen the regression.
-- **No attempt in code.** The common cause is that a file without a readable block never counts as corrupt, so nothing repairs it.
-- **Tests:** `test_takeover_leaves_no_writer` and `test_unreadable_file_blocks_deletion`, expected to fail.
+- **Found by:** A model acting as tester, in the [fix for an unreadable segment](unreadable-segment-blocks-writer.md).
+- **Symptom:** After the takeover, the lab's other node stopped, and all puts to the shard failed. A lab's only node refused overwrites of the file's keys, any writer
+  refused their deletions, and a replica stayed behind.
+- **Cause:** A mutation needs the header that it replaces. An error in every block of a file counts as transient, so nothing fetched that header.
+- **Fix:** After any I/O error, the node fetches the header with the existing link request, checks it against the tree's leaf, and keeps it in memory. The new record
+  refers to the stored one, so the chain is complete again if the error ends.
+- **Also fixed:** Such a node now applies purges of those keys, whose release would have blocked the release queue of all shards. Releases that free only values pass it.
+- **Rejected, by reading:** Counting the file as corrupt after a timeout, or relocating its records. After a longer transient error, the first has quarantined an intact
+  store, and the second has left values that no purge reaches.
+- **Cost:** Up to 4,096 headers in memory. A node fetches at most ten a second.
+- **Limit:** The file is not repaired, so other replicas serve its versions, and a restart needs an empty data directory. A retry whose search reaches the file is refused.
+  Dropped shards that are queued after a blocked release keep their space.
+- **Tests:** `test_unreadable_file_is_not_repaired.py`, `a_purge_of_an_unreadable_record_commits_and_blocks_no_later_erasure`.
+- **Open:** A state transfer does not fetch those headers: `test_unreadable_file_blocks_state_transfer`, expected to fail.

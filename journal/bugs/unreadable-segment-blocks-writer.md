@@ -6,6 +6,5 @@
 - **Fix:** A writer whose commits have failed for 2 s requests a takeover until a minute after the last failure. `disk_read_errors` includes these errors.
 - **Rejected:** Counting the file as corrupt. A quarantine would make a device's brief outage permanent.
 - **Cost:** The shard returns to that node after the minute, so such overwrites pause again for a few seconds until the disk is replaced.
-- **Limit:** The file is still not repaired. A lab's only node refuses those overwrites, and a replica stays behind.
-- **Test:** The scenario `fail_reads_of_writer`, 400 seeds.
-- **Expected to fail:** `test_unreadable_file_blocks_only_writer` and `test_unreadable_file_stalls_replica` show that limit.
+- **Later:** The node [fetches the headers](takeover-leaves-no-writer.md) that it needs.
+- **Test:** The scenario `fail_reads_of_writer`, 400 seeds, and `test_status_reports_unreadable_file` for the count.

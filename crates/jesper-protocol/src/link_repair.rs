@@ -1,4 +1,4 @@
-//! Fetches the records that the ledger has found corrupt from other replicas, and answers their requests.
+//! Fetches the records that the ledger has found corrupt or unreadable from other replicas, and answers their requests.
 
 use std::collections::BTreeMap;
 
@@ -48,7 +48,7 @@ impl LinkRepair {
         self.turn =
             self.turn.take().filter(|turn| !context.has_elapsed(turn.started_at, TURN_DURATION)).or_else(
                 || {
-                    let link = context.ledger.select_damaged_link()?;
+                    let link = context.ledger.select_missing_link()?;
                     let mut sources = shards.get(&link.shard_id)?.list_peers(context);
                     sources.retain(|node| !context.is_down(node));
                     let source = sources.into_iter().choose(&mut context.rng)?;
@@ -86,6 +86,10 @@ impl LinkRepair {
                     .for_each(|turn| turn.awaits_reply = false);
             }
             LinkMessage::Links(links) => {
+                if context.ledger.cache_header(&links[0].header) {
+                    tracing::warn!(shard = ?id, source = ?from, "fetched the header of an unreadable record");
+                    self.turn = None;
+                }
                 if context.ledger.restore_links(&id, links) {
                     tracing::warn!(shard = ?id, source = ?from, "replaced a corrupt record");
                     context.counters.repaired_values += 1;

@@ -1,16 +1,19 @@
 """Every read of one compacted segment fails with EIO on one node. `--control` injects no error."""
 
+import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+from regressions.harness.disk_faults import pause_process
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within, wait_until
 
 ADDRESS = "lab-00:data/key"
-
-pytestmark = pytest.mark.xfail(reason="an error in every block of a file counts as transient", strict=False)
+# A replica settles its tail within 10 s.
+SETTLE_SECONDS = 11
 
 
 def inject_read_errors(pool, node, path):
@@ -77,3 +80,25 @@ def test_unreadable_file_blocks_deletion(is_control):
         start_with_unreadable_file(pool, None, is_control)
         delete_key = lambda: pool.run_command("rm", ADDRESS, timeout="10s")
         assert wait_until(lambda: delete_key().returncode == 0, 30), describe_result(delete_key())
+
+
+@pytest.mark.xfail(reason="an import does not fetch the unreadable header that it replaces", strict=False)
+def test_unreadable_file_blocks_state_transfer(is_control):
+    """The paused replica misses many overwrites, and the other members have settled them when it resumes."""
+    with Pool(timeout="60s") as pool:
+        node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        with pause_process(pool.processes[node]):
+            for index in range(20):
+                pool.save_value(f"lab-00:data/other-{index}", "second")
+            time.sleep(SETTLE_SECONDS)
+        pool.stop_nodes(pool.nodes[2:4])
+        check_put(pool, "lab-00:data/new")
+
+
+def test_status_reports_unreadable_file(is_control):
+    with Pool(timeout="60s") as pool:
+        node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        pool.save_value(ADDRESS, "second")
+        pattern = re.compile(rf"disk_read_errors: .*{re.escape(node)}.* has had \d+ disk read errors")
+        is_reported = wait_until(lambda: any(map(pattern.match, pool.describe_problems())), 10 if is_control else 60)
+        assert bool(is_reported) != is_control, pool.describe_problems()

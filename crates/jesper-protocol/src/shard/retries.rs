@@ -65,13 +65,10 @@ impl ChainSearch {
     pub fn answer_retry(
         &mut self,
         context: &Context,
-        latest: Option<StoredRecord>,
+        latest: StoredRecord,
         id: RequestId,
         searched_counter: Option<RecordCounter>,
     ) -> Result<Option<Response>, ReadError> {
-        let Some(latest) = latest.filter(|latest| latest.header.timestamp >= id.created_at) else {
-            return Ok(None);
-        };
         let (latest_counter, version) = (latest.header.counter, latest.header.version);
         let cursor = self.0.entry(latest.header.key.clone()).or_insert_with(|| ChainCursor {
             versions: HashMap::default(),

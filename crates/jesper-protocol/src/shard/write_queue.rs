@@ -318,16 +318,18 @@ impl LocalShard {
         is_write_once: bool,
     ) -> Result<Option<Response>, ReadError> {
         let mutation = &write.mutation;
-        let current = context.ledger.find_record(&self.shard.id, &mutation.key)?;
-        let header = current.as_ref().map(|stored| &stored.header);
+        let current = context.ledger.find_header(&self.shard.id, &mutation.key)?;
+        let header = current.as_ref();
         let is_occupied =
             is_write_once && header.is_some() && matches!(mutation.operation, Operation::Put { .. });
         let conflict = (is_occupied || !write.condition.is_met(header))
             .then(|| header.map_or(0, |header| header.version));
         if let Some(search) = retry_search
             && is_enforced(Rule::DeduplicateRequests)
+            && header.is_some_and(|header| header.timestamp >= mutation.request_id.created_at)
+            && let Some(latest) = context.ledger.find_record(&self.shard.id, &mutation.key)?
             && let Some(response) =
-                search.answer_retry(context, current, mutation.request_id, write.searched_counter)?
+                search.answer_retry(context, latest, mutation.request_id, write.searched_counter)?
         {
             return Ok(Some(response));
         }

@@ -3,6 +3,7 @@
 //! At most one checkpoint, compaction or copy runs at a time, as a sequence of bounded file operations. Those
 //! are separate from the log's batches, so no commit waits for them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jesper_types::Timestamp;
@@ -10,7 +11,7 @@ use jesper_types::status::QuarantinedData;
 
 use super::abandoned::QuarantineCopy;
 use super::checkpoint::{CheckpointInfo, CheckpointWriter};
-use super::{Ledger, ReadAccount, ReadTicket};
+use super::{Ledger, ReadAccount, ReadTicket, RecordLocation};
 use crate::log::{Compaction, FileOperation, HolePunch, OperationStatus, WrittenBytes};
 use crate::{StoreError, WriteBatch, WriteResult};
 
@@ -70,6 +71,8 @@ pub(super) struct Background {
     pub is_copy_blocked: bool,
     /// The log's end when no import ran and no garbage waited to be freed.
     pub reclaimed_position: u64,
+    /// The next locations of the releases that had an I/O error in the current pass over the queue.
+    pub failed_release_locations: BTreeSet<RecordLocation>,
     pub statistics: StoreStatistics,
     task: Option<Task>,
     scrub_ticket: Option<ReadTicket>,

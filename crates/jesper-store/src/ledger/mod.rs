@@ -17,6 +17,7 @@ mod encoding;
 mod event;
 mod export;
 mod head_log;
+mod header_cache;
 mod import;
 mod lifecycle;
 mod link_repair;
@@ -78,6 +79,7 @@ pub struct Ledger {
     scrubber: scrub::Scrubber,
     deferred_reads: deferral::DeferredReads,
     damage_search: damage_search::DamageSearch,
+    header_cache: header_cache::HeaderCache,
     relocations: link_repair::Relocations,
     work_meter: work_meter::WorkMeter,
     /// The first error that no retry can remove. It ends the ledger's use.

@@ -80,6 +80,7 @@ impl Ledger {
             scrubber: Default::default(),
             deferred_reads: Default::default(),
             damage_search: Default::default(),
+            header_cache: Default::default(),
             relocations: Default::default(),
             work_meter: Default::default(),
             damage: Default::default(),

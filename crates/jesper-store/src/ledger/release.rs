@@ -1,7 +1,8 @@
 //! The release queue: walks version chains in the background and frees what is no longer retained.
 //!
 //! Progress is not logged. A checkpoint stores the queue, and recovery repeats the later work, which
-//! is harmless. Work runs in queue order, so nothing walks a chain that has already been freed.
+//! is harmless. Work runs in queue order, so nothing walks a chain that has already been freed. Only work that
+//! frees no record passes a release whose next link is unreadable.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jesper_tree::{KeyRange, Root};
@@ -77,15 +78,35 @@ impl ReleaseWork {
     fn erase_values(location: RecordLocation) -> Self {
         Self::Values { next: location, versions: RemovedVersions::new_full(), is_purge: true }
     }
+
+    fn get_next_location(&self) -> Option<RecordLocation> {
+        match self {
+            Self::Removal(next) | Self::Values { next, .. } => Some(*next),
+            Self::Chains(locations) | Self::ChainValues(locations) => locations.last().copied(),
+            Self::Tree { .. } => None,
+        }
+    }
+
+    fn frees_records(&self) -> bool {
+        matches!(self, Self::Chains(_) | Self::Tree { .. })
+    }
 }
 
 impl Ledger {
     /// Does a bounded amount of work. Returns whether more is ready.
     pub(super) fn run_release_step(&mut self) -> Result<bool, StoreError> {
-        let mut index = 0;
+        let (mut index, mut follows_failure) = (0, false);
         for _ in 0..MAX_READS_PER_STEP {
-            index += self.state.releases.range(index..).take_while(|release| self.is_pinned(release)).count();
-            let Some(mut release) = self.state.releases.remove(index) else { return Ok(false) };
+            let is_postponed = |release: &&Release| {
+                let has_failed = self.has_failed(release);
+                follows_failure |= has_failed;
+                has_failed || follows_failure && release.work.frees_records() || self.is_pinned(release)
+            };
+            index += self.state.releases.range(index..).take_while(is_postponed).count();
+            let Some(mut release) = self.state.releases.remove(index) else {
+                self.background.failed_release_locations.clear();
+                return Ok(false);
+            };
             self.background.needs_checkpoint |= matches!(release.work, ReleaseWork::Values { .. });
             let chains = self.split_off_chains(&mut release.work);
             let (shard_id, sequence) = (release.shard_id, release.sequence);
@@ -94,6 +115,9 @@ impl Ledger {
                 Err(StoreError::Damaged(_)) => Ok(true),
                 result => result,
             };
+            if let Err(StoreError::Io(_)) = is_finished {
+                self.background.failed_release_locations.extend(release.work.get_next_location());
+            }
             if !matches!(is_finished, Ok(true)) {
                 self.state.releases.insert(index, release);
             }
@@ -103,6 +127,11 @@ impl Ledger {
             is_finished?;
         }
         Ok(true)
+    }
+
+    fn has_failed(&self, release: &Release) -> bool {
+        let location = release.work.get_next_location();
+        location.is_some_and(|location| self.background.failed_release_locations.contains(&location))
     }
 
     fn is_pinned(&self, release: &Release) -> bool {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::record::create_leaf;
 use super::release::RemovedVersions;
-use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation, ShardState};
+use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation};
 use crate::{CommitError, ReadError};
 
 /// The greatest height of one namespace's keys. The other levels are left for the branches between namespaces.
@@ -69,7 +69,7 @@ impl Ledger {
         let shard = &self.state.shards[shard_id];
         let counter = Counter { term, sequence: shard.next_sequence() };
         let DerivedRecords { headers, predecessors } =
-            self.derive_records(shard, body.mutations(), counter, timestamp, walks)?;
+            self.derive_records(shard_id, body.mutations(), counter, timestamp, walks)?;
         let digests = RecordHeader::compute_hashes(headers.iter());
 
         // The locations are set when the records are appended.
@@ -146,12 +146,13 @@ impl Ledger {
 
     fn derive_records(
         &self,
-        shard: &ShardState,
+        shard_id: &ShardId,
         mutations: &[Mutation],
         commit: Counter,
         timestamp: Timestamp,
         walks: &mut ExpiryWalks,
     ) -> Result<DerivedRecords, CommitError> {
+        let shard = &self.state.shards[shard_id];
         let mut derived = DerivedRecords {
             headers: Vec::with_capacity(mutations.len()),
             predecessors: PerMutation::with_capacity(mutations.len()),
@@ -172,8 +173,8 @@ impl Ledger {
                 let header: &RecordHeader = &derived.headers[earlier];
                 (Predecessor::Staged(earlier), Some((header, header.compute_hash())))
             } else if let Some(leaf) = leaves[index] {
-                stored = self.read_record(leaf.location)?;
-                (Predecessor::Stored(Some(leaf.location)), Some((&stored.header, leaf.digest)))
+                stored = self.read_leaf_header(shard_id, &mutation.key, &leaf)?;
+                (Predecessor::Stored(Some(leaf.location)), Some((&stored, leaf.digest)))
             } else {
                 (Predecessor::Stored(None), None)
             };

@@ -1,7 +1,7 @@
 //! A block whose reads fail with `EIO` has the same results as one with a wrong checksum.
 
 use jesper_store::{Disk, StoreError};
-use jesper_types::{Operation, ShardId};
+use jesper_types::{Operation, RecordHeader, ShardId};
 
 use crate::corrupt_records::repair_link;
 use crate::harness::*;
@@ -61,6 +61,48 @@ fn every_bad_block_is_repaired_or_causes_a_new_incarnation() {
     }
     assert!(damage_count > 0 && rollback_count > 0);
     assert_eq!(max_repair_count, 2);
+}
+
+/// Returns a node that can read no block of the segment with key `0`, its shard, that key's header, and the segment's name and bytes.
+fn create_unreadable_segment() -> (TestNode, ShardId, RecordHeader, String, Vec<u8>) {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    commit_values(&mut node, &shard_id, 0..3);
+    node.run_for_seconds(3);
+    commit_values(&mut node, &shard_id, 3..6);
+    node.run_for_seconds(3);
+    let header = node.ledger.find_header(&shard_id, &create_key("0")).unwrap().unwrap();
+    let segment = node.disk.list_files().unwrap().remove(0);
+    let mut bytes = vec![0; segment.length as usize];
+    node.disk.open_file(&segment.name).unwrap().read_at(&mut bytes, 0).unwrap();
+    (0..segment.length)
+        .step_by(4096)
+        .for_each(|offset| node.disk.add_bad_block(&segment.name, offset).unwrap());
+    (node, shard_id, header, segment.name, bytes)
+}
+
+#[test]
+fn a_purge_of_an_unreadable_record_commits_and_blocks_no_later_erasure() {
+    let (mut node, shard_id, header, name, bytes) = create_unreadable_segment();
+    let create_purge = |key| vec![create_mutation(key, Operation::Purge)];
+    assert!(node.append(&shard_id, create_purge("0")).is_err());
+    assert!(node.ledger.get_statistics().read_error_count > 0);
+    assert_eq!(node.ledger.select_missing_link().map(|link| link.hash), Some(header.compute_hash()));
+    assert!(!node.ledger.cache_header(&RecordHeader { version: 7, ..header.clone() }));
+    assert!(node.ledger.cache_header(&header));
+    assert_eq!(node.ledger.select_missing_link(), None);
+    node.commit(&shard_id, create_purge("0"));
+    node.commit(&shard_id, create_purge("4"));
+    node.run_for_seconds(4);
+    assert!(!node.disk.contains_bytes(&generate_value(4, VALUE_BYTES)), "the later purge is blocked");
+
+    // Writing the same bytes ends the error.
+    let file = node.disk.open_file(&name).unwrap();
+    file.write_at(&bytes, 0).and_then(|()| file.sync()).unwrap();
+    node.run_for_seconds(4);
+    assert!(!node.disk.contains_bytes(&generate_value(0, VALUE_BYTES)));
+    let expected = node.verify_contents();
+    node.restart_after_power_loss();
+    assert_eq!((node.verify_contents(), node.ledger.incarnation()), (expected, 0));
 }
 
 #[test]
