@@ -3,7 +3,7 @@
 - **Found by:** A model acting as tester, in the [fix for an unreadable segment](unreadable-segment-blocks-writer.md).
 - **Symptom:** After the takeover, the lab's other node stopped, and all puts to the shard failed. A lab's only node refused overwrites of the file's keys, any writer
   refused their deletions, and a replica stayed behind.
-- **Cause:** A mutation needs the header that it replaces. An error in every block of a file counts as transient, so nothing fetched that header.
+- **Cause:** A mutation or a state transfer needs the header that it replaces. An error in every block of a file counts as transient, so nothing fetched that header.
 - **Fix:** After any I/O error, the node fetches the header with the existing link request, checks it against the tree's leaf, and keeps it in memory. The new record
   refers to the stored one, so the chain is complete again if the error ends.
 - **Also fixed:** Such a node now applies purges of those keys, whose release would have blocked the release queue of all shards. Releases that free only values pass it.
@@ -13,4 +13,3 @@
 - **Limit:** The file is not repaired, so other replicas serve its versions, and a restart needs an empty data directory. A retry whose search reaches the file is refused.
   Dropped shards that are queued after a blocked release keep their space.
 - **Tests:** `test_unreadable_file_is_not_repaired.py`, `a_purge_of_an_unreadable_record_commits_and_blocks_no_later_erasure`.
-- **Open:** A state transfer does not fetch those headers: `test_unreadable_file_blocks_state_transfer`, expected to fail.

@@ -5,8 +5,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from regressions.harness.disk_faults import pause_process
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within, wait_until
@@ -82,7 +80,6 @@ def test_unreadable_file_blocks_deletion(is_control):
         assert wait_until(lambda: delete_key().returncode == 0, 30), describe_result(delete_key())
 
 
-@pytest.mark.xfail(reason="an import does not fetch the unreadable header that it replaces", strict=False)
 def test_unreadable_file_blocks_state_transfer(is_control):
     """The paused replica misses many overwrites, and the other members have settled them when it resumes."""
     with Pool(timeout="60s") as pool:

@@ -135,9 +135,7 @@ impl LocalShard {
         let mut growth = 0;
         for mutation in mutations {
             let current = match headers.remove(&mutation.key) {
-                None => {
-                    context.ledger.find_record(&self.shard.id, &mutation.key)?.map(|stored| stored.header)
-                }
+                None => context.ledger.find_header(&self.shard.id, &mutation.key)?,
                 header => header,
             };
             // No hash, counter or timestamp affects a charge, and staging rejects an invalid mutation.

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use jesper_tree::{Forest, Hash, KeyRange, Leaf, Proof, ProvedEntry, Root, verify_proof};
 use jesper_types::wire::Record;
-use jesper_types::{CertifiedHead, Head, RecordHeader, ShardId, Signed};
+use jesper_types::{CertifiedHead, Head, Key, RecordHeader, ShardId, Signed};
 
 use super::event::Event;
 use super::export::{TransferScope, is_lost_value};
@@ -21,7 +21,7 @@ use super::release::{Release, ReleaseWork, RemovedVersions};
 use super::shard::{ShardState, set_last_head};
 use super::{Ledger, RecordLocation, ResumePoint, TransferItem, TransferPage};
 use crate::log::EntryKind;
-use crate::{ImportError, ReadError};
+use crate::{ImportError, ReadError, StoreError};
 
 pub(super) struct Import {
     tree_root: Hash,
@@ -347,12 +347,12 @@ impl Ledger {
         }
 
         let base_location = chain.base_leaf.map(|leaf| leaf.location);
-        match base_location {
-            Some(location) if !is_connected => {
+        match chain.base_leaf {
+            Some(Leaf { location, .. }) if !is_connected => {
                 import.imported.releases.extend(ReleaseWork::discard_chain(location))
             }
-            Some(next) => {
-                let base = self.read_record(next)?.header;
+            Some(leaf @ Leaf { location: next, .. }) => {
+                let base = self.read_base_header(shard_id, import, &chain.latest.key, &leaf)?;
                 validate_predecessor(&summary, &base)?;
                 if !chain.latest.removed.is_empty() {
                     let versions = match chain.has_purge {
@@ -367,6 +367,25 @@ impl Ledger {
         import.updates.extend(import.unfinished_leaf.take());
         self.store_links(import, chain.links, chain.referrer, base_location.filter(|_| is_connected));
         Ok(())
+    }
+
+    /// An I/O error also requests the unreadable headers of the proof's later keys, so that one retry suffices for them.
+    fn read_base_header(
+        &self,
+        shard_id: &ShardId,
+        import: &Import,
+        key: &Key,
+        leaf: &Leaf,
+    ) -> Result<RecordHeader, ReadError> {
+        let result = self.read_leaf_header(shard_id, key, leaf);
+        if let Err(ReadError::Store(StoreError::Io(_))) = result {
+            for (entry, base_leaf) in &import.proved_entries {
+                if let (Ok(key), Some(leaf)) = (Key::from_bytes(entry.key.clone()), base_leaf) {
+                    let _ = self.read_leaf_header(shard_id, &key, leaf);
+                }
+            }
+        }
+        result
     }
 
     /// Returns the value of `header` if it is intact in the settled state or the tail, which the import may free.
