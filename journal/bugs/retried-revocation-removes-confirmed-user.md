@@ -1,6 +1,7 @@
-# Two failed repetitions of a revocation remove a confirmed user (open)
+# Two failed repetitions of a revocation removed a confirmed user
 
-- **Found by** a model acting as tester. Release 0.3.0 has it too.
-- **Cause:** without a quorum, a repeated `user revoke` only warns, and publishes an unchanged list with a higher version. That replaces the confirmed list.
-- **No attempt in code.** Publishing the existing version again is untried.
-- **Test:** `test_retried_revocation_removes_confirmed_user`, expected to fail.
+- **Found by** a model acting as tester. Releases 0.3.0 and 0.4.0 have it.
+- **Cause:** without a quorum, a repeated `user revoke` or `lab publish` published an unchanged list with a higher version. That replaced the confirmed list.
+- **Fix:** without a quorum, a command that changes neither the published list nor its key ring publishes the existing version again. It has no known cost.
+- **Remaining, by reading:** real changes at a minority of outdated labs still raise the version, and [can replace a confirmed list](disjoint-commands.md).
+- **Tests:** `test_retried_revocation_removes_confirmed_user`, `test_retried_publication_removes_confirmed_user`.

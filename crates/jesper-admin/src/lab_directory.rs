@@ -37,6 +37,8 @@ const LOCK_WARNING_DELAY: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 const ROOT_FILE_NAME: &str = "root.toml";
 const LAB_FILE_NAME: &str = "lab.toml";
+/// Exceeds the number of lists that another copy of the directory signs during an outage.
+const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
 
 pub struct LabDirectory {
     pub(crate) path: PathBuf,
@@ -222,9 +224,28 @@ impl LabDirectory {
         Ok(membership)
     }
 
+    /// Returns whether `lab.toml` has the published list, and a next version would change neither it nor its key ring.
+    pub fn is_list_unchanged(&self) -> bool {
+        let (Some(file), Some(published)) = (&self.file, self.find_published_lab()) else { return false };
+        // Release 0.1.0 has signed retirements and root key rotations without a key ring.
+        file.format_version.is_some()
+            && file.pool != NO_POOL
+            && file.lab == self.list
+            && published.list_tied_lists().eq([&self.list])
+            && !file.is_outdated(published)
+            && !published.needs_new_key_ring()
+            && !self.lacks_recovered_generation()
+            && self.revoked_user_names.is_empty()
+    }
+
+    /// Gives the next list precedence over those that other copies have derived from the present one or its ancestors.
+    pub fn skip_concurrent_versions(&mut self) {
+        self.list.version = self.get_highest_version() + SKIPPED_VERSION_COUNT;
+    }
+
     /// Signs the node list as its next version, with its key ring, and writes `lab.toml`.
     pub fn save_list(&mut self) -> Result<(), AdminError> {
-        self.list.version = self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version)) + 1;
+        self.list.version = self.get_highest_version() + 1;
         self.write_lab_file()?;
         if self.membership.is_some() {
             self.prepare_new_directories()?;
@@ -292,6 +313,10 @@ impl LabDirectory {
             added_node_names,
             _lock: lock,
         }
+    }
+
+    fn get_highest_version(&self) -> u64 {
+        self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version))
     }
 
     fn adopt_published_list(&mut self) {

@@ -52,19 +52,41 @@ def test_repeated_revocation_removes_other_user(is_control):
         require_exit_code(pool, "bob", 0)
 
 
-@pytest.mark.xfail(reason="each repetition without a quorum publishes a higher version", strict=False)
-def test_retried_revocation_removes_confirmed_user(is_control):
+@pytest.mark.xfail(reason="a divergent key ring removes every name that it has ever revoked", strict=False)
+def test_minority_revocation_removes_readded_user(is_control):
+    with Pool() as pool:
+        original, copy = start_with_copy(pool, "user add alice", "user add bob", "user add eve", "user revoke bob")
+        set_running_nodes(pool, pool.nodes if is_control else pool.nodes[:4])
+        run_commands(pool, original, "user add bob", "user rotate alice")
+        set_running_nodes(pool, pool.nodes if is_control else pool.nodes[4:])
+        print(describe_result(run_lab_command(pool, copy, "user", "revoke", "eve")))
+        set_running_nodes(pool, pool.nodes)
+        wait_for_equal_memberships(pool)
+        run_commands(pool, original, "lab publish")
+        require_exit_code(pool, "eve", REVOKED_EXIT_CODE)
+        require_exit_code(pool, "bob", 0)
+
+
+def check_confirmed_user(minority_commands):
     with Pool() as pool:
         original, copy = start_with_copy(pool, "user add eve", "user revoke eve")
         set_running_nodes(pool, pool.nodes[:4])
         run_commands(pool, original, "user add carl")
         set_running_nodes(pool, pool.nodes[4:])
-        for _ in range(1 if is_control else 2):
-            print(describe_result(run_lab_command(pool, copy, "user", "revoke", "eve")))
+        for command in minority_commands:
+            print(describe_result(run_lab_command(pool, copy, *command.split())))
         set_running_nodes(pool, pool.nodes)
         wait_for_equal_memberships(pool)
         print(describe_result(run_lab_command(pool, original, "lab", "publish")))
         require_exit_code(pool, "carl", 0)
+
+
+def test_retried_revocation_removes_confirmed_user(is_control):
+    check_confirmed_user(["user revoke eve"] * (1 if is_control else 2))
+
+
+def test_retried_publication_removes_confirmed_user(is_control):
+    check_confirmed_user(["lab publish"] * (1 if is_control else 2))
 
 
 def test_version_2_generation_with_two_keys(is_control):
@@ -95,9 +117,6 @@ def test_version_2_retirement_removes_user(is_control):
         require_exit_code(pool, "bob", 0)
 
 
-@pytest.mark.xfail(
-    reason="a repeated online revocation records nothing if no responding lab has the name", strict=False
-)
 def test_confirmed_revocation_misses_outage_key(is_control):
     with Pool() as pool:
         original, copy = start_with_copy(pool, "user add eve", "user revoke eve")
@@ -108,9 +127,18 @@ def test_confirmed_revocation_misses_outage_key(is_control):
         run_commands(pool, original, "user revoke eve")
         set_running_nodes(pool, pool.nodes)
         wait_for_equal_memberships(pool)
-        run_commands(pool, original, "lab publish")
-        result = pool.run_command("pool", "labs", config=copy / "users/eve/client.toml")
-        assert result.returncode == REVOKED_EXIT_CODE, f"expected a revoked key; got exit code {result.returncode}"
+        for directory in (None, original, copy):
+            if directory:
+                run_commands(pool, directory, "lab publish")
+            result = pool.run_command("pool", "labs", config=copy / "users/eve/client.toml")
+            assert result.returncode == REVOKED_EXIT_CODE, f"expected a revoked key; got exit code {result.returncode}"
+
+
+def convert_to_version_1(directory):
+    """Rewrites `lab.toml` as release 0.1.0 writes it, and returns its path."""
+    path = directory / "lab.toml"
+    path.write_text(re.sub(r"(?m)^(format_version|ancestors) = .*\n", "", path.read_text()))
+    return path
 
 
 def check_node_change(is_control, command, node, expected):
@@ -121,9 +149,7 @@ def check_node_change(is_control, command, node, expected):
         if is_control:
             copy = copy_lab_directory(pool, "current")
         run_commands(pool, copy, *(f"node add new-{port} --address 127.0.0.1:{port} --offline" for port in (2, 3)))
-        path = copy / "lab.toml"
-        path.write_text(re.sub(r"(?m)^(format_version|ancestors) = .*\n", "", path.read_text()))
-        result = pool.run_command("pool", "publish", path)
+        result = pool.run_command("pool", "publish", convert_to_version_1(copy))
         assert result.returncode == 0 or not is_control, describe_result(result)
         row = next(row for row in pool.query_checked("node", "list") if row["node"] == node)
         assert expected.items() <= row.items(), f"expected {expected}; got {row}"
@@ -135,6 +161,17 @@ def test_old_lab_file_omits_node(is_control):
     )
 
 
-@pytest.mark.xfail(reason="a lab.toml of version 1 does not show which copy has changed a node", strict=False)
 def test_old_lab_file_reverts_nodes(is_control):
     check_node_change(is_control, "node set n00 --weight 150", "lab-00.n00", {"weight": 150})
+
+
+def test_forced_old_lab_file_changes_node(is_control):
+    with Pool() as pool:
+        _, copy = start_with_copy(pool, "user add alice")
+        run_commands(pool, copy, "node set n00 --weight 150 --offline")
+        if not is_control:
+            result = pool.run_command("pool", "publish", convert_to_version_1(copy))
+            assert result.returncode == 1 and "changed: n00;" in result.stderr, describe_result(result)
+        pool.run_checked("pool", "publish", copy / "lab.toml", "--force")
+        weight = next(row["weight"] for row in pool.query_checked("node", "list") if row["node"] == "lab-00.n00")
+        assert weight == 150, f"expected weight 150; got {weight}"

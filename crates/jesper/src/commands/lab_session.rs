@@ -227,7 +227,11 @@ impl LabSession<'_> {
     }
 
     async fn save_and_publish_list(&mut self) -> Result<()> {
-        self.lab.save_list()?;
+        // Fewer labs than a quorum can lack a confirmed list, which a higher version would replace.
+        let is_minority_view = self.is_online && self.require_lab_quorum().is_err();
+        if !(is_minority_view && self.lab.is_list_unchanged()) {
+            self.lab.save_list()?;
+        }
         self.warn_of_full_key_ring();
         if self.is_online { self.publish_list().await } else { Ok(()) }
     }

@@ -153,7 +153,8 @@ pub async fn publish_lab_file(
     Ok(())
 }
 
-/// Fails if `file` can undo a revocation by release 0.1.0, or omits a user or node that its signer may never have known.
+/// Fails if `file` can undo a revocation by release 0.1.0 or a change to a node, or omits a user or node that its signer
+/// may never have known.
 pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<()> {
     if !file.has_unknown_ancestry(published) {
         return Ok(());
@@ -184,6 +185,17 @@ pub fn check_unrecorded_revocations(file: &LabFile, published: &Lab) -> Result<(
     if !node_names.is_empty() {
         errors.push(format!(
             "lab.toml lacks nodes that another copy of the lab directory has added: {node_names}; move lab.toml away to discard its unpublished changes, or drain those nodes with `jesper pool publish lab.toml --force`"
+        ));
+    }
+    // A retirement is irreversible, so it neither undoes a change nor is undone.
+    let changed_nodes = published.get_current_list().nodes.iter().filter(|node| {
+        !node.is_retired()
+            && file.lab.nodes.iter().any(|own| own.key == node.key && own != *node && !own.is_retired())
+    });
+    let changed_names = Vec::from_iter(changed_nodes.map(|node| node.name.as_str())).join(", ");
+    if !changed_names.is_empty() {
+        errors.push(format!(
+            "lab.toml differs from the pool in the address, weight or state of nodes that another copy of the lab directory can have changed: {changed_names}; confirm its values with `jesper pool publish lab.toml --force`, or move lab.toml away to discard its unpublished changes"
         ));
     }
     ensure!(errors.is_empty(), errors.join("\n"));
