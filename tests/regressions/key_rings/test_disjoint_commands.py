@@ -10,7 +10,7 @@ from regressions.harness.support import describe_result, require, require_within
 def run_on_disjoint_nodes(pool, is_control, first_command, second_command):
     """Runs `first_command` on the nodes with an odd index, and `second_command` on the others. Returns their results."""
     odd_nodes, even_nodes = ([], []) if is_control else (pool.nodes[1::2], pool.nodes[::2])
-    pool.stop_nodes(even_nodes)
+    pool.stop_nodes([node for node in even_nodes if node in pool.processes])
     results = [first_command()]
     pool.stop_nodes(odd_nodes)
     pool.start_nodes(even_nodes)
@@ -60,3 +60,16 @@ def test_forced_removals_leave_five_labs(is_control):
     with Pool("--labs=7", "--nodes-per-lab=1") as pool:
         pool.start_all()
         check_two_removals(pool, is_control, "--force")
+
+
+@pytest.mark.xfail(reason="one node counts for its lab, so both sides have a quorum of labs", strict=False)
+def test_divided_labs_confirm_two_removals(is_control):
+    with Pool("--labs=7", "--nodes-per-lab=2") as pool:
+        # Each removal must reach both nodes of its lab, so those get indexes of equal parity.
+        nodes = pool.nodes[:10] + ["lab-06.n00", "lab-05.n00", "lab-06.n01", "lab-05.n01"]
+        pool.node_directories = {node: pool.node_directories[node] for node in nodes}
+        # The partition exists from the start. A shard with copies at both removed labs would stop one removal.
+        first_nodes = nodes if is_control else nodes[1::2]
+        pool.start_nodes(first_nodes)
+        pool.wait_until_listening(first_nodes)
+        check_two_removals(pool, is_control)
