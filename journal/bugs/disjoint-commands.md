@@ -7,7 +7,8 @@ A model found these by reading, and another reproduced them on real processes.
 - **Symptom:** in a pool of seven, two labs accepted the removal of one lab, and the other five a forced removal of another. The check of the remaining copies stops a minority only if the lab holds replicas.
 - **Fix:** a removal needs a quorum of labs, as an admission does. `pool publish --force` skips it, so a pool can still remove destroyed labs.
 - **Cost:** without a quorum, the removal of a lab without replicas needs `--force`.
-- **Remaining, by reading:** one node counts for its lab, so a partition that divides most labs has a quorum on each side.
+- **Open:** one node counts for its lab, so a partition that divides most labs has a quorum on each side. `test_divided_labs_confirm_two_removals`, an expected failure,
+  shows it in a pool that is divided from its start. In one that had been healthy, the check of the remaining copies refused the first removal in four of four runs.
 - **Test:** `two_removals_that_reach_disjoint_nodes_leave_six_labs` in `crates/jesper/tests/cli/departures.rs`.
 
 ## A replaced `node add` could not be restored
@@ -21,4 +22,6 @@ A model found these by reading, and another reproduced them on real processes.
 - **Cause:** two labs confirm an address, a weight or a drain, and the list with the highest version replaces the others. Two copies of a lab directory can each reach two labs.
 - **Why it stays:** no fix was coded. A quorum would keep a pool from adding and moving nodes after the loss of most labs, which is documented and tested.
   A merge needs a version in each node entry, which changes the signed node list in all released formats.
+  A quorum for weights and drains alone would not help, because two `node add` at a minority still have the higher version.
+  Skipping versions in every list that is signed with a quorum would drop a key from an outage, which `test_partitioned_rotation_undoes_revocation` requires to stay valid.
 - **Test:** `test_disjoint_commands_replace_node_change`, an expected failure.
