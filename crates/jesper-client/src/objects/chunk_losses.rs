@@ -7,7 +7,7 @@ use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, ShardId};
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
 use super::part::SavedChunk;
-use super::{CHUNK_BYTES, Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectResult, Upload, UploadId};
+use super::{Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectResult, Upload, UploadId};
 use crate::{Consistency, Error, ReadOptions};
 
 const MAX_HEADER_READS_PER_VALUE: usize = 32;
@@ -15,10 +15,12 @@ const MAX_VALUES_IN_FLIGHT: usize = 16;
 const MAX_SHARDS_IN_FLIGHT: usize = 16;
 
 impl Upload {
-    /// Fails unless `chunks` are still stored. It reads only those whose shard has since had a possible loss.
+    /// Fails unless `chunks` are still stored. It reads a chunk's header only if the shard of that chunk or
+    /// of the marker has since had a possible loss.
     pub(super) async fn require_saved_chunks(&self, chunks: &[SavedChunk]) -> ObjectResult<()> {
         self.confirm_chunk_shards(chunks).await?;
         let mut ranges = BTreeMap::from_iter(chunks.iter().map(|chunk| (chunk.shard, Vec::new())));
+        ranges.insert(self.marker_shard, Vec::new());
         let records = self.client.records();
         let mut results = stream::iter(Vec::from_iter(ranges.keys().copied()))
             .map(|id| async move { (id, records.list_ranges_with_later_loss(id).await) })
@@ -26,9 +28,12 @@ impl Upload {
         while let Some((id, result)) = results.next().await {
             ranges.insert(id, result?);
         }
+        // Such a loss can undo an abort of this upload, but not the purge of its chunks in other shards.
+        let has_marker_loss =
+            ranges[&self.marker_shard].iter().any(|range| range.contains(self.build_marker_key().as_bytes()));
         let is_affected = |chunk: &&SavedChunk| {
             let build_key = || self.chunk_keys.build_chunk_key(chunk.reference.name);
-            ranges[&chunk.shard].iter().any(|range| range.contains(build_key().as_bytes()))
+            has_marker_loss || ranges[&chunk.shard].iter().any(|range| range.contains(build_key().as_bytes()))
         };
         let references =
             Vec::from_iter(chunks.iter().filter(is_affected).map(|chunk| chunk.reference.clone()));
@@ -36,8 +41,8 @@ impl Upload {
         let records = &records.new_session();
         let check_chunk = |reference: ChunkReference| async move {
             let key = self.chunk_keys.build_chunk_key(reference.name);
-            let options = ReadOptions { consistency: Consistency::Immutable, ..ReadOptions::default() };
-            let _download = records.expect_download(reference.size.min(CHUNK_BYTES as u64));
+            // This needs a quorum, because a lagging replica still serves a purged chunk.
+            let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
             let cause: Option<Error> = match records.get(records.lab(), &key, options).await {
                 Ok(page)
                     if page.get_live().is_some_and(|chunk| chunk.header.value_hash == reference.hash) =>

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use jesper_types::wire::Condition;
 use jesper_types::{
-    Key, KeyRange, Operation, RecordHeader, RequestId, Salt, UPLOADS_NAMESPACE, decode, encode,
+    Key, KeyRange, Operation, RecordHeader, RequestId, Salt, ShardId, UPLOADS_NAMESPACE, decode, encode,
 };
 
 use self::completion::find_manifest;
@@ -35,6 +35,8 @@ pub struct Upload {
     pub(super) chunk_keys: ChunkKeys,
     pub(super) cipher: RecordCipher,
     marker: Marker,
+    /// The shard that has confirmed or returned `marker`.
+    pub(super) marker_shard: ShardId,
     metadata: Metadata,
 }
 
@@ -76,12 +78,12 @@ impl Client {
         if self.has_ended(&marker).await? {
             return Err(ObjectError::UploadNotOpen(id));
         }
-        let mut upload = self.attach_upload(marker)?;
+        let cipher = self.create_cipher(key, marker.get_salt().as_ref())?;
         let stored =
             page.find_version(OPEN_VERSION).and_then(|record| record.value.clone()).unwrap_or_default();
-        upload.metadata =
-            Metadata::decrypt(stored, &upload.cipher).ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
-        Ok(upload)
+        let metadata =
+            Metadata::decrypt(stored, &cipher).ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
+        Ok(self.attach_upload(marker, page.shard.id, cipher, metadata))
     }
 
     /// Lists this lab's upload markers for `namespace`, or for every namespace. Some can belong to ended uploads.
@@ -145,19 +147,23 @@ impl Client {
         let write_marker = |salt, options| async move {
             let marker =
                 Marker { id: UploadId(salt), key: key.clone(), visibility, is_multipart, state: State::Open };
-            let upload = self.attach_upload(marker)?;
-            let operation =
-                Operation::Put { value: metadata.encrypt(&upload.cipher)?, metadata: encode(&upload.marker) };
-            self.upload_records.write(upload.marker.build_key(), operation, options).await?;
-            Ok(Upload { metadata: metadata.clone(), ..upload })
+            let cipher = self.create_cipher(key, marker.get_salt().as_ref())?;
+            let operation = Operation::Put { value: metadata.encrypt(&cipher)?, metadata: encode(&marker) };
+            let saved = self.upload_records.write(marker.build_key(), operation, options).await?;
+            Ok(self.attach_upload(marker, saved.shard.id, cipher, metadata.clone()))
         };
         self.write_with_salt(key.namespace(), visibility, write_marker).await
     }
 
-    fn attach_upload(&self, marker: Marker) -> ObjectResult<Upload> {
-        let cipher = self.create_cipher(&marker.key, marker.get_salt().as_ref())?;
+    fn attach_upload(
+        &self,
+        marker: Marker,
+        marker_shard: ShardId,
+        cipher: RecordCipher,
+        metadata: Metadata,
+    ) -> Upload {
         let chunk_keys = ChunkKeys::new(&marker.key, marker.id);
-        Ok(Upload { client: self.clone(), chunk_keys, cipher, marker, metadata: Metadata::default() })
+        Upload { client: self.clone(), chunk_keys, cipher, marker, marker_shard, metadata }
     }
 
     /// Returns false if the marker no longer has `version`.
@@ -235,6 +241,10 @@ impl Upload {
                 return find_manifest(&history, self.id()).map_or(Ok(()), |_| Err(not_open));
             }
         }
+    }
+
+    pub(super) fn build_marker_key(&self) -> Key {
+        self.marker.build_key()
     }
 
     async fn purge_unreferenced_chunks(&self) -> ObjectResult<u64> {
