@@ -1,0 +1,27 @@
+"""A slow client writes 2 s after the time of `restore --before`, which must undo that write or refuse the key.
+
+`--control` uses a correct clock.
+"""
+
+import time
+
+import pytest
+
+from regressions.deletion.test_restore_misdates_version import restore_before
+from regressions.deletion.test_restore_time import ADDRESS, run_with_clock_offset
+from regressions.harness.pool import Pool
+
+
+@pytest.mark.xfail(reason="attested ages are too coarse to contradict the date", strict=False)
+def test_restore_trusts_date_within_age_precision(is_control):
+    with Pool(timeout="60s") as pool:
+        pool.start_all()
+        pool.run_checked("namespace", "create", "raw")
+        pool.save_value(ADDRESS, "first")
+        time.sleep(10)
+        restore_time = time.time()
+        time.sleep(2)
+        run_with_clock_offset(pool, 0 if is_control else -8, "put", "-", ADDRESS)
+        result = restore_before(pool, restore_time)
+        value = pool.get_value(ADDRESS, None, "60s")
+        assert result.returncode or value == (0, "first"), f"expected the first value or a refusal; got {value}"
