@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 from jesper._filesystem_files import TransactionalWriter
-from jesper._filesystem_invalidation import invalidate_copies
+from jesper._filesystem_invalidation import CacheDirectory, CacheRead, invalidate_copies
 from jesper._native import CHUNK_BYTES, Writer
 from jesper._types import BytesLike
 from jesper.errors import InvalidArgumentError, JesperError
@@ -20,10 +20,20 @@ from jesper.files import _writers
 class CachedWriter(TransactionalWriter):
     """A seekable writer, whose contents are in the local file `name`. That replaces `cache_path` once it is saved."""
 
-    def __init__(self, writer: Writer, path: str, address: str, autocommit: bool, cache_path: str, mode: str) -> None:
+    def __init__(
+        self,
+        writer: Writer,
+        path: str,
+        address: str,
+        autocommit: bool,
+        directory: CacheDirectory,
+        cache_path: str,
+        mode: str,
+    ) -> None:
         self.name = f"{cache_path}.{uuid.uuid4().hex}"
         self.mode = mode
         self._cache_path = cache_path
+        self._cache_read = CacheRead(directory, {address})
         self._is_copy_outdated = False
         self._pid = os.getpid()
         # The hash of the loaded value, until the file is known to be modified.
@@ -90,6 +100,11 @@ class CachedWriter(TransactionalWriter):
                 self._file.close()
 
     def commit(self) -> None:
+        # Another thread can change the key between this commit and the replacement of the copy.
+        with self._cache_read:
+            self._commit_and_replace_copy()
+
+    def _commit_and_replace_copy(self) -> None:
         is_replaced = False
         try:
             super().commit()
@@ -109,7 +124,7 @@ class CachedWriter(TransactionalWriter):
 
     def _invalidate_copies(self) -> contextlib.AbstractContextManager[None]:
         self._is_copy_outdated = True
-        return invalidate_copies(self.address, excluded_path=self._cache_path)
+        return invalidate_copies(self.address, excluded_path=self._cache_path, excluded_read=self._cache_read)
 
     def _write_data(self, writer: Writer, data: BytesLike, view: memoryview) -> None:
         # A forked child shares the descriptor, and flushes its copies of all buffers when it exits.

@@ -262,8 +262,9 @@ def open_file(original: Method, cache: Any, path: str, mode: str = "rb", **optio
     autocommit = options.get("autocommit", True)
     writer = target._open_writer(path, "x" in mode, None if autocommit else cache._transaction)
     address = target._parse_path(path).address
-    cache._jesper_directory.record_access(address)
-    file = CachedWriter(writer, path, address, autocommit and not target._intrans, cache_path, mode)
+    directory = cache._jesper_directory
+    directory.record_access(address)
+    file = CachedWriter(writer, path, address, autocommit and not target._intrans, directory, cache_path, mode)
     try:
         if "r" in mode or "a" in mode:
             copy_current_value(cache, file)

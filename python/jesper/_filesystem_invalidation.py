@@ -60,7 +60,10 @@ class CacheDirectory:
 
 
 class CacheRead:
-    """A read behind a cache. A concurrent change can remove the copy that it selects, or outdate its download."""
+    """A read behind a cache. A concurrent change can remove the copy that it selects, or outdate its download.
+
+    The commit of a `CachedWriter` counts as a read, because its file becomes a copy just as a download does.
+    """
 
     def __init__(self, directory: CacheDirectory, addresses: set[str] | None) -> None:
         """`addresses` is None for a read of a pattern or a directory."""
@@ -103,13 +106,18 @@ class CacheRead:
 
 
 @contextlib.contextmanager
-def invalidate_copies(*addresses: str, excluded_path: str | None = None) -> Iterator[None]:
-    """Encloses a change of `addresses`, and keeps `excluded_path`. A change that raises may have taken effect."""
+def invalidate_copies(
+    *addresses: str, excluded_path: str | None = None, excluded_read: CacheRead | None = None
+) -> Iterator[None]:
+    """Encloses a change of `addresses`. A change that raises may have taken effect.
+
+    It keeps the copy at `excluded_path`, and does not outdate `excluded_read`.
+    """
     try:
         yield
     finally:
         for read_reference in _active_reads.valuerefs():
-            if (read := read_reference()) is not None:
+            if (read := read_reference()) is not None and read is not excluded_read:
                 read.changed_addresses.update(addresses)
         directories = [
             directory

@@ -7,6 +7,7 @@ import pickle
 import subprocess
 import sys
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fsspec
@@ -262,3 +263,51 @@ def test_a_write_outdates_the_copy_in_a_read_only_directory(client, root, tmp_pa
     cache = fsspec.filesystem("simplecache", fs=fsspec.filesystem("jesper", timeout=60), cache_storage=directories)
     cache.pipe(path, b"new")
     assert cache.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("method", ["write_bytes", "pipe", "rm"])
+def test_a_change_during_a_cached_commit_leaves_no_stale_copy(cache, client, root, monkeypatch, method):
+    path, original_replace, values = f"{root}/a", os.replace, []
+    expected = None if method == "rm" else b"later"
+
+    def read_value():
+        with contextlib.suppress(FileNotFoundError):
+            return cache.cat_file(path)
+
+    def change_key():
+        if method == "write_bytes":
+            with cache.open(path, "wb") as file:
+                file.write(expected)
+        elif method == "pipe":
+            cache.fs.pipe(path, expected)
+        else:
+            cache.rm(path)
+
+    def change_key_and_replace(source, destination):
+        monkeypatch.setattr(os, "replace", original_replace)
+        assert client.get(path).value == b"earlier"
+        with ThreadPoolExecutor() as executor:
+            executor.submit(change_key).result()
+            original_replace(source, destination)
+            values.append(executor.submit(read_value).result())
+        # That read can have replaced the copy, so the test restores the outdated one.
+        Path(destination).write_bytes(b"earlier")
+
+    client.put(path, b"old")
+    assert read_value() == b"old"
+    with cache.open(path, "wb") as file:
+        file.write(b"earlier")
+        monkeypatch.setattr(os, "replace", change_key_and_replace)
+    assert [*values, read_value()] == [expected, expected]
+
+
+def test_a_cache_returns_the_last_write_of_concurrent_threads(cache, client, root):
+    def write_value(path, value):
+        with cache.open(path, "wb") as file:
+            file.write(value)
+
+    with ThreadPoolExecutor(4) as executor:
+        for index in range(20):
+            path = f"{root}/{index}"
+            list(executor.map(write_value, [path] * 4, [b"a", b"b", b"c", b"d"]))
+            assert cache.cat(path) == client.get(path).value
