@@ -29,10 +29,16 @@ def register_read_overrides() -> None:
     CachingFileSystem.__setattr__ = set_cache_attribute
 
 
-def set_cache_attribute(cache: Any, name: str, value: object) -> None:
+def set_cache_attribute(cache: Any, name: str, value: Any) -> None:
     """Registers a cache when it gets its target. The first cache's `__init__` starts before this module's import."""
     object.__setattr__(cache, name, value)
-    if name != "fs" or getattr(target := find_target(cache), "protocol", None) != "jesper":
+    if name not in ("fs", "storage_options") or "fs" not in object.__getattribute__(cache, "__dict__"):
+        return
+    if getattr(target := find_target(cache), "protocol", None) != "jesper":
+        return
+    if name == "storage_options":
+        # fsspec passes the top-level options of a chained URL only to its first file system.
+        target._require_own_snapshot(value)
         return
     if target._snapshot is not None:
         digest = hashlib.sha256(repr((target._config, target._snapshot)).encode()).hexdigest()

@@ -139,7 +139,8 @@ def override_method(owner: type, name: str, override: Method) -> None:
 
     @functools.wraps(original)
     def call_method(instance: Any, /, *arguments: Any, **options: Any) -> Any:
-        if getattr(find_target(instance), "protocol", None) == "jesper":
+        if getattr(target := find_target(instance), "protocol", None) == "jesper":
+            target._require_own_snapshot(options)
             return override(original, instance, *arguments, **options)
         return original(instance, *arguments, **options)
 

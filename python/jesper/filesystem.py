@@ -141,6 +141,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     def modified(self, path: str) -> datetime:
         return self.client._session.stat(self._require_readable(self._parse_path(path)), self._snapshot).wait().modified
 
+    def lexists(self, path: str, **options: Any) -> bool:
+        """The base class drops `options`."""
+        self._require_own_snapshot(options)
+        return bool(super().lexists(path))
+
     def open(
         self,
         path: str,
@@ -171,9 +176,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> None:
         """Deletes exactly the versions that it has copied, so a concurrent write to the source stays there."""
+        self._require_own_snapshot(options)
         sync(self.loop, self._mv, path1, path2, recursive, maxdepth)
 
     async def _info(self, path: str, version: int | None = None, **options: Any) -> Entry:
+        self._require_own_snapshot(options)
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if version is not None:
             return describe_file(path, (await self._open_version(parts, version)).info)
@@ -196,12 +203,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return False
 
     async def _exists(self, path: str, **options: Any) -> bool:
+        self._require_own_snapshot(options)
         parts = self._parse_path(path)
         if (exists := self._deferred_changes.existence_by_address.get(parts.address)) is not None:
             return exists or await self._is_directory(parts)
         return bool(await super()._exists(path, **options))
 
     async def _ls(self, path: str, detail: bool = True, prefix: str = "", **options: Any) -> list[Entry] | list[str]:
+        self._require_own_snapshot(options)
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if parts.namespace:
             self._deferred_changes.require_unchanged_prefix(parts.prefix_address + prefix)
@@ -233,6 +242,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         **options: Any,
     ) -> Any:
         """`glob` passes the `prefix` that the names under `path` must have."""
+        self._require_own_snapshot(options)
         path, parts = self._strip_protocol(path), self._parse_path(path)
         if maxdepth is not None or not parts.namespace:
             options["prefix"] = prefix if maxdepth == 1 else ""
@@ -291,6 +301,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         self, path: Paths, recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any
     ) -> Any:
         """With `on_error="omit"`, it omits only missing files."""
+        self._require_own_snapshot(options)
         if recursive and not CAT_SKIPS_DIRECTORIES:
             return await self._cat_recursively(path, on_error, *arguments, **options)
         if on_error != "omit":
@@ -314,6 +325,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _cat_file(
         self, path: str, start: int | None = None, end: int | None = None, version: int | None = None, **options: Any
     ) -> bytes:
+        self._require_own_snapshot(options)
         address = self._require_readable(self._parse_path(path), version)
         with self._convert_read_errors():
             result = await self.client.get(address, start=start, end=end, version=version, snapshot=self._snapshot)
@@ -321,6 +333,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return result.value
 
     async def _get(self, rpath: Paths, lpath: Paths, *arguments: Any, **options: Any) -> Any:
+        self._require_own_snapshot(options)
         if isinstance(lpath, os.PathLike):
             lpath = os.fspath(lpath)
         if isinstance(rpath, str) and isinstance(lpath, str) and await self._has_literal_magic(rpath):
@@ -328,6 +341,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return await super()._get(rpath, lpath, *arguments, **options)
 
     async def _get_file(self, rpath: str, lpath: FilePath, version: int | None = None, **options: Any) -> None:
+        self._require_own_snapshot(options)
         parts = self._parse_path(rpath)
         try:
             reader = await self._open_version(parts, version)
@@ -364,6 +378,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             return await super()._put(lpath, rpath, recursive, *arguments, **options)
 
     async def _pipe_file(self, path: str, value: BytesLike, mode: str = "overwrite", **options: Any) -> None:
+        self._require_own_snapshot(options)
         address, if_absent = self._parse_writable_path(path).address, parse_write_mode(mode)
         self._require_no_cached_write(address)
         if self._intrans:
@@ -378,6 +393,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     async def _put_file(
         self, lpath: FilePath, rpath: str, mode: str = "overwrite", is_dry_run: bool = False, **options: Any
     ) -> None:
+        self._require_own_snapshot(options)
         if not os.path.isdir(lpath):
             address, arguments = self._parse_writable_path(rpath).address, (None, parse_write_mode(mode), None)
             self._require_no_cached_write(address)
@@ -389,6 +405,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
             await self._commit_change(change)
 
     async def _copy(self, path1: Paths, path2: Paths, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        self._require_own_snapshot(options)
         if not (isinstance(path1, list) and isinstance(path2, list)):
             await self._require_unopened_matches(path1, recursive)
         maxdepth = arguments[1] if len(arguments) > 1 else options.get("maxdepth")
@@ -415,6 +432,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         **options: Any,
     ) -> None:
         """With `planned_copies`, it only adds the source's and the destination's address to that set."""
+        self._require_own_snapshot(options)
         source, destination = self._parse_path(path1), self._parse_writable_path(path2)
         if version is None:
             self._deferred_changes.require_unopened(lambda address: f"{address}/".startswith(source.prefix_address))
@@ -465,9 +483,11 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         await self._mv([path1], [path2])
 
     async def _rm_file(self, path: str, **options: Any) -> None:
+        self._require_own_snapshot(options)
         await self._delete_paths([path], recursive=False)
 
     async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        self._require_own_snapshot(options)
         with select_path_syntax():
             await self._require_unopened_matches(path, recursive)
             paths = await self._expand_path(path, recursive, maxdepth)
@@ -485,6 +505,7 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
     def _open(
         self, path: str, mode: str = "rb", autocommit: bool = True, version: int | None = None, **options: Any
     ) -> ObjectReader | ObjectWriter:
+        self._require_own_snapshot(options)
         session = self.client._session
         if mode == "rb":
             with self._convert_read_errors():
@@ -745,6 +766,14 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         if not namespace:
             namespace, _, remainder = remainder.partition("/")
         return PathParts(owner, namespace, remainder)
+
+    def _require_own_snapshot(self, options: Mapping[str, Any]) -> None:
+        """fsspec's methods accept any keyword, so a call would ignore `snapshot` and use the current values."""
+        if (snapshot := options.get("snapshot")) not in (None, self._snapshot):
+            raise InvalidArgumentError(
+                f"snapshot={snapshot!r} is only a storage option of the protocol 'jesper'; "
+                "pass it to fsspec.filesystem('jesper'), or as jesper={'snapshot': ...} with a chained URL"
+            )
 
     def _require_readable(self, parts: PathParts, version: int | None = None) -> str:
         """Returns the address, unless the read would miss a change of the current transaction."""
