@@ -697,11 +697,12 @@ class JesperFileSystem(AsyncFileSystem, metaclass=InstanceCache):  # type: ignor
         return await self._exists(parts.address) or ("*" not in key and await self._is_deleted_name(parts))
 
     async def _escape_literal_directory(self, pattern: str) -> str:
-        """Escapes the longest directory of `pattern` that has pattern characters and is a name."""
-        directory = path = self._strip_protocol(pattern)
-        while has_magic(directory := directory.rpartition("/")[0]):
-            if "*" not in directory and await self._has_literal_magic(directory):
-                return f"{glob.escape(directory)}{path[len(directory) :]}{'/' if pattern.endswith('/') else ''}"
+        """Escapes the longest directory of `pattern`, or all of it, that has pattern characters and is a name."""
+        name = path = self._strip_protocol(pattern)
+        while has_magic(name):
+            if "*" not in name and await self._has_literal_magic(name):
+                return f"{glob.escape(name)}{path[len(name) :]}{'/' if pattern.endswith('/') else ''}"
+            name = name.rpartition("/")[0]
         return pattern
 
     async def _is_deleted_name(self, parts: PathParts) -> bool:

@@ -91,3 +91,31 @@ def test_a_name_that_a_transaction_opened_is_no_pattern(filesystem, root):
         filesystem.write_text(f"{root}/run[1]", "2")
         filesystem.rm(f"{root}/run[1]")
     assert filesystem.find(root) == [f"{root}/run1"]
+
+
+@pytest.mark.parametrize("prefix", ["", "simplecache::", "filecache::"])
+@pytest.mark.parametrize("name", ["run[1].csv", "run?.csv"])
+def test_open_files_reads_an_existing_name(filesystem, root, prefix, name):
+    filesystem.pipe({f"{root}/{name}": b"expected", f"{root}/run1.csv": b"other"})
+    with fsspec.open_files([f"{prefix}jesper://{root}/{name}"], jesper={"timeout": 60}) as files:
+        assert [file.read() for file in files] == [b"expected"]
+
+
+def test_glob_expands_only_a_pattern_that_is_no_name(filesystem, root):
+    names = ["*", "data1/a", "data[1]/a", "run1", "run2", "run[1]"]
+    filesystem.pipe({f"{root}/{name}": b"" for name in names})
+    for pattern, expected in {
+        "run[1]": ["run[1]"],
+        "run[[]1]": ["run[1]"],
+        "run[1]/": [],
+        "run[12]": ["run1", "run2"],
+        "run?": ["run1", "run2"],
+        "data[1]": ["data[1]"],
+        "data[1]/": ["data[1]"],
+        "data[1]/?": ["data[1]/a"],
+        "*": ["*", "data1", "data[1]", "run1", "run2", "run[1]"],
+    }.items():
+        assert filesystem.glob(f"{root}/{pattern}") == [f"{root}/{name}" for name in expected], pattern
+    filesystem.rm(f"{root}/run[1]")
+    assert filesystem.glob(f"{root}/run[1]") == []
+    assert filesystem.glob(f"{root}-missing/run[1]") == []
