@@ -4,12 +4,15 @@ import json
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 from .nodes import NodeSet
 from .support import describe_result, describe_status, require, wait_until, write_files
 
 COMMAND_TIMEOUT_SECONDS = 240
+STABLE_TERM_SECONDS = 3
+MAX_TERM_CHECKS = 20
 
 
 class Pool(NodeSet):
@@ -46,6 +49,21 @@ class Pool(NodeSet):
         for node in self.nodes:
             self.start_node(node, lie=(lies or {}).get(node))
         self.wait_until_healthy()
+        if len(self.list_lab_nodes("lab-00")) > 1:
+            self.wait_until_writers_are_stable("lab-00")
+
+    def wait_until_writers_are_stable(self, lab):
+        """A node that starts before the preferred one can open a term, which the preferred node then takes over."""
+
+        def count_terms():
+            return [self.get_metrics(node).get("started_terms_total") for node in self.list_lab_nodes(lab)]
+
+        for _ in range(MAX_TERM_CHECKS):
+            term_counts = count_terms()
+            time.sleep(STABLE_TERM_SECONDS)
+            if count_terms() == term_counts:
+                return
+        require(False, f"the nodes of {lab} keep starting terms: {term_counts}")
 
     def build_command(self, *arguments, **options):
         options = self.command_defaults | options
