@@ -18,6 +18,13 @@ pub enum AdminError {
     Io { action: &'static str, path: PathBuf, error: io::Error },
     #[error("{} already exists; it was left unchanged", .0.display())]
     AlreadyExists(PathBuf),
+    #[error(
+        "cannot replace {}: {error}; lab.toml has the unpublished change, so copy {} over that file and run `jesper lab publish`",
+        path.display(), temporary_path.display()
+    )]
+    ConfigNotReplaced { temporary_path: PathBuf, path: PathBuf, error: io::Error },
+    #[error("another command has added a root key to {}, so nothing was changed", .0.display())]
+    RootFileChanged(PathBuf),
     #[error("lab {lab} has no {kind} named {name:?}")]
     NotFound { lab: String, kind: &'static str, name: String },
     #[error("node {0} is retired, which is irreversible; add a node under a new name")]

@@ -20,11 +20,13 @@ use std::time::{Duration, Instant};
 
 use jesper_types::{
     DataKey, DataKeys, FileMode, Generation, Hash, Lab, LabId, Membership, NO_POOL, NodeList, PoolConfig,
-    PublicKey, Scope, SecretKey, SponsorCertificate, Verifier, get_updates_path, read_toml, write_toml,
+    PublicKey, Scope, SecretKey, SponsorCertificate, Verifier, get_parent_directory, get_updates_path,
+    read_toml, write_toml,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::key_rotation::list_user_keys;
+use crate::pending_files::PendingFiles;
 use crate::public_files::{compute_list_hash, select_lab_file_version};
 use crate::{AdminError, CLIENT_FILE_NAME, LabFile, POOL_FILE_NAME};
 
@@ -57,6 +59,8 @@ pub struct LabDirectory {
     pub(crate) recovered_generations: Vec<Generation>,
     /// The nodes whose directories have no pool files yet.
     pub(crate) added_node_names: Vec<String>,
+    /// Declared before `_lock`, so that its files are removed before the next command starts.
+    pub(crate) pending_files: PendingFiles,
     /// Excludes other commands, which would sign a second list with the same version.
     _lock: File,
 }
@@ -249,9 +253,6 @@ impl LabDirectory {
         self.write_lab_file()?;
         if self.membership.is_some() {
             self.prepare_new_directories()?;
-        } else {
-            self.secrets.application_hashes.push(compute_list_hash(&self.list));
-            self.save_secrets()?;
         }
         Ok(())
     }
@@ -311,6 +312,7 @@ impl LabDirectory {
             revoked_user_names: Vec::new(),
             recovered_generations,
             added_node_names,
+            pending_files: PendingFiles::default(),
             _lock: lock,
         }
     }
@@ -369,7 +371,17 @@ impl LabDirectory {
             key_ring: key_ring.map(|ring| Arc::new(root_key.sign(&pool, ring))),
             lab: self.list.clone(),
         };
-        file.save(&self.get_lab_file_path())?;
+        if self.membership.is_none() {
+            self.secrets.application_hashes.push(compute_list_hash(&self.list));
+            self.save_secrets()?;
+        }
+        let path = self.get_lab_file_path();
+        let result = file.save(&path);
+        // The sync of the directory can fail after the replacement.
+        if result.is_ok() || LabFile::load(&path).is_ok_and(|saved| saved.lab == file.lab) {
+            self.pending_files.commit()?;
+        }
+        result?;
         (self.file, self.adopted_list) = (Some(file), None);
         self.revoked_user_names.clear();
         Ok(())
@@ -384,9 +396,25 @@ impl LabDirectory {
         key.ok_or_else(|| AdminError::WrongRootKey(list.name.clone()))
     }
 
+    /// Writes the target of a symbolic link, which would otherwise lack the current root key.
     fn save_secrets(&self) -> Result<(), AdminError> {
+        let resolve_path = |path: &Path| fs::canonicalize(path).map_err(AdminError::wrap_io("resolve", path));
+        let (mut path, mut _target_lock) = (self.path.join(ROOT_FILE_NAME), None);
+        if path.is_symlink() {
+            path = resolve_path(&path)?;
+            // Other lab directories can link to the same file, and this directory's lock does not exclude them.
+            let target_directory = get_parent_directory(&path);
+            if target_directory != resolve_path(&self.path)? {
+                _target_lock = Some(lock_directory(target_directory)?);
+            }
+            let saved: RootSecrets = read_toml(&path)?;
+            let is_known = |key: &RootKey| self.list_root_keys().any(|own| own.seed() == key.0.seed());
+            if !saved.root_keys.iter().all(is_known) {
+                return Err(AdminError::RootFileChanged(path));
+            }
+        }
         let comment = "Jesper lab root key. Secret. Keep a backup: it alone recovers the lab's data.";
-        Ok(write_toml(&self.path.join(ROOT_FILE_NAME), comment, &self.secrets, FileMode::Secret)?)
+        Ok(write_toml(&path, comment, &self.secrets, FileMode::Secret)?)
     }
 }
 

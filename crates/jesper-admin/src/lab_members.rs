@@ -62,6 +62,7 @@ impl LabDirectory {
         let data_directory = directory.join(&config.data_directory);
         AdminError::require_absent(&directory)?;
         AdminError::require_absent(&data_directory)?;
+        self.pending_files.add_directory(&directory);
         config.save(&directory)?;
         let format_store = || format_disk(&FileDisk::open(&data_directory)?, 0);
         format_store().map_err(AdminError::Store)?;
@@ -93,7 +94,8 @@ impl LabDirectory {
         Ok(key)
     }
 
-    /// Lists a user and writes its client config, with only the data keys that `scope` covers. Returns its path.
+    /// Lists a user and writes its client config, with only the data keys that `scope` covers. Returns the path
+    /// to which [`Self::save_list`] moves that config.
     pub fn issue_user(
         &mut self,
         name: &str,
@@ -109,15 +111,15 @@ impl LabDirectory {
         list.validate()?;
         let path = self.get_user_directory(name).join(CLIENT_FILE_NAME);
         let state_directory = Some("state".into());
-        ClientConfig {
+        let config = ClientConfig {
             pool: POOL_FILE_NAME.into(),
             lab: self.id(),
             secret_key,
             state_directory,
             timeout: None,
             data_keys,
-        }
-        .save(&path)?;
+        };
+        self.pending_files.stage_config(&config, &path)?;
         self.list = list;
         Ok(path)
     }

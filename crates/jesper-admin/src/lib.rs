@@ -7,6 +7,7 @@ mod key_rotation;
 mod lab_directory;
 mod lab_members;
 mod node_config;
+mod pending_files;
 mod pool_files;
 mod public_files;
 mod root_key_file;
