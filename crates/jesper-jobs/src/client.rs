@@ -17,6 +17,7 @@ use jesper_types::{JobId, LabId, NodeId, Timestamp, WorkReceipt, get_system_time
 
 use crate::{
     JobError, JobHeader, JobProgress, JobRequest, Result, TaskFailure,
+    names::NamedJob,
     protocol::{ServiceRequest, call_node},
     scheduler::find_scheduler,
     store::{JobOutcome, JobRecord, JobStore, JobSummary, QueueState},
@@ -178,13 +179,18 @@ impl JobClient {
         if let Ok(Ok(hash)) = hex::decode(reference).map(TryInto::try_into) {
             return Ok(JobId(hash));
         }
-        if let Some(id) = self.store.find_named_job(reference).await? {
+        let named_job = self.store.find_named_job(reference).await?;
+        if let Some(NamedJob { id, is_own: true }) = named_job {
             return Ok(id);
         }
         // Jobs of version 0.1.0 have no name record.
-        let summaries = self.read_summaries().await?;
-        if let Some(summary) = summaries.iter().rfind(|summary| summary.name == reference) {
-            return Ok(summary.header.compute_job_id());
+        let (lab_id, summaries) = (named_job.map(|job| job.id), self.read_summaries().await?);
+        let named_summaries = summaries.iter().filter(|summary| summary.name == reference);
+        let named_ids = Vec::from_iter(named_summaries.map(|summary| summary.header.compute_job_id()));
+        if let Some(id) =
+            self.store.find_last_own_job(&named_ids).await?.or(lab_id).or(named_ids.last().copied())
+        {
+            return Ok(id);
         }
         let ids = summaries.iter().map(|summary| summary.header.compute_job_id());
         match Vec::from_iter(ids.filter(|id| !reference.is_empty() && id.to_string().starts_with(reference)))

@@ -3,13 +3,24 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use jesper_client::Consistency;
 use jesper_types::{JobId, PublicKey, encode, wire::Condition};
 
 use crate::{
     Result,
     store::{JobRecord, JobStore},
 };
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// The job that a name record holds.
+#[derive(Clone, Copy)]
+pub(crate) struct NamedJob {
+    pub id: JobId,
+    /// False if only other users of the lab have a record for the name.
+    pub is_own: bool,
+}
 
 impl JobStore {
     pub async fn assign_name(&self, name: &str, id: JobId) -> Result<()> {
@@ -22,13 +33,37 @@ impl JobStore {
     }
 
     /// Returns the job that this client's user last submitted as `name`, or else the one that its lab did.
-    pub async fn find_named_job(&self, name: &str) -> Result<Option<JobId>> {
+    pub async fn find_named_job(&self, name: &str) -> Result<Option<NamedJob>> {
         let [user_hash, lab_hash] = self.compute_name_hashes(name)?;
         if let Some(id) = self.read_name_record(user_hash).await? {
-            return Ok(Some(id));
+            return Ok(Some(NamedJob { id, is_own: true }));
         }
         let Some(lab_job) = self.read_name_record(lab_hash).await? else { return Ok(None) };
-        Ok(self.find_job_of_former_keys(name).await?.or(Some(lab_job)))
+        let own_job = self.find_job_of_former_keys(name).await?;
+        Ok(Some(NamedJob { id: own_job.unwrap_or(lab_job), is_own: own_job.is_some() }))
+    }
+
+    /// Returns the job among `ids` that this client's user has queued last. Only a submission puts a queue record,
+    /// and its header outlives a cancellation and a purge.
+    pub async fn find_last_own_job(&self, ids: &[JobId]) -> Result<Option<JobId>> {
+        if ids.is_empty() {
+            return Ok(None);
+        }
+        let records = self.client.records();
+        records.refresh_membership().await?;
+        let mut own_keys = self.list_former_keys();
+        own_keys.insert(records.environment().public_key());
+        let own_keys = &own_keys;
+        let reads = stream::iter(ids.to_vec()).map(|id| async move {
+            let key = JobRecord::Queue(id).to_key();
+            let history = records.get_history(records.lab(), &key, 1, Consistency::Saved).await?;
+            let headers = history.into_inner().records.into_iter().map(|record| record.header);
+            let submissions = headers
+                .filter(|header| header.is_live && !header.is_amendment && own_keys.contains(&header.author));
+            Result::<_>::Ok(submissions.map(|header| (header.modified_at, id)).next())
+        });
+        let submissions: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        Ok(submissions.into_iter().flatten().max_by_key(|&(timestamp, _)| timestamp).map(|(_, id)| id))
     }
 
     async fn read_name_record(&self, hash: blake3::Hash) -> Result<Option<JobId>> {

@@ -39,6 +39,40 @@ fn name_means_the_last_submission_of_the_same_user() {
 }
 
 #[test]
+fn name_without_a_record_means_the_last_submission_of_the_same_user() {
+    let pool = JobPool::start(|_| {});
+    let users = ["ada", "bob", "eve"];
+    for user in users {
+        pool.run_line(&format!("user add {user} --lab-dir pool/lab-00")).assert_success();
+    }
+    let run_as = |user: &str, line: &str| {
+        pool.run_line(&format!("{line} --config pool/lab-00/users/{user}/client.toml")).into_text()
+    };
+    let submit_job = |user: &str, value: &str| {
+        pool.write_file("fit.sh", format!("printf {value}"));
+        run_as(user, "job submit fit.sh --wait");
+    };
+    let get_outputs = || users.map(|user| run_as(user, "job results fit.sh"));
+    for (user, value) in [("ada", "A"), ("ada", "B"), ("bob", "C")] {
+        submit_job(user, value);
+    }
+    // Release 0.1.0 saves no name records.
+    let rows = pool.run_line("ls lab-00:_jobs/name/ --json").parse_json_lines();
+    assert_eq!(rows.len(), 3);
+    pool.runtime.block_on(async {
+        let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+        for row in rows {
+            client.delete(&Key::new("_jobs", row["key"].as_str().unwrap()).unwrap()).await.unwrap();
+        }
+    });
+    assert_eq!(get_outputs(), ["B", "C", "C"]);
+    submit_job("bob", "D");
+    assert_eq!(get_outputs(), ["B", "D", "D"]);
+    pool.run_line("user rotate ada --lab-dir pool/lab-00").assert_success();
+    assert_eq!(get_outputs(), ["B", "D", "D"]);
+}
+
+#[test]
 fn slow_submission_leaves_a_job_that_was_queued_during_its_upload() {
     let pool = JobPool::start(|_| {});
     pool.write_file("task.sh", "sleep 300");
