@@ -42,11 +42,20 @@ impl<E: Environment> RecordClient<E> {
     /// A loss of three replicas leaves no such quorum. After a loss of two and the writer, a quorum includes all three
     /// replicas that certify the forced seal. So any node of the owner can be the fourth member.
     pub(crate) async fn confirm_current_shard(&self, key: &Key) -> Result<ShardId> {
+        self.collect_votes(key.as_bytes(), |shard, range| Request::SavedFreshness { shard, range }).await
+    }
+
+    /// Returns the shard of this lab's tree key `key` once four members have answered `build_request` with a vote.
+    async fn collect_votes(
+        &self,
+        key: &[u8],
+        build_request: fn(ShardId, KeyRange) -> Request,
+    ) -> Result<ShardId> {
         let mut deadline = self.compute_deadline();
         loop {
-            let route = self.find_route(self.lab(), key.as_bytes()).await?;
-            let mut exchange = Exchange::new(self, &route, key.as_bytes(), deadline);
-            if wait_for_quorum(&mut exchange, key).await? {
+            let route = self.find_route(self.lab(), key).await?;
+            let mut exchange = Exchange::new(self, &route, key, deadline);
+            if wait_for_quorum(&mut exchange, build_request(route.shard.id, KeyRange::point(key))).await? {
                 return Ok(route.shard.id);
             }
             deadline = exchange.deadline;
@@ -165,11 +174,36 @@ impl<E: Environment> RecordClient<E> {
     }
 }
 
-/// Returns true once four members have voted on `key`, or false if the shard of `exchange` has successors.
-async fn wait_for_quorum<E: Environment>(exchange: &mut Exchange<'_, E, u32>, key: &Key) -> Result<bool> {
+impl RecordClient {
+    /// Succeeds once four members vote on this lab's tree key `key`, and fails with [`Error::Forked`] if a fork stops
+    /// them. It needs no `read` permission. Unlike a read, it does not show that any member holds the shard's data.
+    pub async fn check_votes(&self, key: &[u8]) -> Result<()> {
+        // The members refuse the votes for a key outside the client's scope, which would look like an outage.
+        self.refresh_membership().await?;
+        let membership = self.get_membership();
+        membership
+            .authenticate(self.lab(), self.environment().public_key())
+            .and_then(|principal| membership.authorize_vote(&principal, &self.lab(), &KeyRange::point(key)))
+            .map_err(|error| Error::PermissionDenied(error.to_string()))?;
+        let result = self.collect_votes(key, |shard, range| Request::Freshness { shard, range }).await;
+        if let Err(Error::Unavailable(answers) | Error::Verification(answers)) = &result {
+            for (_, answer) in &answers.0 {
+                if let Answer::Refused(Refusal::Forked(evidence)) = answer {
+                    return Err(Error::Forked(evidence.clone()));
+                }
+            }
+        }
+        result.map(drop)
+    }
+}
+
+/// Returns true once four members have answered `request` with a vote, or false if the shard of `exchange` has successors.
+async fn wait_for_quorum<E: Environment>(
+    exchange: &mut Exchange<'_, E, u32>,
+    request: Request,
+) -> Result<bool> {
     let (route, now) = (exchange.route, exchange.now);
     let descriptor = &route.shard.descriptor;
-    let request = Request::SavedFreshness { shard: route.shard.id, range: KeyRange::point(key.as_bytes()) };
     let mut send_times = BTreeMap::from(descriptor.replicas.map(|replica| (replica.node, now)));
     for (round, nodes) in (1..).zip(exchange.membership.list_writers(descriptor).chunks(MAX_PROBED_WRITERS)) {
         send_times.extend(nodes.iter().map(|&node| (node, now + round * OWNER_VOTE_DELAY_US)));

@@ -1,6 +1,6 @@
 //! `jesper accept-loss`: signs the lab's acceptance that key ranges may have lost saved writes.
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use jesper_client::{Error, RecordClient};
 use jesper_types::{KeyRange, PossibleLoss, Shard, ShardId};
@@ -28,7 +28,8 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
             None => list_unaccepted_ids(&client, &KeyRange::full()).await?,
         };
         match quorum_result {
-            Err(error) if loss_ids.is_empty() => return Err(error.context(PENDING_SEAL_MESSAGE)),
+            Err(error @ Error::PermissionDenied(_)) => return Err(error.into()),
+            Err(error) if loss_ids.is_empty() => return Err(error).context(PENDING_SEAL_MESSAGE),
             Err(_) => eprintln!("warning: {PENDING_SEAL_MESSAGE}"),
             Ok(()) => {}
         }
@@ -63,17 +64,24 @@ pub(super) async fn resume_with_loss(
 }
 
 /// A possible loss exists only after its forced seal, and the range has no quorum until then.
-async fn wait_for_quorums(client: &RecordClient, range: &KeyRange) -> Result<()> {
+async fn wait_for_quorums(client: &RecordClient, range: &KeyRange) -> Result<(), Error> {
     let shards = client.list_shards(client.lab(), range).await?;
     let reads =
         stream::iter(&shards).map(Ok).try_for_each_concurrent(MAX_SHARD_READS_IN_FLIGHT, |shard| async {
-            client.locate(client.lab(), &shard.descriptor.range.start).await.map(drop)
+            let key = &shard.descriptor.range.start;
+            // The client's watermark can hold a lost write, which no served head extends.
+            let result = match client.new_session().locate(client.lab(), key).await {
+                // An admin needs no `read` permission to accept a loss.
+                Err(Error::PermissionDenied(_)) => client.check_votes(key).await,
+                result => result.map(drop),
+            };
+            match result {
+                // A forked shard gets no seal before `evidence resume`.
+                Err(Error::Forked(_)) => Ok(()),
+                result => result,
+            }
         });
-    match reads.await {
-        // An admin needs no `read` permission to accept a loss.
-        Err(Error::PermissionDenied(_)) => Ok(()),
-        result => Ok(result?),
-    }
+    reads.await
 }
 
 async fn list_unaccepted_ids(client: &RecordClient, range: &KeyRange) -> Result<Vec<ShardId>> {

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use jesper_client::{Error, ReadOptions};
-use jesper_types::{KeyRange, PossibleLoss};
+use jesper_client::{Error, ReadOptions, RecordClient};
+use jesper_types::{KeyRange, PossibleLoss, Shard};
 use serde_json::json;
 
 use super::accept_loss::resume_with_loss;
@@ -19,24 +19,34 @@ pub struct Arguments {
     _is_forced: bool,
 }
 
+#[derive(PartialEq)]
+enum ShardState {
+    /// It serves reads, or needs `evidence resume` or `accept-loss`.
+    NeedsNoRepair,
+    Unavailable,
+    /// The client's key cannot read. The members vote, but so do new replicas that lack the shard's data.
+    Unknown,
+}
+
 pub fn run(_: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
         let shards = client.list_shards(client.lab(), &KeyRange::full()).await?;
-        let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
-        let reads = stream::iter(shards).map(async |shard| {
-            (client.read_range(client.lab(), &shard.descriptor.range, 1, options).await.err(), shard)
-        });
+        let probes = stream::iter(shards).map(async |shard| (probe_shard(&client, &shard).await, shard));
         let (mut shard_count, mut errors) = (0, Vec::new());
-        for (read_error, shard) in reads.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
-            if let Some(Error::Unavailable(_)) = read_error {
-                // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
-                // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
-                let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
-                // A shard that only lacks a quorum must not keep the later ones from their repair.
-                errors.extend(result.err());
+        for (state, shard) in probes.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
+            let state = state?;
+            if state == ShardState::NeedsNoRepair {
+                continue;
+            }
+            // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
+            // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
+            let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
+            if state == ShardState::Unavailable || result.is_err() || is_sealed(&client, &shard).await? {
                 shard_count += 1;
             }
+            // A shard that only lacks a quorum must not keep the later ones from their repair.
+            errors.extend(result.err());
         }
         let failed_count = errors.len();
         if let Some(error) = errors.into_iter().next() {
@@ -51,4 +61,26 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
             ),
         )
     })
+}
+
+async fn probe_shard(client: &RecordClient, shard: &Shard) -> Result<ShardState, Error> {
+    let (range, options) =
+        (&shard.descriptor.range, ReadOptions { headers_only: true, ..ReadOptions::default() });
+    // The client's watermark can hold a lost write, which no served head extends.
+    let result = match client.new_session().read_range(client.lab(), range, 1, options).await {
+        Err(Error::PermissionDenied(_)) => {
+            client.check_votes(&range.start).await.map(|()| ShardState::Unknown)
+        }
+        result => result.map(|_| ShardState::NeedsNoRepair),
+    };
+    match result {
+        Err(Error::Forked(_) | Error::PossibleLoss { .. }) => Ok(ShardState::NeedsNoRepair),
+        Err(Error::Unavailable(_) | Error::Verification(_)) => Ok(ShardState::Unavailable),
+        result => result,
+    }
+}
+
+async fn is_sealed(client: &RecordClient, shard: &Shard) -> Result<bool> {
+    let shards = client.list_shards(client.lab(), &shard.descriptor.range).await?;
+    Ok(shards.iter().all(|current| current.id != shard.id))
 }
