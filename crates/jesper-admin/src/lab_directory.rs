@@ -39,8 +39,6 @@ const LOCK_WARNING_DELAY: Duration = Duration::from_secs(2);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 const ROOT_FILE_NAME: &str = "root.toml";
 const LAB_FILE_NAME: &str = "lab.toml";
-/// Exceeds the number of lists that another copy of the directory signs during an outage.
-const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
 
 pub struct LabDirectory {
     pub(crate) path: PathBuf,
@@ -228,28 +226,34 @@ impl LabDirectory {
         Ok(membership)
     }
 
-    /// Returns whether `lab.toml` has the published list, and a next version would change neither it nor its key ring.
+    /// Returns whether `lab.toml` has the published list or a successor, and a next version would change neither that
+    /// nor its key ring.
     pub fn is_list_unchanged(&self) -> bool {
         let (Some(file), Some(published)) = (&self.file, self.find_published_lab()) else { return false };
         // Release 0.1.0 has signed retirements and root key rotations without a key ring.
         file.format_version.is_some()
             && file.pool != NO_POOL
             && file.lab == self.list
-            && published.list_tied_lists().eq([&self.list])
+            && published.list_tied_lists().count() == 1
             && !file.is_outdated(published)
-            && !published.needs_new_key_ring()
-            && !self.lacks_recovered_generation()
-            && self.revoked_user_names.is_empty()
+            && !self.needs_new_key_ring(published)
     }
 
-    /// Gives the next list precedence over those that other copies have derived from the present one or its ancestors.
-    pub fn skip_concurrent_versions(&mut self) {
-        self.list.version = self.get_highest_version() + SKIPPED_VERSION_COUNT;
+    /// Returns whether the published list has replaced an outdated or lost `lab.toml`, and a next version would add
+    /// no change, revocation or generation to it.
+    pub fn is_adopted_list_unchanged(&self) -> bool {
+        let Some(published) = self.find_published_lab().filter(|_| self.adopted_list.is_some()) else {
+            return false;
+        };
+        let mut own_rings = self.file.iter().flat_map(|file| &file.key_ring);
+        published.list_tied_lists().eq([&self.list])
+            && own_rings.all(|own| published.key_rings.iter().any(|ring| ring.supersedes(own)))
+            && !self.needs_new_key_ring(published)
     }
 
     /// Signs the node list as its next version, with its key ring, and writes `lab.toml`.
     pub fn save_list(&mut self) -> Result<(), AdminError> {
-        self.list.version = self.get_highest_version() + 1;
+        self.list.version = self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version)) + 1;
         self.write_lab_file()?;
         if self.membership.is_some() {
             self.prepare_new_directories()?;
@@ -317,8 +321,10 @@ impl LabDirectory {
         }
     }
 
-    fn get_highest_version(&self) -> u64 {
-        self.list.version.max(self.file.as_ref().map_or(0, |file| file.lab.version))
+    fn needs_new_key_ring(&self, published: &Lab) -> bool {
+        published.needs_new_key_ring()
+            || self.lacks_recovered_generation()
+            || !self.revoked_user_names.is_empty()
     }
 
     fn adopt_published_list(&mut self) {

@@ -229,6 +229,9 @@ impl LabSession<'_> {
     async fn save_and_publish_list(&mut self) -> Result<()> {
         // Fewer labs than a quorum can lack a confirmed list, which a higher version would replace.
         let is_minority_view = self.is_online && self.require_lab_quorum().is_err();
+        if self.is_online && self.needs_lab_quorum && self.lab.is_adopted_list_unchanged() {
+            self.require_lab_quorum().context("nothing was changed")?;
+        }
         if !(is_minority_view && self.lab.is_list_unchanged()) {
             self.lab.save_list()?;
         }

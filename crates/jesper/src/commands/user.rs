@@ -73,10 +73,7 @@ pub fn run(arguments: Arguments, context: &Context) -> Result<()> {
                 let is_repeated = session.is_online && session.lab.has_revoked_user(&name);
                 if !is_repeated {
                     session.lab.revoke_user(&name)?;
-                } else if session.require_lab_quorum().is_ok() {
-                    // The other labs can hold an unconfirmed list with a new key for `name`, which no ring revokes.
-                    session.lab.skip_concurrent_versions();
-                } else {
+                } else if session.require_lab_quorum().is_err() {
                     eprintln!(
                         "warning: too few labs respond to show whether user {name} was added again; repeat this command when a quorum responds"
                     );

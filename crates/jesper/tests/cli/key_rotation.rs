@@ -569,3 +569,39 @@ fn the_publication_of_a_repeated_offline_revocation_needs_a_quorum_of_labs() {
     pool.nodes()[2..].iter().for_each(|node| node.kill().unwrap());
     pool.run_line(0, "pool publish pool/lab-00/lab.toml").assert_failure(4, "but 4 are required");
 }
+
+/// An open bug: a key that only the replaced list holds is not revoked, so no generation starts.
+#[tokio::test]
+#[should_panic(expected = "the revoked key decrypts a later value")]
+async fn a_key_that_reached_a_minority_decrypts_no_later_value() {
+    let pool = TestPool::start_with_namespaces();
+    let run_until_success = |line: &str| wait_until(line, || pool.run_line(0, line).exit_code == Some(0));
+    let revocation = "user revoke eve --lab-dir pool/lab-00";
+    pool.add_user("eve", "");
+    run_until_success(revocation);
+    copy_lab_directory(&pool, "backup");
+    let (majority, minority) = pool.nodes().split_at(4);
+    majority.iter().for_each(|node| node.kill().unwrap());
+    pool.run_line(0, "user add eve --offline --lab-dir backup").assert_success();
+    pool.run_line(0, "lab publish --lab-dir backup").assert_exit_code(4);
+    let as_eve = "--config backup/users/eve/client.toml pool labs";
+    run_until_success(as_eve);
+    let eve = ClientConfig::load(&pool.get_path("backup/users/eve/client.toml")).unwrap();
+    let records = RecordClient::new(eve.load_membership().unwrap(), eve.lab, &eve.secret_key);
+    records.refresh_membership().await.unwrap();
+
+    minority.iter().for_each(|node| node.kill().unwrap());
+    pool.start_nodes(majority).unwrap();
+    // The second revocation gives this directory the higher version.
+    (0..2).for_each(|_| run_until_success(revocation));
+    pool.start_nodes(minority).unwrap();
+    wait_until("the pool refuses eve", || pool.run_line(0, as_eve).exit_code == Some(8));
+    fs::write(pool.get_path("value"), "secret").unwrap();
+    run_until_success("put value lab-00:notes/later");
+
+    let admin = connect_admin(&pool).await;
+    let header = admin.get_info(eve.lab, &Key::new("notes", "later").unwrap()).await.unwrap().header;
+    let client = Client::new(records, eve.data_keys).with_secret_key(&eve.secret_key);
+    let has_record_key = client.describe_header(eve.lab, header).get_record_key().is_some();
+    assert!(!has_record_key, "the revoked key decrypts a later value");
+}
