@@ -31,9 +31,10 @@ const MEMINFO_INDEXES: [libc::c_int; 4] = [
 /// The approximate size of a tmpfs inode with its directory entry. The `size` of a tmpfs does not include it.
 const INODE_BYTES: u64 = 1 << 10;
 
-/// Held while a measurement has a duplicate of one of the task's sockets, which keeps a closed socket's address in use.
+/// Held while a measurement lists, examines or duplicates the task's descriptors. Each of these holds a reference to
+/// the socket, which keeps a closed socket's address in use.
 pub(super) type SocketLock = Arc<Mutex<()>>;
-/// The calls that would fail with `EADDRINUSE` because of such a duplicate. They wait for the [`SocketLock`].
+/// The calls that would fail with `EADDRINUSE` because of such a reference. They wait for the [`SocketLock`].
 pub(super) const BINDING_CALLS: [libc::c_long; 2] = [libc::SYS_bind, libc::SYS_listen];
 
 /// `pids` are the task's processes, with parents before their children.
@@ -66,6 +67,7 @@ fn measure_socket_memory(pids: &[u32], socket_lock: &SocketLock) -> u64 {
         return 0;
     }
     let mut bytes_by_inode = HashMap::new();
+    let _guard = socket_lock.lock();
     // A process can exit or close a descriptor at any moment, so an error means no usage.
     for &pid in pids {
         for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
@@ -74,7 +76,6 @@ fn measure_socket_memory(pids: &[u32], socket_lock: &SocketLock) -> u64 {
                 && !bytes_by_inode.contains_key(&metadata.ino())
                 && let Ok(descriptor) = entry.file_name().to_string_lossy().parse()
             {
-                let _guard = socket_lock.lock();
                 bytes_by_inode.extend(measure_socket(pid, descriptor));
             }
         }
