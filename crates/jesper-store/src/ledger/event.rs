@@ -133,6 +133,8 @@ impl Ledger {
             }
             Event::AbortImport { shard_id } => {
                 for extent in self.state.import_extents.remove(&shard_id).unwrap_or_default() {
+                    // A page can start with a sync marker that a compaction has removed, but its last entry is stored.
+                    self.log.erase_extent(extent.end - 1..extent.end);
                     self.log.erase_extent(extent);
                 }
             }

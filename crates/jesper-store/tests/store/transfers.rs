@@ -388,3 +388,33 @@ fn an_import_keeps_the_held_values_that_its_source_has_lost() {
         assert_eq!(receiver.verify_contents(), expected);
     }
 }
+
+#[test]
+fn an_aborted_transfer_is_erased_after_a_compaction_of_its_segment() {
+    let (mut source, shard_id) = TestNode::with_shard(true);
+    let value = generate_value(1, 50);
+    source.commit(&shard_id, vec![create_put("first", value.clone())]);
+    (2..40).for_each(|index| {
+        source.commit(&shard_id, vec![create_put(&format!("key-{index}"), generate_value(index, 300))]);
+    });
+    let (mut learner, _) = TestNode::with_shard(true);
+    let (target, pages) = source.export_to(&learner, &shard_id);
+    learner.import(&shard_id, &target, &[]).unwrap();
+    for page in pages {
+        learner.flush();
+        assert!(!learner.ledger.import_page(&shard_id, page).unwrap());
+        learner.flush();
+        if learner.disk.contains_bytes(&value) {
+            break;
+        }
+    }
+    let other_id = learner.create_shard(1, true);
+    learner
+        .commit(&other_id, vec![create_put("live", generate_value(98, 20_000)), create_put("purged", "x")]);
+    learner.commit(&other_id, vec![create_mutation("purged", Operation::Purge)]);
+    learner.run_for_seconds(3);
+    assert!(learner.ledger.get_statistics().compaction_count > 0 && learner.disk.contains_bytes(&value));
+    learner.ledger.abort_import(&shard_id);
+    learner.run_for_seconds(3);
+    assert!(!learner.disk.contains_bytes(&value));
+}
