@@ -89,6 +89,18 @@ def limit_lab_bandwidth(pool, lab, megabits_per_second):
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 
 
+def limit_client_uplink(megabits_per_second, queue_bytes):
+    """Limits the packets that processes with `CLIENT_GROUP_ID` send. Call it after `enable_firewall`."""
+    run_nft(f"add rule inet faults marks meta skgid {CLIENT_GROUP_ID} meta priority set 0x10001")
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "txqueuelen", "1000", "gso_max_size", "3000"], check=True)
+    commands = [
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:1 htb rate {megabits_per_second}mbit quantum 15000",
+        f"qdisc add dev lo parent 1:1 bfifo limit {queue_bytes}",
+    ]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
 def change_lab_bandwidth(megabits_per_second):
     """Changes the rate that `limit_lab_bandwidth` has set."""
     commands = []
