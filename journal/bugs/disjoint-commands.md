@@ -20,8 +20,10 @@ A model found these by reading, and another reproduced them on real processes.
 ## Open: a confirmed change to a node is replaced
 
 - **Cause:** two labs confirm an address, a weight or a drain, and the list with the highest version replaces the others. Two copies of a lab directory can each reach two labs.
-- **Why it stays:** no fix was coded. A quorum would keep a pool from adding and moving nodes after the loss of most labs, which is documented and tested.
+- **Failed attempt 1:** `node add`, `node set` and `node drain` changed nothing without a quorum of labs. That refused the commands of the test, but two `node retire --force` at two labs
+  still replaced a weight that four labs had confirmed, in three of three runs. A retirement must work at a minority, because it revokes a stolen key.
+  A lab could also no longer replace a node during an outage of most labs, which `a_repeated_revocation_needs_a_quorum_of_labs_but_a_retirement_does_not` requires.
+- **Failed attempt 2:** a list that was signed with a quorum [skipped versions](confirmed-revocation-misses-outage-key.md). It was built for repeated revocations, and replaced later confirmed changes whenever its publication failed.
+- **Why it stays:** neither command knows the other's change, and every node must select the same list as nodes of 0.4.0 do.
   A merge needs a version in each node entry, which changes the signed node list in all released formats.
-  A quorum for weights and drains alone would not help, because two `node add` at a minority still have the higher version.
-  Skipping versions in every list that is signed with a quorum would drop a key from an outage, which `test_partitioned_rotation_undoes_revocation` requires to stay valid.
 - **Test:** `test_disjoint_commands_replace_node_change`, an expected failure.
