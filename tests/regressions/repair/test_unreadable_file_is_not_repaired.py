@@ -5,7 +5,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from regressions.harness.disk_faults import pause_process
+import pytest
+
+from regressions.harness.clock_faults import build_clock_environment
+from regressions.harness.disk_faults import count_occurrences, pause_process
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within, wait_until
 
@@ -99,3 +102,63 @@ def test_status_reports_unreadable_file(is_control):
         pattern = re.compile(rf"disk_read_errors: .*{re.escape(node)}.* has had \d+ disk read errors")
         is_reported = wait_until(lambda: any(map(pattern.match, pool.describe_problems())), 10 if is_control else 60)
         assert bool(is_reported) != is_control, pool.describe_problems()
+
+
+def test_unreadable_file_blocks_compactions(is_control):
+    """The purged value is in a readable segment, whose compaction merges its small, unreadable neighbour."""
+    address, value = "lab-00:data/new", "the purged value"
+    with Pool(timeout="60s") as pool:
+        node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        pool.save_value(address, value)
+        require_within(lambda: count_occurrences(pool, node, value.encode()), 60, f"the value to reach {node}")
+        pool.run_checked("rm", "--purge", address)
+        assert wait_until(lambda: not count_occurrences(pool, node, value.encode()), 60), f"{node} keeps the value"
+
+
+def test_unreadable_file_blocks_retry_search(is_control):
+    """A request id from a slow clock predates the key's versions, so the lab's only node searches them as for a retry."""
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[0], is_control)
+        command, environment = pool.build_command("put", "-", ADDRESS), build_clock_environment(-240)
+        # The first put cannot read the latest version, and the second cannot read an earlier one.
+        for value in ["second", "third"]:
+            result = subprocess.run(command, env=environment, input=value, capture_output=True, text=True)
+            assert result.returncode == 0, f"expected a saved put of {value!r}; got {describe_result(result)}"
+        assert pool.get_value(ADDRESS, None, "60s") == (0, "third")
+        assert len(pool.query_checked("history", ADDRESS)) == 3
+
+
+@pytest.mark.xfail(reason="open bug", strict=True)
+def test_unreadable_file_keeps_its_purged_value(is_control):
+    with Pool(timeout="60s") as pool:
+        node = start_with_unreadable_file(pool, pool.nodes[1], is_control)
+        initial_count = count_occurrences(pool, node, b"first")
+        pool.run_checked("rm", "--purge", ADDRESS)
+        assert wait_until(lambda: count_occurrences(pool, node, b"first") < initial_count, 30), (
+            f"{node} keeps the value"
+        )
+
+
+def check_expiry(node_index, stopped_count, is_control):
+    """Retention expires a version in the unreadable file, after which a put of a new key needs that node."""
+    with Pool(timeout="60s") as pool:
+        start_with_unreadable_file(pool, pool.nodes[node_index], is_control)
+        pool.save_value(ADDRESS, "second")
+        pool.stop_nodes(pool.nodes[2 : 2 + stopped_count])
+        pool.run_checked("namespace", "retention", "data", "5s")
+
+        def is_expired():
+            pool.run_command("gc", timeout="5s")
+            return any(row.get("state") == "purged" for row in pool.query_json("history", ADDRESS, timeout="5s"))
+
+        assert wait_until(is_expired, 60, 1), f"expected an expired version; got {pool.describe_problems()}"
+        check_put(pool, "lab-00:data/new")
+
+
+def test_unreadable_file_blocks_expiry_on_writer(is_control):
+    check_expiry(0, 0, is_control)
+
+
+@pytest.mark.xfail(reason="a replica must read the expired versions to check their size", strict=False)
+def test_unreadable_file_blocks_expiry_on_replica(is_control):
+    check_expiry(1, 2, is_control)

@@ -3,7 +3,7 @@
 
 use foldhash::{HashMap, HashSet};
 use jesper_store::{ReadError, StoredRecord};
-use jesper_types::{Key, RecordCounter, RequestId, Timestamp, wire::Response};
+use jesper_types::{Key, RecordCounter, RecordHeader, RequestId, ShardId, Timestamp, wire::Response};
 
 use crate::{SECOND, context::Context};
 
@@ -104,4 +104,28 @@ impl ChainSearch {
         });
         Ok(may_be_omitted.then_some(Response::Conflict { version }))
     }
+}
+
+/// As [`ChainSearch::answer_retry`], if a link is unreadable. The conflict makes the client search the replicas' chains,
+/// after which only the links above its `searched_counter` are needed.
+pub(super) fn answer_retry_after_read_error(
+    context: &Context,
+    shard_id: &ShardId,
+    latest: &RecordHeader,
+    id: RequestId,
+    searched_counter: Option<RecordCounter>,
+) -> Option<Response> {
+    let conflict = Some(Response::Conflict { version: latest.version });
+    let Some(searched_counter) = searched_counter else { return conflict };
+    let stored = context.ledger.find_record(shard_id, &latest.key).ok().flatten();
+    let links = std::iter::successors(stored, |link| context.ledger.read_record(link.previous?).ok());
+    for header in std::iter::once(latest.clone()).chain(links.skip(1).map(|link| link.header)) {
+        if header.request_id == id {
+            return Some(Response::AlreadyApplied { version: header.version });
+        }
+        if header.counter <= searched_counter || header.timestamp < id.created_at {
+            return None;
+        }
+    }
+    conflict
 }

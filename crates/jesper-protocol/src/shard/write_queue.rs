@@ -4,14 +4,17 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashSet, HashSetExt};
-use jesper_store::{PrefetchStep, ReadAccount, ReadError, ReadTicket};
+use jesper_store::{PrefetchStep, ReadAccount, ReadError, ReadTicket, StoreError};
 use jesper_types::{
     fault_injection::{Rule, is_enforced},
     wire::*,
     *,
 };
 
-use super::{LocalShard, retries::ChainSearch};
+use super::{
+    LocalShard,
+    retries::{ChainSearch, answer_retry_after_read_error},
+};
 use crate::{SECOND, context::Context, gossip::Gossip};
 
 const MAX_QUEUE_LENGTH: usize = 8192;
@@ -309,6 +312,33 @@ impl LocalShard {
         format!("the shard has no quorum: {}", states.join(", "))
     }
 
+    /// Returns the response if the chain whose latest header is `latest` may hold the request of `write`.
+    fn search_for_request(
+        &self,
+        context: &Context,
+        write: &QueuedWrite,
+        search: &mut ChainSearch,
+        latest: &RecordHeader,
+    ) -> Result<Option<Response>, ReadError> {
+        let (id, searched_counter) = (write.mutation.request_id, write.searched_counter);
+        let result = context.ledger.find_record(&self.shard.id, &latest.key).and_then(|stored| {
+            stored.map_or(Ok(None), |stored| search.answer_retry(context, stored, id, searched_counter))
+        });
+        match result {
+            Err(ReadError::Store(StoreError::Io(_))) if self.can_read_history(context, &write.mutation) => {
+                Ok(answer_retry_after_read_error(context, &self.shard.id, latest, id, searched_counter))
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether the author of `mutation` may read its key. Otherwise a conflict would end the write.
+    fn can_read_history(&self, context: &Context, mutation: &Mutation) -> bool {
+        let (owner, range) = (self.descriptor().owner, KeyRange::point(mutation.key.as_bytes()));
+        let principal = context.membership.authenticate(owner, mutation.author);
+        principal.is_ok_and(|principal| context.membership.authorize_read(&principal, &owner, &range).is_ok())
+    }
+
     /// Returns the response if `write` must not be applied.
     fn check_write(
         &self,
@@ -326,10 +356,8 @@ impl LocalShard {
             .then(|| header.map_or(0, |header| header.version));
         if let Some(search) = retry_search
             && is_enforced(Rule::DeduplicateRequests)
-            && header.is_some_and(|header| header.timestamp >= mutation.request_id.created_at)
-            && let Some(latest) = context.ledger.find_record(&self.shard.id, &mutation.key)?
-            && let Some(response) =
-                search.answer_retry(context, latest, mutation.request_id, write.searched_counter)?
+            && let Some(latest) = header.filter(|header| header.timestamp >= mutation.request_id.created_at)
+            && let Some(response) = self.search_for_request(context, write, search, latest)?
         {
             return Ok(Some(response));
         }

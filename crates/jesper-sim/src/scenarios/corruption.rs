@@ -63,6 +63,35 @@ pub fn fail_reads_of_old_heads(simulation: &mut Simulation, Roles { replicas, ..
     simulation.finish_run()
 }
 
+/// The owner's nodes can read no stored record. Each retry must return its first version, and a request that is as
+/// old but was never sent must apply once.
+pub fn retry_writes_beside_unreadable_records(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let writes = [(); 4].map(|()| simulation.create_put(create_key(1)));
+    let save_write = |simulation: &mut Simulation, index: usize| {
+        let action = Action::Write(Write { is_retry: true, ..writes[index].clone() });
+        let call = simulation.run_call(0, simulation.pool.labs[0].id, action)?;
+        let version = call.get_saved_write().map(|saved| saved.header.version);
+        ensure!(
+            version == Some(index as u64 + 1),
+            Authenticity,
+            "write {index} has version {version:?}, and the error is {:?}",
+            call.get_error()
+        );
+        Ok(())
+    };
+    (0..3).try_for_each(|index| save_write(simulation, index))?;
+    // The writer's set of recent request ids expires meanwhile.
+    simulation.run_for(15 * SECOND)?;
+    writers.iter().for_each(|&index| simulation.nodes[index].disk.set_read_failure(true));
+    (0..4).try_for_each(|index| save_write(simulation, index))?;
+    writers.iter().for_each(|&index| simulation.nodes[index].disk.set_read_failure(false));
+    (0..4).try_for_each(|index| save_write(simulation, index))?;
+    simulation.finish_run()
+}
+
 /// An old value is corrupt on both remaining replicas.
 pub fn corrupt_value_on_last_two_copies(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     save_old_value(simulation)?;

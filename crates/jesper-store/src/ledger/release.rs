@@ -87,6 +87,15 @@ impl ReleaseWork {
         }
     }
 
+    /// Moves the next chain behind the others, which do not depend on it.
+    fn postpone_next_chain(&mut self) {
+        if let Self::Chains(locations) | Self::ChainValues(locations) = self
+            && !locations.is_empty()
+        {
+            locations.rotate_right(1);
+        }
+    }
+
     fn frees_records(&self) -> bool {
         matches!(self, Self::Chains(_) | Self::Tree { .. })
     }
@@ -116,6 +125,8 @@ impl Ledger {
                 result => result,
             };
             if let Err(StoreError::Io(_)) = is_finished {
+                // The next pass continues with another chain, so later releases wait for only one failed read.
+                release.work.postpone_next_chain();
                 self.background.failed_release_locations.extend(release.work.get_next_location());
             }
             if !matches!(is_finished, Ok(true)) {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::record::create_leaf;
 use super::release::RemovedVersions;
 use super::{AppliedBatch, ExpiryWalks, Ledger, RecordLocation};
-use crate::{CommitError, ReadError};
+use crate::{CommitError, ReadError, StoreError};
 
 /// The greatest height of one namespace's keys. The other levels are left for the branches between namespaces.
 const MAX_SCOPE_HEIGHT: usize = MAX_DEPTH - 160;
@@ -186,10 +186,12 @@ impl Ledger {
             if let (Operation::Expire { byte_count, .. }, Some((current, _))) = (&mutation.operation, current)
             {
                 let expired = RemovedVersions::from_difference(current, &header);
-                if self
-                    .sum_value_sizes(&derived, predecessor, &expired, walks)?
-                    .is_some_and(|sum| sum != *byte_count)
-                {
+                let sum = match self.sum_value_sizes(&derived, predecessor, &expired, walks) {
+                    // An index may lack these links anyway, and the replicas check `byte_count`.
+                    Err(ReadError::Store(StoreError::Io(_))) if !shard.keeps_values => None,
+                    result => result?,
+                };
+                if sum.is_some_and(|sum| sum != *byte_count) {
                     return Err(reject_mutation(index, MutationError::InvalidExpiry));
                 }
             }

@@ -112,8 +112,10 @@ impl SegmentLog {
             }
             Outcome::Operation(Err(error)) => {
                 self.operation_status = OperationStatus::Failed;
-                if let OperationError::Read(error @ StoreError::Damaged(_)) = error {
-                    return Err(error);
+                match error {
+                    OperationError::Read { error: error @ StoreError::Damaged(_), .. } => return Err(error),
+                    OperationError::Read { source, .. } => self.record_failed_copy(&source),
+                    _ => {}
                 }
             }
         }

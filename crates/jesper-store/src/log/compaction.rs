@@ -3,6 +3,7 @@
 //! It changes no position. The packed file replaces its sources when it is
 //! renamed; recovery deletes any source that a crash left behind.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::entry_copy::CopiedRange;
@@ -72,6 +73,13 @@ impl SegmentLog {
         Some(compaction)
     }
 
+    /// Keeps the unreadable file `source` from blocking other compactions: it is selected last, and merged into none.
+    pub(super) fn record_failed_copy(&mut self, source: &str) {
+        if let Some(segment) = self.segments.iter_mut().find(|segment| segment.name.to_string() == source) {
+            segment.failed_copy_count += 1;
+        }
+    }
+
     fn select_sources(&mut self, has_ample_space: bool) -> Option<Range<usize>> {
         let negligible_bytes = self.config.segment_bytes / NEGLIGIBLE_SIZE_DIVISOR;
         let garbage_bytes: u64 = self.segments.iter().map(Segment::get_reclaimable_bytes).sum();
@@ -89,14 +97,16 @@ impl SegmentLog {
         let sealed = &self.segments[..self.segments.len() - usize::from(self.active_file.is_some())];
         self.last_empty_search = (!self.segments.iter().any(needs_compaction)).then_some(has_ample_space);
         let candidates = sealed.iter().enumerate().filter(|(_, segment)| needs_compaction(segment));
-        let (index, selected) = candidates
-            .max_by_key(|(_, segment)| (segment.purged_location.is_some(), segment.garbage_bytes))?;
+        let (index, selected) = candidates.max_by_key(|(_, segment)| {
+            (Reverse(segment.failed_copy_count), segment.purged_location.is_some(), segment.garbage_bytes)
+        })?;
 
         // Merging only neighbours of comparable size copies each byte a logarithmic number of times.
         let mut live_bytes = selected.get_live_bytes();
         let mut try_merge = |neighbour: &&Segment| {
             let added_bytes = neighbour.get_live_bytes();
-            let is_merged = added_bytes <= live_bytes.max(negligible_bytes)
+            let is_merged = neighbour.failed_copy_count == 0
+                && added_bytes <= live_bytes.max(negligible_bytes)
                 && live_bytes + added_bytes <= self.config.segment_bytes;
             live_bytes += if is_merged { added_bytes } else { 0 };
             is_merged

@@ -46,7 +46,11 @@ pub(crate) enum FileOperation {
 }
 
 pub(super) enum OperationError {
-    Read(StoreError),
+    /// The segment file `source` is unreadable.
+    Read {
+        source: String,
+        error: StoreError,
+    },
     Write(io::Error),
     /// Only garbage can have changed, so the node continues.
     HolePunch(io::Error),
@@ -61,7 +65,7 @@ impl From<io::Error> for OperationError {
 impl From<OperationError> for StoreError {
     fn from(error: OperationError) -> Self {
         match error {
-            OperationError::Read(error) => error,
+            OperationError::Read { error, .. } => error,
             OperationError::Write(error) | OperationError::HolePunch(error) => error.into(),
         }
     }
@@ -83,8 +87,10 @@ impl FileOperation {
                 return Ok(());
             }
             Self::CopyToTemporary { offset, source, ranges } => {
-                let bytes = read_ranges(disk, &source, &ranges)
-                    .map_err(|error| OperationError::Read(describe_read_error(&source, error)))?;
+                let bytes = read_ranges(disk, &source, &ranges).map_err(|error| OperationError::Read {
+                    error: describe_read_error(&source, error),
+                    source,
+                })?;
                 write_temporary(disk, &bytes, offset)?;
                 return Ok(());
             }

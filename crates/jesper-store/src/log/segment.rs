@@ -70,6 +70,8 @@ pub(super) struct Segment {
     pub hole_bytes: u64,
     /// The location of a purged value in `garbage`. It forces compaction, however little that frees.
     pub purged_location: Option<u64>,
+    /// The compactions that have failed to read this file since the log was opened.
+    pub failed_copy_count: u64,
 }
 
 impl Segment {
@@ -85,6 +87,7 @@ impl Segment {
             garbage_bytes: 0,
             hole_bytes: 0,
             purged_location: None,
+            failed_copy_count: 0,
         }
     }
 

@@ -120,3 +120,47 @@ fn a_bad_block_does_not_stop_the_compaction_after_a_purge() {
     assert_eq!(repair_values(&mut node).unwrap(), 1);
     assert_eq!(node.read_latest_value(&shard_id, "0"), Some(generate_value(0, VALUE_BYTES)));
 }
+
+#[test]
+fn an_unreadable_segment_with_a_purged_value_blocks_no_other_compaction() {
+    let (mut node, shard_id) = TestNode::with_shard(true);
+    commit_values(&mut node, &shard_id, 0..3);
+    node.run_for_seconds(3);
+    commit_values(&mut node, &shard_id, 3..6);
+    node.run_for_seconds(3);
+    let segment = node.disk.list_files().unwrap().remove(0);
+    let (file, mut bytes) = (node.disk.open_file(&segment.name).unwrap(), vec![0; segment.length as usize]);
+    file.read_at(&mut bytes, 0).unwrap();
+    // The release frees these values before the error, so their segment has the most garbage.
+    node.commit(&shard_id, Vec::from(["0", "1"].map(|key| create_mutation(key, Operation::Purge))));
+    while node.ledger.run_background_step(node.now) {}
+    for offset in (0..segment.length).step_by(4096) {
+        node.disk.add_bad_block(&segment.name, offset).unwrap();
+    }
+    node.commit(&shard_id, vec![create_mutation("4", Operation::Purge)]);
+    node.run_for_seconds(10);
+    let has_value = |node: &TestNode, seed| node.disk.contains_bytes(&generate_value(seed, VALUE_BYTES));
+    assert_eq!([0, 4].map(|seed| has_value(&node, seed)), [true, false]);
+
+    file.write_at(&bytes, 0).and_then(|()| file.sync()).unwrap();
+    node.run_for_seconds(10);
+    assert!(!has_value(&node, 0), "the compaction is not retried after the error");
+    let expected = node.verify_contents();
+    node.restart_after_power_loss();
+    assert_eq!((node.verify_contents(), node.ledger.incarnation()), (expected, 0));
+}
+
+#[test]
+fn an_unreadable_record_blocks_no_other_key_of_an_erased_shard() {
+    let (mut node, shard_id, _, name, bytes) = create_unreadable_segment();
+    node.ledger.erase_shard(&shard_id);
+    node.run_for_seconds(10);
+    let has_value = |node: &TestNode, seed| node.disk.contains_bytes(&generate_value(seed, VALUE_BYTES));
+    assert_eq!([0, 3, 4, 5].map(|seed| has_value(&node, seed)), [true, false, false, false]);
+
+    let file = node.disk.open_file(&name).unwrap();
+    file.write_at(&bytes, 0).and_then(|()| file.sync()).unwrap();
+    node.run_for_seconds(10);
+    assert!(!(0..3).any(|seed| has_value(&node, seed)), "the erasure is not retried after the error");
+    assert_eq!(node.ledger.get_statistics().queued_release_count, 0);
+}
