@@ -16,6 +16,6 @@
   9.1 to 10.3 µs at 1,000 updates per sync, and from 132 to 213 µs at one. The runs varied by up to 60%, and no whole pool was measured.
 - **Open:** Damage beyond the parity has the old results: `test_damage_beyond_parity_quarantines_node` and `test_header_beyond_parity_blocks_last_copy`, both expected to fail.
   They delete the parity files. The second needs a new feature: no receiver can verify a chain without that header, so the owner would have to sign a tree without the key.
-  Damage to the last sync marker loses no covered entry, but still [costs the incarnation](corrupt-sync-marker-costs-incarnation.md).
+  Damage to the last sync marker loses no covered entry, but after a crash it can [cost the incarnation](corrupt-sync-marker-costs-incarnation.md).
 - **Tests:** `test_corrupt_sector_quarantines_node`, `test_corrupt_header_blocks_last_copy`, and the store's tests in `parity.rs`, which damage every block of every file.
   Tests of the other repairs now delete the parity files with their damage.

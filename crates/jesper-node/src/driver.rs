@@ -119,6 +119,9 @@ impl<I: Interceptor> Driver<I> {
             }
             if self.is_handover_finished() {
                 run_ready_tasks().await;
+                if let Err(error) = self.core.ledger_mut().close_log() {
+                    tracing::warn!(%error, "cannot truncate the last segment");
+                }
                 return Ok(());
             }
             if self.admission.has_backlog() {

@@ -1,40 +1,60 @@
-"""The last sync marker is corrupt on three replicas, whose entries are all intact. Reads must need no `accept-loss`.
+"""The last sync marker is corrupt on three replicas, whose entries are all intact or covered by parity. Reads must need
+no `accept-loss`.
 
-`--control` overwrites the markers with zeros.
+`--control` overwrites the same bytes with zeros.
 """
 
 import signal
+import time
 
 import pytest
 
 from regressions.harness.pool import Pool
-from regressions.harness.support import wait_until
-from regressions.multiple_faults.test_two_rollbacks_lose_write import FRAME_HEADER_BYTES
+from regressions.harness.support import MissedTriggerError, wait_until
+from regressions.multiple_faults.test_two_rollbacks_lose_write import FRAME_HEADER_BYTES, SECTOR_BYTES
 
 ADDRESS = "lab-00:data/key"
+# After this time, a node stops although a write is in flight.
+MAX_HANDOVER_SECONDS = 5
 
 
-def overwrite_last_frame(directory, byte):
+def overwrite_last_frame(directory, byte, alignment):
+    """Also overwrites the file's other bytes between the surrounding multiples of `alignment`."""
     with open(max(directory.glob("*.segment")), "r+b") as file:
         contents, start, end = file.read(), 0, 0
         while any(contents[end : end + FRAME_HEADER_BYTES]):
             start, end = end, end + FRAME_HEADER_BYTES + int.from_bytes(contents[end : end + 4], "little")
+        start, end = start - start % alignment, min(len(contents), end + -end % alignment)
         file.seek(start)
         file.write(byte * (end - start))
 
 
-@pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
-def test_corrupt_sync_marker_costs_incarnation(is_control):
+def check_read(signal_number, alignment, is_control):
     with Pool() as pool:
         pool.start_all()
         pool.run_checked("namespace", "create", "data", "--shared", timeout="60s")
         pool.save_value(ADDRESS, "value", timeout="60s")
         pool.wait_until_healthy()
-        damaged = pool.nodes[2:5]
-        pool.stop_nodes(damaged, signal.SIGTERM)
+        damaged, stopped_at = pool.nodes[2:5], time.monotonic()
+        pool.stop_nodes(damaged, signal_number)
+        if time.monotonic() - stopped_at >= MAX_HANDOVER_SECONDS:
+            raise MissedTriggerError("a node may have stopped with a write in flight")
         for node in damaged:
-            overwrite_last_frame(pool.get_data_directory(node), b"\0" if is_control else b"\x55")
+            overwrite_last_frame(pool.get_data_directory(node), b"\0" if is_control else b"\x55", alignment)
         pool.start_nodes(damaged)
         assert wait_until(lambda: pool.get_value(ADDRESS, pool.create_client("lab-00")) == (0, "value"), 45), (
             f"expected the value without an accepted loss: {pool.describe_problems()}"
         )
+
+
+def test_corrupt_sync_marker_costs_incarnation(is_control):
+    check_read(signal.SIGTERM, 1, is_control)
+
+
+def test_corrupt_last_sector_costs_incarnation(is_control):
+    check_read(signal.SIGTERM, SECTOR_BYTES, is_control)
+
+
+@pytest.mark.xfail(reason="no durable byte shows that the corrupt sector hides no later batch", strict=False)
+def test_corrupt_last_sector_after_crash_costs_incarnation(is_control):
+    check_read(signal.SIGKILL, SECTOR_BYTES, is_control)

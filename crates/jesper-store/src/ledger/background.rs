@@ -114,6 +114,11 @@ impl Ledger {
         self.log.is_append_in_flight()
     }
 
+    /// Records where the log ends, unless a batch is in flight. No later change reaches the disk.
+    pub fn close_log(&mut self) -> Result<(), StoreError> {
+        Ok(self.log.close_active_file()?)
+    }
+
     /// Frees the spare capacity that earlier batches needed.
     pub fn shrink_write_buffers(&mut self) {
         self.log.shrink_write_buffers();

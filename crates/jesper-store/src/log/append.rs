@@ -65,6 +65,20 @@ pub(super) struct AppendResult {
 }
 
 impl SegmentLog {
+    /// Stops all writes, and cuts the active file off after its last sync marker. A later batch would have extended the
+    /// file durably, so recovery then knows that a corrupt last sector hides none.
+    pub(crate) fn close_active_file(&mut self) -> io::Result<()> {
+        self.stop_writes();
+        // On a full file system, another program could take the space that is allocated ahead.
+        let can_truncate = self.writing.is_empty() && self.reserve == ReserveState::Allocated;
+        match self.active_file.as_ref().zip(self.get_active_segment()).filter(|_| can_truncate) {
+            Some((active, segment)) => {
+                active.file.truncate(segment.get_stored_length() + SYNC_MARKER_BYTES as u64)
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Plans the write of `self.writing`.
     pub(super) fn plan_append(&self) -> SegmentAppend {
         let segment_start =

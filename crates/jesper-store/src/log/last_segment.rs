@@ -35,6 +35,14 @@ pub(super) fn lacks_synced_entries(disk: &dyn Disk, end_position: u64) -> io::Re
     Ok(list_markers(disk)?.iter().any(is_beyond_end))
 }
 
+/// Returns whether the last batch that is known to be synced ends exactly at `end_position`.
+pub(super) fn is_recorded_end(disk: &dyn Disk, end_position: u64) -> io::Result<bool> {
+    let has_end = |(_, name): &(u64, String)| {
+        read_durable_position(disk, name).is_ok_and(|position| position == end_position)
+    };
+    Ok(list_markers(disk)?.iter().any(has_end) && !lacks_synced_entries(disk, end_position)?)
+}
+
 /// Fails for the empty marker of format version 3.
 fn read_durable_position(disk: &dyn Disk, name: &str) -> io::Result<u64> {
     let mut bytes = [0; 8];

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::append::{ActiveFile, write_sync_marker};
-use super::frame::has_unknown_kind;
+use super::frame::{SYNC_MARKER_BYTES, has_unknown_kind};
 use super::identity::{
     CHECKPOINT_FILE, DAMAGE_FILE, FORMAT_VERSION, IDENTITY_FILE, ROLLBACK_FILE, UNVERIFIED_FILE,
     read_identity, write_identity,
 };
-use super::last_segment::lacks_synced_entries;
+use super::last_segment::{is_recorded_end, lacks_synced_entries};
 use super::operation::TEMPORARY_FILE;
 use super::parity::{
     PARITY_SUFFIX, complete_parity, count_charged_parity_bytes, get_parity_name, repair_bytes,
@@ -35,7 +35,7 @@ pub(crate) struct PendingRecovery {
 
 /// The bytes after the end of the log, unless they are zeros.
 enum InvalidTail {
-    /// A crash explains them, but so does the loss of a sector after their sync.
+    /// A crash explains them, or damage that leaves no room for a lost entry. So does a sector that was zeroed after its sync.
     Torn,
     /// No crash explains them, so they may have been synced.
     Damaged(Vec<u8>),
@@ -195,7 +195,14 @@ impl SegmentLog {
         let rest = &bytes[scan.end_offset..];
         let length = rest.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
         if is_damaged {
-            return Ok(Some(InvalidTail::Damaged(rest[..length].to_vec())));
+            // A later batch would start with a sync marker at the recorded end, and have other bytes than zeros after it.
+            let end_offset = scan.synced_offset + repaired_length;
+            let has_all_entries = scan.end_offset + length <= end_offset + SYNC_MARKER_BYTES
+                && is_recorded_end(&*self.disk, scan_start + end_offset as u64)?;
+            return Ok(Some(match has_all_entries {
+                true => InvalidTail::Torn,
+                false => InvalidTail::Damaged(rest[..length].to_vec()),
+            }));
         }
         Ok((scan.end_offset + length > scan.invalid_offset || repaired_length > intact_length)
             .then_some(InvalidTail::Torn))

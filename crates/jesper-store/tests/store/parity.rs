@@ -180,3 +180,75 @@ fn the_parity_that_a_start_adds_fits_in_the_disk_limit() {
     node.disk.allow_parity_files();
     assert!(measure_disk_bytes() <= disk_limit_bytes, "the added parity exceeds disk_limit_bytes");
 }
+
+/// Returns a node whose last two batches each end with a promise in the second block of its only segment.
+fn create_two_promises() -> TestNode {
+    let mut node = TestNode::with_parity(1);
+    node.ledger.put_metadata(b"padding", vec![1; BLOCK_BYTES as usize]);
+    for promise in [1, 2] {
+        node.ledger.put_metadata(b"promise", vec![promise]);
+        node.flush();
+    }
+    node
+}
+
+#[test]
+fn a_damaged_last_block_after_a_clean_stop_keeps_the_incarnation() {
+    let mut original = create_two_promises();
+    let (name, end_offset) = ("0000000000000000.segment", original.ledger.durable_position());
+    original.ledger.close_log().unwrap();
+    original.disk.open_file(name).unwrap().sync().unwrap();
+    let length = original.disk.list_files().unwrap().remove(0).length;
+    for offset in [BLOCK_BYTES, end_offset - 1, end_offset] {
+        for (is_unreadable, operation_count) in (0..24).flat_map(|count| [(false, count), (true, count)]) {
+            let disk = original.disk.copy_disk();
+            match is_unreadable {
+                true => disk.add_bad_block(name, offset).unwrap(),
+                false => overwrite_block(&disk, name, offset..length, 0x55),
+            }
+            // A power loss interrupts the first recovery.
+            disk.fail_after(operation_count);
+            drop(TestNode::open(disk.clone()));
+            disk.crash();
+            let ledger = TestNode::open(disk).unwrap().ledger;
+            assert_eq!(
+                (ledger.get_metadata(b"promise"), ledger.incarnation(), ledger.is_unverified()),
+                (Some(&[2][..]), 0, true),
+                "offset {offset}, is_unreadable {is_unreadable}, operation_count {operation_count}"
+            );
+        }
+    }
+}
+
+/// A power loss drops the updates of the unsynced files, so only the damaged bytes show the second batch.
+#[test]
+fn damage_that_hides_a_synced_batch_changes_the_incarnation() {
+    let mut node = TestNode::with_parity(1);
+    let name = "0000000000000000.segment";
+    node.ledger.put_metadata(b"promise", vec![1]);
+    node.flush();
+    node.ledger.close_log().unwrap();
+    let (earlier, start_offset) = (node.disk.copy_disk(), node.ledger.durable_position());
+    let mut node = TestNode::open(node.disk).unwrap();
+    node.ledger.put_metadata(b"promise", vec![2]);
+    node.flush();
+    let length = node.disk.list_files().unwrap().remove(0).length;
+    let mut bytes = vec![0; length as usize];
+    node.disk.open_file(name).unwrap().read_at(&mut bytes, 0).unwrap();
+    bytes[node.ledger.durable_position() as usize..].fill(0);
+    for end_offset in start_offset + 2..=node.ledger.durable_position() {
+        let disk = earlier.copy_disk();
+        disk.open_file(name).unwrap().write_at(&bytes, 0).unwrap();
+        overwrite_block(&disk, name, start_offset..end_offset, 0x55);
+        assert_ne!(TestNode::open(disk).unwrap().ledger.incarnation(), 0, "end_offset {end_offset}");
+    }
+}
+
+#[test]
+fn closing_the_log_keeps_a_batch_in_flight() {
+    let mut node = create_two_promises();
+    node.ledger.put_metadata(b"promise", vec![3]);
+    let _result = node.ledger.take_write_batch().unwrap().execute();
+    node.ledger.close_log().unwrap();
+    assert_eq!(TestNode::open(node.disk).unwrap().ledger.get_metadata(b"promise"), Some(&[3][..]));
+}
