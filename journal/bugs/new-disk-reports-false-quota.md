@@ -7,5 +7,5 @@
   counted quota as unavailable. A directory node recounts at once. An answered poll ends that state, and so does a recount whose unread requesters cannot raise the tier.
 - **Rejected, by reading:** accepting such puts. Replicas would refuse a commit far above the real quota, which blocks the shard's purges too.
 - **Cost and limit:** such puts still fail while the deciding receipts are unreadable, now as unavailable, and so do those of a lab that really is above its quota.
-  For other labs, the node still enforces lower bounds as a replica and as a worker. A directory node of 0.4.0 still answers polls with its lower bound.
+  For other labs, the node still enforces [lower bounds](new-disk-lowers-other-labs-tier.md) as a replica and as a worker. A directory node of 0.4.0 still answers polls with its lower bound.
 - **Tests:** `test_only_node_forgets_tier` and `test_new_disk_reports_false_quota`, which both fail on 0.4.0.

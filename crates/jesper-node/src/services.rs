@@ -78,6 +78,7 @@ impl Services {
             protected_paths: vec![node_directory, config.data_directory.clone()],
             has_new_disk: core.member().incarnation > 0
                 || !core.membership().is_first_node(&core.member().node),
+            has_unverified_disk: core.ledger().is_unverified(),
             on_tiers: Box::new(move |tiers, is_own_tier_unknown| {
                 inbox.push_event(Event::Tiers { tiers, is_own_tier_unknown })
             }),

@@ -66,6 +66,8 @@ pub(crate) struct TallyService {
     earned_tiers: Mutex<EarnedTiers>,
     /// The node has a new disk, so its own lab may have earned a higher tier than the one in `earned_tiers`.
     is_own_tier_unknown: AtomicBool,
+    /// The same for a disk that may be an old copy. Its tiers were earned, so the node still answers polls.
+    is_own_tier_outdated: AtomicBool,
     tiers_save_lock: tokio::sync::Mutex<()>,
     /// The penalized labs with the time at which the node reported them.
     penalties: Mutex<Option<(BTreeSet<LabId>, Instant)>>,
@@ -87,16 +89,18 @@ impl TallyService {
         node: NodeId,
         state_directory: PathBuf,
         has_new_disk: bool,
+        has_unverified_disk: bool,
         on_tiers: Box<dyn Fn(Tiers, bool) + Send + Sync>,
         scan_runtime: Handle,
     ) -> Arc<Self> {
         let removal_count = load_cache(&state_directory.join(REMOVAL_COUNT_FILE_NAME));
         let is_own_tier_unknown = has_new_disk && removal_count.is_none();
+        let is_own_tier_outdated = has_unverified_disk && !is_own_tier_unknown;
         let earned_tiers = EarnedTiers {
             tiers: load_cache(&state_directory.join(TIERS_FILE_NAME)).unwrap_or_default(),
             removal_count: removal_count.unwrap_or_default(),
         };
-        on_tiers(earned_tiers.tiers.clone(), is_own_tier_unknown);
+        on_tiers(earned_tiers.tiers.clone(), is_own_tier_unknown || is_own_tier_outdated);
         let client = client.clone().with_timeout(READ_TIMEOUT);
         let state: TallyState = load_cache(&state_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         Arc::new(Self {
@@ -110,6 +114,7 @@ impl TallyService {
             last_pass: Mutex::new((Instant::now(), 0)),
             earned_tiers: Mutex::new(earned_tiers),
             is_own_tier_unknown: is_own_tier_unknown.into(),
+            is_own_tier_outdated: is_own_tier_outdated.into(),
             tiers_save_lock: Default::default(),
             penalties: Mutex::default(),
             on_tiers,
@@ -129,11 +134,17 @@ impl TallyService {
             Ok(tiers) => {
                 let own_tier = tiers.get(&self.node.lab).copied().unwrap_or(0);
                 self.adopt_polled_tiers(tiers).await;
-                self.confirm_own_tier(own_tier).await;
+                // A directory node may have answered its own poll.
+                match is_directory_node && self.is_own_tier_outdated.load(SeqCst) {
+                    true => self.recount_own_tier().await,
+                    false => self.confirm_own_tier(own_tier).await,
+                }
             }
             // A directory node that does not know its own lab's tier refuses polls, but still counts the other labs'.
             Err(_) if !is_directory_node => self.start_peer_queries(),
-            Err(_) if self.is_own_tier_unknown.load(SeqCst) => self.recount_own_tier().await,
+            Err(_) if self.is_own_tier_unknown.load(SeqCst) || self.is_own_tier_outdated.load(SeqCst) => {
+                self.recount_own_tier().await
+            }
             Err(_) => {}
         }
     }
@@ -149,12 +160,12 @@ impl TallyService {
         }
     }
 
-    /// Clears `is_own_tier_unknown` if the own lab's enforced tier has reached `max_tier`, its upper bound.
+    /// Clears `is_own_tier_unknown` and `is_own_tier_outdated` if the own lab's enforced tier has reached `max_tier`, its upper bound.
     async fn confirm_own_tier(&self, max_tier: usize) {
         let _guard = self.tiers_save_lock.lock().await;
         let earned = self.get_earned_tiers();
         if earned.tiers.get(&self.node.lab).copied().unwrap_or(0) >= max_tier
-            && self.is_own_tier_unknown.swap(false, SeqCst)
+            && self.is_own_tier_unknown.swap(false, SeqCst) | self.is_own_tier_outdated.swap(false, SeqCst)
         {
             self.publish_tiers(earned).await;
         }
@@ -352,7 +363,7 @@ impl TallyService {
     /// The caller must hold `tiers_save_lock`.
     async fn publish_tiers(&self, earned: EarnedTiers) {
         let is_own_tier_unknown = self.is_own_tier_unknown.load(SeqCst);
-        (self.on_tiers)(earned.tiers.clone(), is_own_tier_unknown);
+        (self.on_tiers)(earned.tiers.clone(), is_own_tier_unknown || self.is_own_tier_outdated.load(SeqCst));
         // A crash between the files only repeats the replacement.
         save_cache(self.state_directory.join(TIERS_FILE_NAME), earned.tiers).await;
         // Without this file, the tier is still unknown after a restart.

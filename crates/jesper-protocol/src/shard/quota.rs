@@ -73,7 +73,7 @@ impl LocalShard {
             (gossip.get_usage(owner), context.get_quota(owner), context.get_tier(owner));
         if context.is_own_tier_unknown && !context.penalized_labs.contains(owner) {
             return Err(Refusal::Unavailable(format!(
-                "the node has a new disk, and cannot tell yet whether its lab has earned more than tier {tier}; `jesper tier` names any unread receipts"
+                "the node has a new or unverified disk, and cannot tell yet whether its lab has earned more than tier {tier}; `jesper tier` names any unread receipts"
             )));
         }
         Err(Refusal::QuotaExceeded(format!(
