@@ -17,5 +17,12 @@
 - **Open:** Damage beyond the parity has the old results: `test_damage_beyond_parity_quarantines_node` and `test_header_beyond_parity_blocks_last_copy`, both expected to fail.
   They delete the parity files. The second needs a new feature: no receiver can verify a chain without that header, so the owner would have to sign a tree without the key.
   Damage to the last sync marker loses no covered entry, but after a crash it can [cost the incarnation](corrupt-sync-marker-costs-incarnation.md).
+- **Failed attempts beyond the parity,** both built and discarded:
+  - Replay skipped to the next intact frame and took a new incarnation. Of 131 single corrupt sectors in a log of two shards, 74 made replay panic, 2 left an undecodable
+    entry, 54 still counted as damage, and 1 opened. In the regression test, the three nodes accepted no connections, in 3 of 3 runs. Events depend on earlier ones: a put
+    commit's head is derived from the shard's previous head, and a settle names a commit of the tail. Nothing stored says which shards, truncations or promises a gap held,
+    so isolating it needs a per-shard sequence number in each event, which is a format change.
+  - An export omitted the corrupt link and its predecessors. The receiver refused the transfer with `UnexpectedRecord`, and the regression test failed in 3 of 3 runs.
+    Accepting a cut chain would let a lying last replica drop any history. Marking the cut needs a new transfer item, which nodes of 0.4.0 cannot decode.
 - **Tests:** `test_corrupt_sector_quarantines_node`, `test_corrupt_header_blocks_last_copy`, and the store's tests in `parity.rs`, which damage every block of every file.
   Tests of the other repairs now delete the parity files with their damage.
