@@ -39,10 +39,15 @@ def test_new_incarnation_keeps_purged_value(is_control):
         # A deposed writer follows the shard for a few seconds.
         time.sleep(12)
         pool.stop_node(interim_writer, signal.SIGTERM)
+        directory = pool.get_data_directory(interim_writer)
         if not is_control:
-            overwrite_last_frame(pool.get_data_directory(interim_writer), b"\x55")
+            overwrite_last_frame(directory, b"\x55", 1)
+            # Corrupt bytes after the marker could hide a batch.
+            with open(max(directory.glob("*.segment")), "ab") as file:
+                file.write(b"\x55" * 100)
         pool.start_node(interim_writer)
         pool.wait_until_listening([interim_writer])
+        require(is_control or any(directory.glob("quarantine/*/*.tail")), f"{interim_writer} has kept its incarnation")
         time.sleep(12)
         require(interim_writer in list_holders(), f"{interim_writer} does not hold the value before the purge")
         pool.run_checked("rm", "--purge", ADDRESS)
