@@ -5,8 +5,6 @@ Each redirect of its put of 1 MB costs an upload of 8.5 s. `--control` writes 30
 
 import os
 
-import pytest
-
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, limit_client_uplink
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result
@@ -14,7 +12,6 @@ from regressions.harness.support import describe_result
 ADDRESS = "lab-00:data/key"
 
 
-@pytest.mark.xfail(reason="a series of reports ends during each upload of the value", strict=False)
 def test_slow_client_never_causes_takeover(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=3", timeout="60s") as pool:
         enable_firewall(pool)

@@ -3,8 +3,6 @@
 `--control` stops the first node before the client's puts, so that it redirects nothing.
 """
 
-import pytest
-
 from regressions.harness.network_faults import CLIENT_GROUP_ID, block_connections, enable_firewall, partition_nodes
 from regressions.harness.pool import Pool
 from regressions.harness.support import describe_result, require_within
@@ -17,7 +15,6 @@ def find_writer(pool):
     return pool.locate_key(ADDRESS)["writer"]
 
 
-@pytest.mark.xfail(reason="the third node does not learn of the delegation", strict=False)
 def test_unreachable_delegate_is_never_replaced(is_control):
     with Pool("--labs=6", "--nodes-per-lab=1", "--first-lab-nodes=3", timeout="60s") as pool:
         enable_firewall(pool)

@@ -345,3 +345,32 @@ fn reports_of_an_unreachable_writer_reach_the_node_that_can_take_over() {
         }
     }
 }
+
+#[test]
+fn a_report_is_repeated_only_for_a_writer_that_has_not_replied_since() {
+    for (answers_probes, expected_report_count) in [(false, 2), (true, 1)] {
+        let mut pool = FakePool::with_lab_size(0, 2);
+        let writer = pool.keys.membership.list_writers(&pool.shards[0].descriptor)[0];
+        let client = create_client(&pool).with_timeout(std::time::Duration::from_secs(3));
+        let (mut is_disconnected, mut is_redirected, mut report_count) = (false, false, 0);
+        // After one disconnection and one redirect, no upload ends before the timeout.
+        let react = |node, request: &Request| match request {
+            Request::Write(_) if node == writer && !std::mem::replace(&mut is_disconnected, true) => {
+                Reaction::Disconnect { is_unsent: true }
+            }
+            Request::Write(_) if node != writer && !std::mem::replace(&mut is_redirected, true) => {
+                Response::Refused(Refusal::NotWriter { hint: Some(writer) }).into()
+            }
+            Request::Write(_) => Reaction::Ignore,
+            Request::ReportUnreachableWriter { .. } => {
+                report_count += 1;
+                Response::Done.into()
+            }
+            _ if node == writer && !answers_probes => Reaction::Ignore,
+            _ => pool.respond(request).into(),
+        };
+        let result = run_operation(&client, client.put(create_key("a"), vec![0; 64 << 10]), react);
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{:?}", result.err());
+        assert_eq!(report_count, expected_report_count, "answers_probes {answers_probes}");
+    }
+}

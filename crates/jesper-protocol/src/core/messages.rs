@@ -124,6 +124,13 @@ impl Core {
             let is_invited = match message {
                 ShardMessage::Learn => true,
                 ShardMessage::Prepare { .. } | ShardMessage::Probe(_) => descriptor.owner == me.lab,
+                // A successor of the delegate needs the shard only once a client's write has opened it.
+                ShardMessage::Delegate(delegate)
+                    if LocalShard::list_successor_writers(&self.context, descriptor, delegate)
+                        .any(|node| node == me) =>
+                {
+                    false
+                }
                 ShardMessage::Delegate(_) | ShardMessage::RequestTakeover(_) => {
                     descriptor.owner == me.lab && from.lab == me.lab
                 }

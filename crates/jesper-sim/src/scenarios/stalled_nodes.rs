@@ -1,19 +1,27 @@
 //! Scenarios in which a node answers pings, but makes no progress as a writer, a candidate or a learner.
 
-use jesper_types::{Timestamp, status::ShardRole};
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use jesper_types::{Operation, Timestamp, status::ShardRole, wire::Request};
 
 use super::{Roles, campaigns::get_certified_term};
 use crate::{
     checkers::{CheckResult, ensure},
+    client::{Action, Write},
     config::Config,
-    network::Endpoint,
-    scheduler::SECOND,
-    simulation::Simulation,
+    network::{Endpoint, Payload},
+    scheduler::{MILLISECOND, SECOND},
+    simulation::{Event, Simulation},
+    workload::create_key,
 };
 
 pub fn add_spare_labs(config: &mut Config) {
     config.node_counts.push(1);
     config.limits.repair_grace_ms = 1000;
+}
+
+pub fn add_owner_nodes(config: &mut Config) {
+    config.node_counts[0] += config.seed as usize / 3 % 3;
 }
 
 /// The first one or two nodes in failover order reach only their own lab. The writer gets its shard back afterwards.
@@ -217,6 +225,69 @@ pub fn disconnect_client_from_writer(
     for &index in &writers[..1 + seed % 2] {
         simulation.block_links(&[Endpoint::Client(0)], &[Endpoint::Node(index)]);
     }
+    require_stable_writer(simulation)?;
+    simulation.finish_run()
+}
+
+/// The first node reaches no replica, is full or has a hung disk, and the client cannot reach its delegate.
+pub fn disconnect_client_from_delegate(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    match simulation.config.seed % 3 {
+        0 => {
+            let others = list_nodes_of_other_labs(simulation);
+            partition_nodes(simulation, &writers[..1], &others);
+        }
+        1 => {
+            let disk = &simulation.nodes[writers[0]].disk;
+            disk.set_capacity(disk.get_used_bytes());
+        }
+        _ => hang_disk(simulation, writers[0]),
+    }
+    simulation.require_put()?;
+    simulation.run_for(10 * SECOND)?;
+    simulation.require_put()?;
+    let delegate = writers[1..].iter().copied().find(|&index| is_writer(simulation, index));
+    ensure!(delegate.is_some(), Convergence, "no other node has replaced the stalled writer");
+    simulation.block_links(&[Endpoint::Client(0)], &Vec::from_iter(delegate.map(Endpoint::Node)));
+    require_stable_writer(simulation)?;
+    finish_after_power_loss(simulation, writers[0])
+}
+
+/// The client cannot reach the writer, and each upload of its value takes longer than a node keeps a report.
+pub fn disconnect_slow_client_from_writer(
+    simulation: &mut Simulation,
+    Roles { writers, .. }: Roles,
+) -> CheckResult {
+    let upload_duration = 6500 * MILLISECOND + simulation.config.seed % 10 * 100 * MILLISECOND;
+    let (uploads, writer) = (Rc::new(RefCell::new(Vec::new())), Endpoint::Node(writers[0]));
+    let captured = uploads.clone();
+    simulation.block_links(&[Endpoint::Client(0)], &[writer]);
+    simulation.network.diversion = Some(Box::new(move |packet| {
+        let is_upload =
+            matches!(packet.payload, Payload::Request(_, Request::Write(_))) && packet.destination != writer;
+        captured.borrow_mut().extend(is_upload.then(|| packet.clone()));
+        is_upload
+    }));
+    let first_term = get_certified_term(simulation);
+    let client = &mut simulation.clients[0].handle;
+    *client = client.clone().with_timeout(Duration::from_secs(60));
+    let operation = Operation::Put { value: vec![0; 1 << 20].into(), metadata: Vec::new() };
+    let action = Action::Write(Write { operation, ..simulation.create_put(create_key(0)) });
+    let call_index = simulation.start_call(0, simulation.pool.labs[0].id, action)?;
+    simulation.wait_until(10 * MILLISECOND, 61 * SECOND, |simulation| {
+        for packet in uploads.take() {
+            let arrival_time = simulation.scheduler.now + upload_duration;
+            simulation.scheduler.schedule_at(arrival_time, Event::Deliver(Box::new(packet)));
+        }
+        Ok(simulation.history[call_index].outcome.is_none().then_some("the put outlived its timeout"))
+    })?;
+    let error = simulation.history[call_index].get_error().map(ToString::to_string);
+    ensure!(error.is_none(), Robustness, "the slow put failed: {error:?}");
+    simulation.network.diversion = None;
+    let term_count = get_certified_term(simulation).number - first_term.number;
+    ensure!(term_count <= 2, Robustness, "the slow put started {term_count} terms");
     require_stable_writer(simulation)?;
     simulation.finish_run()
 }

@@ -10,7 +10,7 @@ use jesper_types::{
     wire::{MAX_PROBED_WRITERS, Refusal, Request},
 };
 
-use super::{Purpose, Submission};
+use super::{Purpose, Submission, admission::LARGE_VALUE_BYTES};
 use crate::{
     Answer,
     records::{Environment, liveness::PROBE_TIMEOUT_US},
@@ -33,6 +33,8 @@ pub(super) struct ReportSeries {
     started_at: Timestamp,
     reported_at: Timestamp,
     is_declined: bool,
+    /// The writer to report once more if no further redirect arrives: see [`Submission::repeat_due_reports`].
+    pending_suspect: Option<NodeId>,
 }
 
 impl<E: Environment> Submission<'_, E> {
@@ -43,12 +45,7 @@ impl<E: Environment> Submission<'_, E> {
             return Some(probe_at);
         }
         if self.get_send_time(node, Purpose::Probe).is_none_or(|time| time < probe_at) {
-            let range = KeyRange::point(self.request.key.as_bytes());
-            self.exchange.send_request(
-                node,
-                Request::Freshness { shard: self.request.shard, range },
-                Purpose::Probe,
-            );
+            self.send_probe(node);
             // The shared timeout does not grow with the value.
             if !self.is_large_transfer()
                 && self.exchange.client.view().get_health(node).write_liveness.try_start_probe(now)
@@ -108,21 +105,61 @@ impl<E: Environment> Submission<'_, E> {
             self.report_series.retain(|series| series.node != node);
             return;
         }
-        let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect: writer };
-        self.exchange.send_request(node, request, Purpose::Probe);
+        self.send_report(node, writer);
         let now = self.exchange.now;
+        let pending_suspect = (self.get_value_size() >= LARGE_VALUE_BYTES).then_some(writer);
+        // A writer that answers again must cancel the repetition.
+        if pending_suspect.is_some() && self.get_send_time(writer, Purpose::Probe).is_none() {
+            self.send_probe(writer);
+        }
         if let Some(series) = self.report_series.iter_mut().find(|series| series.node == node) {
             // The redirect reflects only the earlier reports.
             series.is_declined = series.reported_at >= series.started_at + MAX_REPORT_DURATION_US;
             series.reported_at = now;
+            series.pending_suspect = pending_suspect.filter(|_| !series.is_declined);
         } else {
             self.report_series.push(ReportSeries {
                 node,
                 started_at: now,
                 reported_at: now,
                 is_declined: false,
+                pending_suspect,
             });
         }
+    }
+
+    /// Repeats each report once, unless its writer has replied since. The next redirect of a large value needs another
+    /// upload, which can outlast the node's series of reports. Returns when the next repetition is due.
+    pub(super) fn repeat_due_reports(&mut self) -> Timestamp {
+        let mut next_due_at = Timestamp::MAX;
+        for index in 0..self.report_series.len() {
+            let series = &mut self.report_series[index];
+            let (node, reported_at) = (series.node, series.reported_at);
+            let due_at = reported_at + MAX_REPORT_DURATION_US;
+            if due_at > self.exchange.now {
+                next_due_at = next_due_at.min(series.pending_suspect.map_or(Timestamp::MAX, |_| due_at));
+            } else if let Some(writer) = series.pending_suspect.take()
+                && self.exchange.client.view().get_health(writer).write_liveness.get_reply_time()
+                    < reported_at
+            {
+                self.send_report(node, writer);
+            }
+        }
+        next_due_at
+    }
+
+    fn send_report(&mut self, node: NodeId, suspect: NodeId) {
+        let request = Request::ReportUnreachableWriter { shard: self.request.shard, suspect };
+        self.exchange.send_request(node, request, Purpose::Probe);
+    }
+
+    fn send_probe(&mut self, node: NodeId) {
+        let range = KeyRange::point(self.request.key.as_bytes());
+        self.exchange.send_request(
+            node,
+            Request::Freshness { shard: self.request.shard, range },
+            Purpose::Probe,
+        );
     }
 
     /// Selects `node` again, or the next node once `node` has declined, if a large value still has an open attempt on the

@@ -136,7 +136,11 @@ impl<'a, E: Environment> Submission<'a, E> {
         loop {
             // A shard without a quorum must not block its writer's other shards.
             writer_permit.take_if(|_| self.outage.is_some());
-            let wake_at = if self.exchange.is_sealed() { self.exchange.now } else { self.send_attempt() };
+            let wake_at = if self.exchange.is_sealed() {
+                self.exchange.now
+            } else {
+                self.repeat_due_reports().min(self.send_attempt())
+            };
             let waiting_since = self.exchange.now;
             let event = self.exchange.wait_for_event(self.limit_wake_time(wake_at)).await;
             if let Event::Reply(call, Ok(_) | Err(Answer::Refused(_))) = &event {

@@ -1,7 +1,7 @@
 //! A node that should write a shard, but lacks the replicas or the disk for it, asks its lab's other nodes in turn to
 //! become its delegate. It keeps its term or campaign until one accepts, because it may be part of the only quorum.
 
-use jesper_types::{MAX_VALUE_BYTES, NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
+use jesper_types::{Descriptor, MAX_VALUE_BYTES, NodeId, QUORUM_SIZE, Timestamp, wire::MAX_PROBED_WRITERS};
 
 use crate::{
     MILLISECOND, SECOND,
@@ -67,8 +67,35 @@ impl LocalShard {
         self.get_delegate(context).filter(|node| *node != context.me.node && self.leadership.stall.is_some())
     }
 
-    /// Becomes the delegate, or renews the lease, if this node has what `from` lacks.
+    /// Tells this node's successors too if it accepts. Their redirects to the stalled `from` would get them no report
+    /// from a client that cannot reach this node.
     pub fn handle_takeover_request(&mut self, context: &mut Context, from: NodeId, request: TakeoverRequest) {
+        if self.try_take_over(context, from, request) {
+            let me = context.me.node;
+            let successors = Self::list_successor_writers(context, self.descriptor(), me)
+                .filter(|node| *node != from && !context.is_down(node));
+            for node in Vec::from_iter(successors.take(MAX_PROBED_WRITERS)) {
+                self.send_message(context, node, ShardMessage::Delegate(me));
+            }
+        }
+    }
+
+    /// Returns the owner's nodes that follow `writer` in failover order.
+    pub fn list_successor_writers(
+        context: &Context,
+        descriptor: &Descriptor,
+        writer: NodeId,
+    ) -> impl Iterator<Item = NodeId> + use<> {
+        context
+            .membership
+            .list_writers(descriptor)
+            .into_iter()
+            .skip_while(move |node| *node != writer)
+            .skip(1)
+    }
+
+    /// Becomes the delegate, or renews the lease, and returns true, if this node has what `from` lacks.
+    fn try_take_over(&mut self, context: &mut Context, from: NodeId, request: TakeoverRequest) -> bool {
         self.list_peers(context).into_iter().for_each(|peer| context.probe_node(peer));
         let contacts = self
             .list_remaining_replicas(context)
@@ -82,8 +109,11 @@ impl LocalShard {
             && (!request.needs_space || context.ledger.has_space(MIN_DELEGATE_SPACE_BYTES))
             && !self.lacks_index_space(context)
             && !self.has_repeated_commit_failures(context);
-        if has_replicas && has_disk && !context.is_stopping && context.membership.is_active(&context.me.node)
-        {
+        let is_accepted = has_replicas
+            && has_disk
+            && !context.is_stopping
+            && context.membership.is_active(&context.me.node);
+        if is_accepted {
             let me = context.me.node;
             self.handle_delegation(context, me);
             // A client that cannot reach `from` tries the next nodes, which must not redirect it there.
@@ -94,6 +124,7 @@ impl LocalShard {
                 self.send_message(context, node, ShardMessage::Delegate(me));
             }
         }
+        is_accepted
     }
 
     /// Takes over from `writer` once clients have failed to reach it for [`TAKEOVER_DELAY`], which `writer` itself cannot
@@ -114,7 +145,7 @@ impl LocalShard {
             let min_replica_count = REPLICA_MAJORITY as u8;
             let request =
                 TakeoverRequest { min_replica_count, max_sync_duration: u64::MAX, needs_space: true };
-            self.handle_takeover_request(context, writer, request);
+            self.try_take_over(context, writer, request);
         } else {
             self.leadership.unreachable_report_times = Some((started_at, context.now));
         }
