@@ -9,7 +9,7 @@
 - **Also fixed:** Such a node now applies purges of those keys, whose release would have blocked the release queue of all shards. Releases that free only values pass it.
 - **Rejected, by reading:** Counting the file as corrupt after a timeout, or relocating its records. After a longer transient error, the first has quarantined an intact
   store, and the second has left values that no purge reaches.
-- **Cost:** Up to 4,096 headers in memory. A node fetches at most ten a second.
+- **Cost:** Each fetched header stays in memory [until its record is replaced](header-cache-livelock.md). A node fetches at most ten a second.
 - **Limit:** The file is not repaired, so other replicas serve its versions, and a restart needs an empty data directory. Compactions, retries and expiries were [fixed later](unreadable-file-blocks-other-work.md).
   Dropped shards that are queued after a blocked release keep their space.
 - **Tests:** `test_unreadable_file_is_not_repaired.py`, `a_purge_of_an_unreadable_record_commits_and_blocks_no_later_erasure`.

@@ -2,6 +2,9 @@
 //!
 //! A mutation needs only the header of the record that it replaces, and the tree's leaf authenticates that. The error
 //! may be transient, so the copy stays in memory, and the new record still refers to the stored one.
+//!
+//! A failed commit or transfer starts again, and can need any number of headers. No header is therefore evicted while
+//! it is its key's latest one.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,13 +17,14 @@ use super::{ChainLink, Ledger};
 use crate::{ReadError, StoreError};
 
 const MAX_REQUESTS: usize = 1024;
-/// Twice the number that one commit can need.
-const MAX_HEADERS_PER_GENERATION: usize = 2048;
+/// Each selection leads to at most one fetch, so eviction is faster than insertion.
+const EVICTION_CHECKS_PER_SELECTION: usize = 4;
 
 #[derive(Default)]
 pub(super) struct HeaderCache {
-    /// The current and the previous generation of headers, by hash.
-    generations: [HashMap<Hash, RecordHeader>; 2],
+    headers: HashMap<Hash, RecordHeader>,
+    /// The links of `headers`, in the order of their next eviction check.
+    cached_links: VecDeque<ChainLink>,
     /// The links that await [`Ledger::cache_header`].
     requests: RefCell<VecDeque<ChainLink>>,
     /// Alternates, so that a request without an answer does not starve the damaged links, nor the reverse.
@@ -36,6 +40,7 @@ impl Ledger {
 
     /// Returns the unreadable and the damaged links that another replica must supply, one per call and in turn.
     pub fn select_missing_link(&mut self) -> Option<ChainLink> {
+        self.evict_replaced_headers();
         self.header_cache.prefers_request ^= true;
         match self.header_cache.prefers_request {
             true => self.select_unreadable_link().or_else(|| self.select_damaged_link()),
@@ -45,15 +50,16 @@ impl Ledger {
 
     /// Keeps the untrusted `header` if its hash was requested. Returns whether it was.
     pub fn cache_header(&mut self, header: &RecordHeader) -> bool {
-        let HeaderCache { generations, requests, .. } = &mut self.header_cache;
+        let HeaderCache { headers, cached_links, requests, .. } = &mut self.header_cache;
         let (hash, requests) = (header.compute_hash(), requests.get_mut());
         let Some(index) = requests.iter().position(|link| link.hash == hash) else { return false };
-        requests.remove(index);
-        if generations[0].len() >= MAX_HEADERS_PER_GENERATION {
-            generations[1] = std::mem::take(&mut generations[0]);
-        }
-        generations[0].insert(hash, header.clone());
+        cached_links.extend(requests.remove(index));
+        headers.insert(hash, header.clone());
         true
+    }
+
+    pub fn count_cached_headers(&self) -> usize {
+        self.header_cache.headers.len()
     }
 
     /// Returns the header of `leaf`, which is that of `key` at the shard's settled or last head.
@@ -63,8 +69,8 @@ impl Ledger {
         key: &Key,
         leaf: &Leaf,
     ) -> Result<RecordHeader, ReadError> {
-        let (HeaderCache { generations, requests, .. }, hash) = (&self.header_cache, leaf.digest);
-        if let Some(header) = generations.iter().find_map(|headers| headers.get(&hash)) {
+        let (HeaderCache { headers, requests, .. }, hash) = (&self.header_cache, leaf.digest);
+        if let Some(header) = headers.get(&hash) {
             return Ok(header.clone());
         }
         let result = self.load_record(leaf.location);
@@ -84,16 +90,30 @@ impl Ledger {
 
     /// Also drops the requests for links that are no longer their key's latest one.
     fn select_unreadable_link(&self) -> Option<ChainLink> {
-        let is_latest = |link: &ChainLink| {
-            let shard = self.get_shard(&link.shard_id);
-            let mut roots = shard.into_iter().flat_map(|shard| [shard.settled_root, shard.get_last_root()]);
-            roots.any(|root| {
-                self.forest.get(root, link.key.as_bytes()).is_some_and(|leaf| leaf.digest == link.hash)
-            })
-        };
         let mut requests = self.header_cache.requests.borrow_mut();
-        let link = std::iter::from_fn(|| requests.pop_front()).find(is_latest)?;
+        let link = std::iter::from_fn(|| requests.pop_front()).find(|link| self.is_latest_link(link))?;
         requests.push_back(link.clone());
         Some(link)
+    }
+
+    /// Checks the next cached headers, and evicts those that are no longer their key's latest one.
+    fn evict_replaced_headers(&mut self) {
+        for _ in 0..EVICTION_CHECKS_PER_SELECTION {
+            let Some(link) = self.header_cache.cached_links.pop_front() else { return };
+            if self.is_latest_link(&link) {
+                self.header_cache.cached_links.push_back(link);
+            } else {
+                self.header_cache.headers.remove(&link.hash);
+            }
+        }
+    }
+
+    /// Returns whether `link` is its key's leaf at the shard's settled or last head.
+    fn is_latest_link(&self, link: &ChainLink) -> bool {
+        let shard = self.get_shard(&link.shard_id);
+        let mut roots = shard.into_iter().flat_map(|shard| [shard.settled_root, shard.get_last_root()]);
+        roots.any(|root| {
+            self.forest.get(root, link.key.as_bytes()).is_some_and(|leaf| leaf.digest == link.hash)
+        })
     }
 }

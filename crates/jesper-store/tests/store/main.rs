@@ -7,6 +7,7 @@ mod crashes;
 mod deferred_reads;
 mod disks;
 mod harness;
+mod header_cache;
 mod parity;
 mod quarantine;
 mod reclaiming;
