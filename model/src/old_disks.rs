@@ -71,6 +71,8 @@ pub struct State {
     rollback_count: u8,
     /// The bit set of the replicas that the learner has counted as lacking the write.
     learner_peers: u8,
+    /// A restored member has finished its comparison without the write. If that is a seal, it skips the successor's.
+    has_excluded_successor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -208,6 +210,7 @@ impl Model for Config {
                         (own.has_min_vote, own.covered_peers, own.verified_peers) = (true, 0, 0);
                         return Some(next);
                     }
+                    next.has_excluded_successor |= state.is_write_saved() && !own.has_write;
                     own.has_promise |= own.has_compared_promise && self.restores_promises;
                     *own = Member {
                         is_unverified: false,
@@ -242,6 +245,9 @@ impl Model for Config {
                     || config
                         .learner_rule
                         .is_none_or(|rule| state.learner_peers.count_ones() < rule.replica_count)
+            }),
+            Property::always("no restored member excludes a saved seal", |_, state: &State| {
+                !state.has_excluded_successor
             }),
             Property::sometimes(COVERAGE_PROPERTY, |config: &Config, state: &State| {
                 state.rollback_count == config.rollback_count

@@ -124,6 +124,19 @@ fn only_three_verified_replicas_show_a_learner_that_no_seal_was_saved() {
 }
 
 #[test]
+fn fewer_peers_than_a_quorum_do_not_exclude_a_successor() {
+    let create_config = |unverified_peer_count| old_disks::Config {
+        rollback_count: 1,
+        unverified_peer_count,
+        ..OLD_DISKS_CONFIG
+    };
+    assert_eq!(check_model(create_config(4), false).violation, None);
+    // With two replicas removed, two others remain.
+    let violated_property = check_model(create_config(2), true).violation.map(|(property, _)| property);
+    assert_eq!(violated_property, Some("no restored member excludes a saved seal"));
+}
+
+#[test]
 fn votes_of_full_replicas_with_old_disks_hide_no_write_and_no_promise() {
     use old_disks::FullReplicaVote::*;
     let create_config = |vote, has_failover| old_disks::Config {

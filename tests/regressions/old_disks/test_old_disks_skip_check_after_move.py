@@ -6,8 +6,6 @@ current disks.
 
 import time
 
-import pytest
-
 from regressions.harness.membership import require_lab_success, retire_node, run_lab_command
 from regressions.harness.pool import Pool
 from regressions.harness.support import require_within
@@ -26,7 +24,6 @@ def replace_replicas(pool, nodes):
         retire_node(pool, node)
 
 
-@pytest.mark.xfail(reason="a rolled-back replica counts as verified", strict=False)
 def test_old_disks_skip_check_after_move(is_control):
     with Pool("--labs=9", "--nodes-per-lab=1") as pool:
         pool.start_all()

@@ -31,7 +31,12 @@ pub(crate) struct Rejoin {
     is_log_unverified: bool,
     /// The log is unverified because this replica has erased it, so its receipts prove no rollback.
     pub(super) is_copy_erased: bool,
+    /// The log is verified, but an earlier process may have signed in a successor, whose members can differ. The stored
+    /// mark stays meanwhile, so a restart repeats the verification.
+    may_have_joined_successor: bool,
     may_be_retired: bool,
+    /// This node is neither a replica nor a node of the owner.
+    is_learner: bool,
     log_states: BTreeMap<NodeId, LogState>,
     /// The lowest last counter that would verify the log, with the promise that it would restore. It stays valid,
     /// because an unverified replica signs nothing.
@@ -49,6 +54,10 @@ impl Rejoin {
         let key = if is_stored { get_metadata_key(id) } else { INCOMPLETE_STORE_KEY.to_vec() };
         let is_marked = context.ledger.get_metadata(&key).is_some();
         let mut rejoin = Self { may_be_retired: is_enforced(Rule::ExcludeRetirement), ..Self::default() };
+        rejoin.is_learner = context.directory.get_shard(id).is_some_and(|shard| {
+            shard.descriptor.owner != context.me.node.lab
+                && !shard.descriptor.has_replica_node(&context.me.node)
+        });
         rejoin.is_copy_erased = context.ledger.get_metadata(&get_metadata_key(id)) == Some(ERASED_COPY_MARK);
         let is_unverified = (is_marked || rejoin.is_copy_erased || context.has_unverified_disk)
             && is_enforced(Rule::VerifyOldLog);
@@ -60,8 +69,14 @@ impl Rejoin {
     pub fn inherit_checks(&mut self, context: &mut Context, id: &ShardId, parent: &Self) {
         self.may_be_retired = parent.may_be_retired;
         let creation = context.directory.get_shard(id).and_then(|shard| shard.creation.clone());
-        let is_new_shard = creation.is_some_and(|succession| parent.precedes_certificate(&succession));
-        self.set_log_unverified(context, id, parent.is_log_unverified && !is_new_shard);
+        let is_new_shard =
+            creation.as_ref().is_some_and(|succession| parent.precedes_certificate(succession));
+        // A learner's comparison assumes three holders, and a forced seal can have fewer.
+        let is_unchecked_learner = parent.is_learner
+            && creation.is_some_and(|succession| succession.is_forced())
+            && context.ledger.get_metadata(INCOMPLETE_STORE_KEY).is_some()
+            && is_enforced(Rule::VerifyOldLog);
+        self.set_log_unverified(context, id, parent.is_marked() && !is_new_shard || is_unchecked_learner);
     }
 
     /// Returns whether this learner opened the shard before its seal was certified, so that no earlier process has signed
@@ -75,7 +90,12 @@ impl Rejoin {
 
     /// Makes the replica verify its log like an old disk. Must run before the ledger erases the shard.
     pub(super) fn mark_copy_erased(&mut self, context: &mut Context, id: &ShardId) {
-        *self = Self { is_copy_erased: true, may_be_retired: self.may_be_retired, ..Self::default() };
+        *self = Self {
+            is_copy_erased: true,
+            may_be_retired: self.may_be_retired,
+            is_learner: self.is_learner,
+            ..Self::default()
+        };
         self.set_log_unverified(context, id, true);
     }
 
@@ -83,12 +103,16 @@ impl Rejoin {
     fn set_log_unverified(&mut self, context: &mut Context, id: &ShardId, is_unverified: bool) {
         self.is_log_unverified = is_unverified;
         self.is_copy_erased &= is_unverified;
-        if is_unverified {
+        if self.is_marked() {
             let mark = if self.is_copy_erased { ERASED_COPY_MARK } else { &[] };
             context.ledger.put_metadata(&get_metadata_key(id), mark.to_vec());
         } else {
             context.ledger.delete_metadata(&get_metadata_key(id));
         }
+    }
+
+    fn is_marked(&self) -> bool {
+        self.is_log_unverified || self.may_have_joined_successor
     }
 
     fn is_pending(&self) -> bool {
@@ -120,7 +144,7 @@ impl LocalShard {
     }
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
-        if !self.rejoin.is_pending() {
+        if !self.rejoin.is_pending() && !self.rejoin.is_marked() {
             return;
         }
         let was_rejoining = self.is_rejoining(context);
@@ -133,10 +157,21 @@ impl LocalShard {
                 || self.holds_saved_writes(context, last_counter))
         {
             self.restore_promise(context);
+            self.rejoin.may_have_joined_successor = true;
+            self.rejoin.set_log_unverified(context, &self.shard.id, false);
+        }
+        if self.can_exclude_successor(context, last_counter) {
+            self.rejoin.may_have_joined_successor = false;
             self.rejoin.set_log_unverified(context, &self.shard.id, false);
         }
         if !self.rejoin.is_pending() {
-            self.rejoin = Rejoin::default();
+            if !self.rejoin.is_marked() {
+                self.rejoin = Rejoin { is_learner: self.rejoin.is_learner, ..Rejoin::default() };
+            } else if self.is_checked_member(context)
+                && context.poll_interval(&mut self.rejoin.requested_at, REQUEST_INTERVAL)
+            {
+                self.request_log_states(context);
+            }
             if was_rejoining && !self.is_recovering() {
                 self.receipt_last_head(context);
             }
@@ -169,11 +204,15 @@ impl LocalShard {
         if self.descriptor().has_replica_node(&to) {
             self.comparison_nonces.own = self.comparison_nonces.own.wrapping_add(1);
         }
+        let last_counter = self.get_quorum_head(context).map(|head| head.counter);
+        // Peers conclude from verified logs that no successor exists.
+        let may_lack_seal = self.rejoin.may_have_joined_successor
+            && !self.covers_quorum(context, |state| self.covers_log(context, last_counter, state));
         let state = LogState {
             request_id,
             incarnation: context.me.incarnation,
-            is_unverified: self.rejoin.is_log_unverified,
-            last_counter: self.get_quorum_head(context).map(|head| head.counter),
+            is_unverified: self.rejoin.is_log_unverified || may_lack_seal,
+            last_counter,
             promised_terms: self.promise_state.list_promises().collect(),
             comparison_nonce: self.comparison_nonces.own,
         };
@@ -206,7 +245,7 @@ impl LocalShard {
         let is_awaited = |known: &LogState| {
             !self.covers_log(context, last_counter, known) && known.last_counter < state.last_counter
         };
-        if self.rejoin.is_log_unverified
+        if self.rejoin.is_marked()
             && state.request_id == self.opened_at
             && self.list_compared_nodes(context).contains(&from)
             && !self.rejoin.log_states.get(&from).is_some_and(is_awaited)
@@ -304,7 +343,7 @@ impl LocalShard {
     fn request_log_states(&self, context: &mut Context) {
         let mut nodes = self.list_compared_nodes(context);
         // A replica can stay full for days, and each request makes the writer confirm receipts.
-        if self.find_min_vote(context).is_some() {
+        if !self.rejoin.is_log_unverified || self.find_min_vote(context).is_some() {
             nodes.retain(|node| !self.rejoin.log_states.contains_key(node));
         }
         for node in nodes {
@@ -325,9 +364,6 @@ impl LocalShard {
 
     /// Returns whether a log up to `last_counter` covers that of a member which still holds each write that this one
     /// may have receipted.
-    ///
-    /// Such a write has three holders among the other five members. Three verified logs include one of them, and so do
-    /// any four logs if only one more disk is old. Heads count without a certificate, which perhaps only a client has.
     fn holds_saved_writes(&self, context: &Context, last_counter: Option<Counter>) -> bool {
         // A promise that cannot be restored may be true, so its sender counts as silent.
         let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
@@ -336,17 +372,39 @@ impl LocalShard {
             self.covers_log(context, last_counter, state)
                 && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
         };
-        let find_covered_state = |member: &Member| {
-            let state = self.rejoin.log_states.get(&member.node);
-            state.filter(|state| state.incarnation == member.incarnation && is_covered(state))
+        self.list_remaining_replicas(context).all(|replica| {
+            replica.node == context.me.node || self.get_log_state(&replica).is_some_and(is_covered)
+        }) || self.covers_quorum(context, is_covered)
+    }
+
+    /// Returns whether the compared logs show that the shard had no certified seal when this process opened it.
+    ///
+    /// They include a holder of such a seal, and every log that reaches its counter is sealed. The remaining replicas do
+    /// not suffice, because a move may have replaced the removed ones. Neither does a later promise, which does not
+    /// bind this member in a successor.
+    fn can_exclude_successor(&self, context: &Context, last_counter: Option<Counter>) -> bool {
+        let covers_holder = if self.rejoin.is_learner {
+            let counters = self.rejoin.verified_counters.values();
+            counters.filter(|counter| **counter <= last_counter).count() >= REPLICA_MAJORITY
+        } else {
+            self.rejoin.may_have_joined_successor
+                && self.covers_quorum(context, |state| state.last_counter <= last_counter)
         };
+        self.rejoin.is_marked() && covers_holder && !self.is_sealed(context)
+    }
+
+    fn get_log_state(&self, member: &Member) -> Option<&LogState> {
+        self.rejoin.log_states.get(&member.node).filter(|state| state.incarnation == member.incarnation)
+    }
+
+    /// Returns whether the states that `is_covered` selects include that of a holder of each certified commit.
+    ///
+    /// Such a commit has three holders among the other five members. Three verified logs include one of them, and so do
+    /// any four logs if only one more disk is old. Heads count without a certificate, which perhaps only a client has.
+    fn covers_quorum(&self, context: &Context, is_covered: impl Fn(&LogState) -> bool + Copy) -> bool {
+        let find_covered_state =
+            |member: &Member| self.get_log_state(member).filter(|state| is_covered(state));
         let mut states = Vec::from_iter(self.descriptor().replicas.iter().filter_map(find_covered_state));
-        if self
-            .list_remaining_replicas(context)
-            .all(|replica| replica.node == context.me.node || find_covered_state(&replica).is_some())
-        {
-            return true;
-        }
         // A member that counts as silent names no writer either. Otherwise a liar could exclude two members.
         let writers = self.list_possible_writers(context, is_covered);
         if writers.is_empty() {

@@ -1,5 +1,7 @@
 //! Scenarios for several members that return from backups, or after their retirement.
 
+use std::cell::Cell;
+
 use jesper_protocol::{PeerMessage, ShardMessage};
 use jesper_types::{
     KeyRange, Member, NodeState, ShardId, Term,
@@ -321,7 +323,7 @@ pub fn open_shard_after_second_restart(
 
 /// Two replicas are down, and one seal moves two others to nodes that have rebooted before.
 pub fn move_two_replicas_to_rebooted_nodes(simulation: &mut Simulation, roles: Roles) -> CheckResult {
-    move_to_rebooted_nodes(simulation, roles)?;
+    move_to_rebooted_nodes(simulation, roles, false)?;
     simulation.require_put()?;
     simulation.require_get()?;
     simulation.finish_run()
@@ -331,7 +333,7 @@ pub fn move_two_replicas_to_rebooted_nodes(simulation: &mut Simulation, roles: R
 /// The two replicas that missed the seal must not verify them.
 pub fn restore_two_learners_after_move(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let Roles { writers, replicas } = roles;
-    let learners = move_to_rebooted_nodes(simulation, roles)?;
+    let learners = move_to_rebooted_nodes(simulation, roles, false)?;
     simulation.require_put()?;
     restart_from_backups(simulation, &learners)?;
     let nodes = [&learners[..], &replicas[..2]].concat();
@@ -348,11 +350,80 @@ pub fn restore_two_learners_after_move(simulation: &mut Simulation, roles: Roles
     simulation.finish_run()
 }
 
+/// As [`move_two_replicas_to_rebooted_nodes`], but the learners' processes restart before they learn of the seal.
+pub fn restart_two_rebooted_learners_at_move(simulation: &mut Simulation, roles: Roles) -> CheckResult {
+    for index in move_to_rebooted_nodes(simulation, roles, true)? {
+        simulation.crash_node(index, false);
+        simulation.start_node(index)?;
+    }
+    simulation.network.filter = None;
+    simulation.require_put()?;
+    simulation.require_get()?;
+    simulation.finish_run()
+}
+
+/// Two replicas of a saved write return from backups that predate a move. They verify the parent's log against two
+/// replicas that missed the move, and the replaced one, which holds the seal without its certificate.
+pub fn restore_two_replicas_beside_uncertified_seal(
+    simulation: &mut Simulation,
+    Roles { replicas, .. }: Roles,
+) -> CheckResult {
+    let shard = get_first_shard(simulation);
+    let (restored, replaced, lagging) = (&replicas[..2], replicas[2], &replicas[3..]);
+    let mut nodes = Vec::from_iter(0..=simulation.nodes.len());
+    nodes.retain(|index| !lagging.contains(index));
+    simulation.replace_node(replaced, NodeState::Draining)?;
+    simulation.connect_only(&nodes);
+    restored.iter().for_each(|&index| simulation.restore_or_create_backup(index));
+    // A receipt in another lab's shard could prove the rollback.
+    let directory = simulation.merge_directories()?;
+    let other_ids =
+        Vec::from_iter(simulation.pool.labs[1..].iter().flat_map(|lab| directory.list_shard_ids(&lab.id)));
+    simulation.network.diversion = Some(Box::new(
+        move |packet| matches!(&packet.payload, Payload::Peer(PeerMessage::Shard(id, _)) if other_ids.contains(id)),
+    ));
+    // The replaced replica receives no log position, and nothing after the seal.
+    let has_seal = Cell::new(false);
+    simulation.network.filter = Some(Box::new(move |packet| {
+        packet.destination == Endpoint::Node(replaced)
+            && match &packet.payload {
+                Payload::Peer(PeerMessage::Position { .. }) => true,
+                Payload::Peer(PeerMessage::Shard(id, ShardMessage::Append { commit, .. }))
+                    if *id == shard && commit.head.is_sealed() =>
+                {
+                    has_seal.set(true);
+                    false
+                }
+                _ => has_seal.get(),
+            }
+    }));
+    simulation.wait_until(SECOND, 60 * SECOND, |simulation| {
+        Ok((!simulation.merge_directories()?.is_sealed(&shard)).then_some("the shard has not moved"))
+    })?;
+    simulation.require_put()?;
+    restart_from_backups(simulation, restored)?;
+    simulation.connect_only(&replicas);
+    simulation.drop_messages_to(&replicas, |message| {
+        matches!(message, PeerMessage::Shard(_, ShardMessage::ConfirmReceipt(_)))
+    });
+    simulation.run_for(8 * SECOND)?;
+    if !simulation.config.seed.is_multiple_of(2) {
+        restored.iter().for_each(|&index| simulation.crash_node(index, false));
+        restored.iter().try_for_each(|&index| simulation.start_node(index))?;
+    }
+    simulation.network.filter = None;
+    simulation.run_for(10 * SECOND)?;
+    simulation.try_get()?;
+    simulation.finish_run()
+}
+
 /// Moves replicas 2 and 3 in one seal, while only they, replica 4 and the writer are reachable.
 /// Returns the new replicas, which have backups from before the move.
+/// With `hides_seal`, the packet filter keeps the succession from them.
 fn move_to_rebooted_nodes(
     simulation: &mut Simulation,
     Roles { writers, replicas }: Roles,
+    hides_seal: bool,
 ) -> CheckResult<[usize; 2]> {
     let shard = get_first_shard(simulation);
     let create_filter = |is_dropped: fn(&ShardMessage) -> bool| {
@@ -378,6 +449,11 @@ fn move_to_rebooted_nodes(
     simulation.network.filter = Some(create_filter(|message| matches!(message, ShardMessage::Propose(_))));
     simulation.run_for(3 * SECOND)?;
     simulation.network.filter = None;
+    if hides_seal {
+        simulation.drop_messages_to(&spare_nodes, |message| {
+            matches!(message, PeerMessage::Lineage(_) | PeerMessage::Gossip(_))
+        });
+    }
     let find_succession = |simulation: &Simulation| {
         simulation.merge_directories().map(|directory| directory.get_succession(&shard))
     };
