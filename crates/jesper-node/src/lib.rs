@@ -153,7 +153,7 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
     };
     store_origin::check_origin(&mut ledger, node, &config.data_directory, &file_times)?;
     let mount = store_mount::MountIdentity::read(&config.data_directory).map_err(StoreError::Io)?;
-    store_mount::check_mount(&mut ledger, &mount);
+    store_mount::check_mount(&mut ledger, &mount, file_times.predates_boot);
     if ledger.is_unverified() {
         tracing::info!(
             "the store is a copy, is on a new mount or had a torn write; comparing its shards with more members"

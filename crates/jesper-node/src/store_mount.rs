@@ -33,17 +33,18 @@ impl MountIdentity {
 }
 
 /// Records `identity`, and marks the store as unverified if it has recorded another one.
-pub fn check_mount(ledger: &mut Ledger, identity: &MountIdentity) {
+///
+/// A store from before release 0.4.0 has recorded none. Only `predates_boot` shows that its mount has changed.
+pub fn check_mount(ledger: &mut Ledger, identity: &MountIdentity, predates_boot: bool) {
     let encoded = encode(identity);
     match ledger.get_metadata(METADATA_KEY) {
         Some(stored) if stored == encoded => {}
-        Some(_) => match ledger.mark_unverified() {
+        None if !predates_boot => ledger.put_metadata(METADATA_KEY, encoded),
+        _ => match ledger.mark_unverified() {
             Ok(()) => ledger.put_metadata(METADATA_KEY, encoded),
             // The mark holds in memory, and the next start sets it again. A full file system must not prevent a start.
             Err(error) => tracing::warn!(%error, "cannot create the file `unverified` in the data directory"),
         },
-        // A new store, or an upgraded one.
-        None => ledger.put_metadata(METADATA_KEY, encoded),
     }
 }
 
@@ -64,6 +65,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn store_without_identity_that_predates_the_boot_is_unverified_once() {
+        let identity = MountIdentity::read(tempfile::tempdir().unwrap().path()).unwrap();
+        let mut ledger = Ledger::format(Arc::new(MemoryDisk::new(0)), StoreConfig::default(), 0).unwrap();
+        for expected in [true, false] {
+            check_mount(&mut ledger, &identity, true);
+            assert_eq!(ledger.is_unverified(), expected);
+            ledger.remove_unverified_mark().unwrap();
+        }
+    }
+
+    #[test]
     fn reboot_or_new_mount_makes_the_store_unverified_once() {
         let directory = tempfile::tempdir().unwrap();
         let first = MountIdentity::read(directory.path()).unwrap();
@@ -74,7 +86,7 @@ mod tests {
         let mut ledger = Ledger::format(Arc::new(MemoryDisk::new(0)), StoreConfig::default(), 0).unwrap();
         for (identity, is_new_mount) in [(first, false), (rebooted, true), (remounted, true)] {
             for expected in [is_new_mount, false] {
-                check_mount(&mut ledger, &identity);
+                check_mount(&mut ledger, &identity, false);
                 assert_eq!(ledger.is_unverified(), expected, "{identity:?}");
                 ledger.remove_unverified_mark().unwrap();
             }

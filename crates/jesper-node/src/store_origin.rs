@@ -18,6 +18,8 @@ pub struct FileTimes {
     /// `None` without a store.
     identity_change_time: Option<(i64, i64)>,
     has_restored_segment: bool,
+    /// The last segment was last changed before the machine's boot.
+    pub predates_boot: bool,
 }
 
 impl FileTimes {
@@ -26,18 +28,33 @@ impl FileTimes {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result?),
         };
-        Ok(Self { identity_change_time, has_restored_segment: has_restored_segment(directory)? })
+        let segment = read_last_segment_metadata(directory)?;
+        Ok(Self {
+            identity_change_time,
+            has_restored_segment: segment.as_ref().is_some_and(is_restored_segment),
+            predates_boot: segment
+                .zip(read_boot_time())
+                .is_some_and(|(segment, boot_time)| segment.ctime() < boot_time),
+        })
     }
 }
 
-/// Returns whether a program such as `rsync` has replaced the last segment, and kept its modification time.
-fn has_restored_segment(directory: &Path) -> io::Result<bool> {
+/// Returns the time of the machine's boot, in seconds since the Unix epoch.
+fn read_boot_time() -> Option<i64> {
+    let statistics = fs::read_to_string("/proc/stat").ok()?;
+    statistics.lines().find_map(|line| line.strip_prefix("btime "))?.parse().ok()
+}
+
+fn read_last_segment_metadata(directory: &Path) -> io::Result<Option<Metadata>> {
     let mut paths =
         fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
-    let metadata = paths.iter().max().map(fs::metadata).transpose()?;
-    Ok(metadata
-        .is_some_and(|metadata| get_change_time(&metadata) > (metadata.mtime() + 1, metadata.mtime_nsec())))
+    paths.iter().max().map(fs::metadata).transpose()
+}
+
+/// Returns whether a program such as `rsync` has replaced the segment, and kept its modification time.
+fn is_restored_segment(metadata: &Metadata) -> bool {
+    get_change_time(metadata) > (metadata.mtime() + 1, metadata.mtime_nsec())
 }
 
 /// Fails if another node has used the store. Otherwise records its origin, and marks a copy as unverified.
@@ -120,7 +137,11 @@ mod tests {
             let mut ledger = Ledger::format(disk, StoreConfig::default(), 0).unwrap();
             ledger.put_metadata(b"key", vec![1]);
             let node = GeneratedPool::new(1, &[1; 6], PoolSettings::default()).labs[0].get_node(0);
-            let times = FileTimes { identity_change_time: Some((0, 0)), has_restored_segment: is_restored };
+            let times = FileTimes {
+                identity_change_time: Some((0, 0)),
+                has_restored_segment: is_restored,
+                predates_boot: false,
+            };
             check_origin(&mut ledger, node, directory.path(), &times).unwrap();
             assert_eq!(ledger.is_unverified(), is_restored);
         }
@@ -135,7 +156,11 @@ mod tests {
         let replaced_time = (1, 0);
         ledger.put_metadata(METADATA_KEY, encode(&(node, replaced_time)));
         for time in [replaced_time, read_identity_change_time(directory.path()).unwrap()] {
-            let times = FileTimes { identity_change_time: Some(time), has_restored_segment: false };
+            let times = FileTimes {
+                identity_change_time: Some(time),
+                has_restored_segment: false,
+                predates_boot: false,
+            };
             check_origin(&mut ledger, node, directory.path(), &times).unwrap();
             assert!(!ledger.is_unverified(), "{time:?}");
         }

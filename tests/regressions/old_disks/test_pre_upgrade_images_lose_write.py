@@ -15,13 +15,11 @@ from .test_upgrade_needs_five_members import ADDRESS, extract_fixture
 
 
 @pytest.mark.requires_device("/proc/self/ns/time")
-@pytest.mark.xfail(reason="a rolled-back replica counts as verified", strict=False)
 def test_pre_upgrade_images_lose_write_after_reboot(is_control):
     check_rollback(is_control, has_reboot=True)
 
 
 @pytest.mark.xfail(strict=False, reason="the start equals the first one after the upgrade")
-@pytest.mark.xfail(reason="a rolled-back replica counts as verified", strict=False)
 def test_pre_upgrade_images_lose_write_without_reboot(is_control):
     check_rollback(is_control, has_reboot=False)
 
