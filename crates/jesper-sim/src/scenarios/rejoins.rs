@@ -450,9 +450,18 @@ fn move_to_rebooted_nodes(
     simulation.run_for(3 * SECOND)?;
     simulation.network.filter = None;
     if hides_seal {
-        simulation.drop_messages_to(&spare_nodes, |message| {
-            matches!(message, PeerMessage::Lineage(_) | PeerMessage::Gossip(_))
-        });
+        let destinations = Vec::from_iter(spare_nodes.iter().copied().map(Endpoint::Node));
+        let has_seal = Cell::new(false);
+        simulation.network.filter = Some(Box::new(move |packet| match &packet.payload {
+            Payload::Peer(PeerMessage::Shard(id, ShardMessage::Append { commit, .. })) if *id == shard => {
+                has_seal.set(commit.head.is_sealed());
+                false
+            }
+            Payload::Peer(PeerMessage::Lineage(_) | PeerMessage::Gossip(_)) => {
+                has_seal.get() && destinations.contains(&packet.destination)
+            }
+            _ => false,
+        }));
     }
     let find_succession = |simulation: &Simulation| {
         simulation.merge_directories().map(|directory| directory.get_succession(&shard))
