@@ -11,3 +11,6 @@
 - **Failed reproductions:** A restored replica's receipt in the certificate of a seal proves its rollback. The tests keep the replicas out of such certificates.
 - **Tests:** `test_old_disks_skip_check_after_move` fails in 3 of 3 runs on 0.4.0. The scenario `restore_two_replicas_beside_uncertified_seal` fails for 5 of 16 seeds without the fix.
   The model `old_disks` checks that a full comparison finds every saved seal, and a smaller one does not. It does not model the successor.
+- **Failed attempt:** The first version counted a state with a promise that cannot be restored. A liar then named a writer that never answers, so a rebooted replica
+  reported itself as unverified while another was down, and the next reboot stalled the shard. A model found that in review. Both comparisons now treat that sender as silent.
+  The scenario `reboot_replicas_in_turn_beside_invented_writer` fails for 8 of 8 seeds with the first version.

@@ -365,16 +365,23 @@ impl LocalShard {
     /// Returns whether a log up to `last_counter` covers that of a member which still holds each write that this one
     /// may have receipted.
     fn holds_saved_writes(&self, context: &Context, last_counter: Option<Counter>) -> bool {
-        // A promise that cannot be restored may be true, so its sender counts as silent.
-        let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
-        let max_term = restored_term.max(self.promise_state.term());
-        let is_covered = |state: &LogState| {
-            self.covers_log(context, last_counter, state)
-                && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
-        };
+        let covers_log = |state: &LogState| self.covers_log(context, last_counter, state);
+        let is_covered = self.filter_by_promises(context, covers_log);
         self.list_remaining_replicas(context).all(|replica| {
             replica.node == context.me.node || self.get_log_state(&replica).is_some_and(is_covered)
-        }) || self.covers_quorum(context, is_covered)
+        }) || self.covers_quorum(context, covers_log)
+    }
+
+    /// Makes `is_selected` reject a state with a promise that cannot be restored. That promise may be true, so its
+    /// sender counts as silent.
+    fn filter_by_promises<F: Fn(&LogState) -> bool + Copy>(
+        &self,
+        context: &Context,
+        is_selected: F,
+    ) -> impl Fn(&LogState) -> bool + Copy + use<F> {
+        let restored_term = self.find_highest_promise(context).map(|(_, term)| term).unwrap_or_default();
+        let max_term = restored_term.max(self.promise_state.term());
+        move |state| is_selected(state) && state.promised_terms.iter().all(|(_, term)| *term <= max_term)
     }
 
     /// Returns whether the compared logs show that the shard had no certified seal when this process opened it.
@@ -397,11 +404,12 @@ impl LocalShard {
         self.rejoin.log_states.get(&member.node).filter(|state| state.incarnation == member.incarnation)
     }
 
-    /// Returns whether the states that `is_covered` selects include that of a holder of each certified commit.
+    /// Returns whether the states that `covers_log` selects include that of a holder of each certified commit.
     ///
     /// Such a commit has three holders among the other five members. Three verified logs include one of them, and so do
     /// any four logs if only one more disk is old. Heads count without a certificate, which perhaps only a client has.
-    fn covers_quorum(&self, context: &Context, is_covered: impl Fn(&LogState) -> bool + Copy) -> bool {
+    fn covers_quorum(&self, context: &Context, covers_log: impl Fn(&LogState) -> bool + Copy) -> bool {
+        let is_covered = self.filter_by_promises(context, covers_log);
         let find_covered_state =
             |member: &Member| self.get_log_state(member).filter(|state| is_covered(state));
         let mut states = Vec::from_iter(self.descriptor().replicas.iter().filter_map(find_covered_state));

@@ -298,6 +298,39 @@ pub fn report_invented_writer_to_rebooted_replicas(
     simulation.finish_run()
 }
 
+/// One replica is down, and a liar names a writer that never answers. Two other replicas reboot in turn.
+/// The first must count as verified for the second.
+pub fn reboot_replicas_in_turn_beside_invented_writer(
+    simulation: &mut Simulation,
+    Roles { writers, replicas }: Roles,
+) -> CheckResult {
+    let liar = replicas[4];
+    let writer = Member { node: simulation.nodes[writers[1]].id, incarnation: u64::MAX };
+    simulation.network.rewrite = Some(Box::new(move |packet| {
+        if let Payload::Peer(PeerMessage::Shard(_, ShardMessage::LogState(state))) = &mut packet.payload
+            && packet.source == Endpoint::Node(liar)
+        {
+            state.promised_terms = vec![(writer, Term { number: 1 << 40, nonce: 0 })];
+            state.is_unverified = true;
+        }
+    }));
+    for &index in &replicas[..2] {
+        // The liar answers first.
+        simulation.connect_only(&[index, liar]);
+        simulation.crash_node(index, false);
+        mark_unverified(simulation, index);
+        simulation.start_node(index)?;
+        simulation.run_for(SECOND)?;
+        simulation.connect_only(&[replicas[0], replicas[1], replicas[2], liar, writers[0]]);
+        simulation.run_for(5 * SECOND)?;
+    }
+    simulation.connect_only(&[replicas[0], replicas[1], replicas[2], writers[0]]);
+    simulation.require_put()?;
+    simulation.require_get()?;
+    simulation.network.rewrite = None;
+    simulation.finish_run()
+}
+
 /// An unverified store restarts again before it learns of a shard. It must still compare that shard's log.
 pub fn open_shard_after_second_restart(
     simulation: &mut Simulation,
