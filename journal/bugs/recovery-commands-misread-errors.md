@@ -6,11 +6,11 @@ A model acting as tester found both. Releases 0.3.0 and 0.4.0 have them.
 
 - **Symptom:** with an `admin` key without `read`, it reported 0 unavailable shards and repaired nothing.
 - **Cause:** every read error except `Unavailable` counted as an available shard.
-- **Fix:** such a key collects votes, which show a fork, and sends the request for every shard without one. The owner changes only a shard whose copies are provably lost.
-  A failed verification counts as an unavailable shard, and any other error fails the command. A key with a namespace scope gets exit code 8.
+- **Fix:** a failed verification counts as an unavailable shard, and any other error fails the command. A key without `read`, or with a namespace scope, gets exit code 8.
 - **Failed attempt:** a quorum of votes counted as an available shard. After five erased disks the owner seals the shard, and the successor's replicas vote although none has its base, so nothing was repaired.
-- **Cost:** without `read`, one request per shard in turn, and a timeout for a forked one.
-- **Tests:** `test_repair_ignores_denied_read`, `test_scoped_key_reports_false_repair`. `test_repair_without_read_keeps_fork` guards the fix.
+- **Second failed attempt:** such a key sent the request for every shard without a fork. Another model showed that this ended a fork that began during the command,
+  and reported healthy shards as unavailable.
+- **Tests:** `test_repair_ignores_denied_read`, `test_scoped_key_reports_false_repair`. `test_repair_keeps_fork` guards the fix.
 
 ## `accept-loss` reported "no quorum" in a healthy pool
 

@@ -42,21 +42,24 @@ def repair_range(pool, config):
 
 
 def test_repair_ignores_denied_read(is_control):
-    """The key has only `admin`. --control adds `read`."""
+    """A key with only `admin` cannot tell which shards need a repair. --control adds `read`."""
     with Pool("--labs=7", "--nodes-per-lab=1", timeout="30s") as pool:
         pool.start_all()
         config = add_operator(pool, "--allow", "admin,read" if is_control else "admin")
         save_versions(pool, 1)
-        assert pool.query_checked("repair", "--force", config=config) == [{"unavailable_shard_count": 0}]
         erase_replicas(pool)
-        assert repair_range(pool, config), "`repair --force` has not repaired the range"
+        if is_control:
+            assert repair_range(pool, config), "`repair --force` has not repaired the range"
+        else:
+            result = pool.run_command("repair", "--force", config=config)
+            assert result.returncode == 8 and "read" in result.stderr, describe_result(result)
 
 
-def test_repair_without_read_keeps_fork(is_control):
-    """Only `evidence resume` may end a fork. --control adds `read`."""
+def test_repair_keeps_fork(is_control):
+    """Only `evidence resume` may end a fork."""
     with Pool("--labs=7", "--nodes-per-lab=1", timeout="30s") as pool:
         pool.start_all()
-        config = add_operator(pool, "--allow", "admin,read" if is_control else "admin")
+        config = add_operator(pool, "--allow", "admin,read")
         pool.run_checked("namespace", "create", "raw", "--shared")
         pool.save_value(ADDRESS, "value")
         require(fork_shard(pool, 0, "raw", "other-key"), "the fork caused no evidence")

@@ -19,34 +19,23 @@ pub struct Arguments {
     _is_forced: bool,
 }
 
-#[derive(PartialEq)]
-enum ShardState {
-    /// It serves reads, or needs `evidence resume` or `accept-loss`.
-    NeedsNoRepair,
-    Unavailable,
-    /// The client's key cannot read. The members vote, but so do new replicas that lack the shard's data.
-    Unknown,
-}
-
 pub fn run(_: Arguments, context: &Context) -> Result<()> {
     block_on(async {
         let client = context.connect()?.records().clone();
         let shards = client.list_shards(client.lab(), &KeyRange::full()).await?;
-        let probes = stream::iter(shards).map(async |shard| (probe_shard(&client, &shard).await, shard));
+        let probes =
+            stream::iter(shards).map(async |shard| (is_shard_unavailable(&client, &shard).await, shard));
         let (mut shard_count, mut errors) = (0, Vec::new());
-        for (state, shard) in probes.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await {
-            let state = state?;
-            if state == ShardState::NeedsNoRepair {
-                continue;
-            }
-            // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
-            // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
-            let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
-            if state == ShardState::Unavailable || result.is_err() || is_sealed(&client, &shard).await? {
+        for (is_unavailable, shard) in probes.buffer_unordered(MAX_CONCURRENT_READS).collect::<Vec<_>>().await
+        {
+            if is_unavailable? {
+                // The owner's node changes nothing unless the shard's copies are provably lost. A forced seal from a
+                // remaining copy can complete meanwhile, and its loss needs `accept-loss`.
+                let result = resume_with_loss(&client, &shard, PossibleLoss::leaves_range_empty).await;
+                // A shard that only lacks a quorum must not keep the later ones from their repair.
+                errors.extend(result.err());
                 shard_count += 1;
             }
-            // A shard that only lacks a quorum must not keep the later ones from their repair.
-            errors.extend(result.err());
         }
         let failed_count = errors.len();
         if let Some(error) = errors.into_iter().next() {
@@ -63,24 +52,14 @@ pub fn run(_: Arguments, context: &Context) -> Result<()> {
     })
 }
 
-async fn probe_shard(client: &RecordClient, shard: &Shard) -> Result<ShardState, Error> {
-    let (range, options) =
-        (&shard.descriptor.range, ReadOptions { headers_only: true, ..ReadOptions::default() });
+/// Needs the `read` permission: votes would not do, because new replicas vote although they lack the shard's data.
+async fn is_shard_unavailable(client: &RecordClient, shard: &Shard) -> Result<bool, Error> {
+    let options = ReadOptions { headers_only: true, ..ReadOptions::default() };
     // The client's watermark can hold a lost write, which no served head extends.
-    let result = match client.new_session().read_range(client.lab(), range, 1, options).await {
-        Err(Error::PermissionDenied(_)) => {
-            client.check_votes(&range.start).await.map(|()| ShardState::Unknown)
-        }
-        result => result.map(|_| ShardState::NeedsNoRepair),
-    };
-    match result {
-        Err(Error::Forked(_) | Error::PossibleLoss { .. }) => Ok(ShardState::NeedsNoRepair),
-        Err(Error::Unavailable(_) | Error::Verification(_)) => Ok(ShardState::Unavailable),
-        result => result,
+    match client.new_session().read_range(client.lab(), &shard.descriptor.range, 1, options).await {
+        // These errors need `evidence resume` or `accept-loss`.
+        Ok(_) | Err(Error::Forked(_) | Error::PossibleLoss { .. }) => Ok(false),
+        Err(Error::Unavailable(_) | Error::Verification(_)) => Ok(true),
+        Err(error) => Err(error),
     }
-}
-
-async fn is_sealed(client: &RecordClient, shard: &Shard) -> Result<bool> {
-    let shards = client.list_shards(client.lab(), &shard.descriptor.range).await?;
-    Ok(shards.iter().all(|current| current.id != shard.id))
 }
