@@ -7,5 +7,5 @@
 - **Fix:** A possible loss of the marker's shard during the upload makes it check every chunk. It reads each header with a quorum.
 - **Cost:** Both checks of an upload also ask for the routes of the marker's shard, concurrently with those of the chunks. Not measured.
   After such a loss, a put fails if its user lacks `read`, or if it wrote a chunk into a range whose loss is not yet accepted.
-- **Remaining, by reading:** A possible loss of only the key's shard can undo the cancellation of a manifest that is still in flight.
+- **Siblings:** [a lost cancellation](lost-cancellation-confirms-purged-chunks.md), and [purges that follow the check](lost-abort-confirms-unpurged-chunks.md).
 - **Tests:** `test_lost_abort_confirms_purged_chunks`, `test_lagging_replica_confirms_purged_chunks`.

@@ -3,25 +3,28 @@
 The control keeps the two surviving replicas up during the upload, so the possible loss loses no chunk.
 """
 
+import contextlib
 import os
 import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import jesper
 import pytest
 
 from regressions.harness.network_faults import assign_group_ids, heal_partitions, run_nft
 from regressions.harness.pool import Pool
 from regressions.harness.possible_loss import erase_disks_and_accept_loss
 from regressions.harness.s3 import Gateway, call_s3
-from regressions.harness.support import MIB, MissedTriggerError, describe_result, require_within
+from regressions.harness.support import MIB, MissedTriggerError, describe_result, require_within, wait_until
+from regressions.multiple_faults.test_lost_purge_enters_snapshot import CHUNK_ADDRESS, is_separate_from_chunks
 
 ADDRESS = "lab-00:raw/scan"
 
 
 def test_retried_completion_confirms_lost_chunks(is_control):
-    responses, read_result = complete_upload_across_loss(is_control)
+    responses, read_result = complete_upload_across_loss(is_control, has_separate_replicas=True)
     if is_control:
         assert (responses[-1][0], read_result.returncode) == (200, 0), (responses, read_result.stderr)
     elif read_result.returncode == 0:
@@ -31,9 +34,15 @@ def test_retried_completion_confirms_lost_chunks(is_control):
         assert responses[-1][:2] == (400, "InvalidPart"), responses
 
 
-@pytest.mark.xfail(reason="the delayed manifest applies after the loss of its chunks", strict=False)
 def test_failed_completion_replaces_readable_value(is_control):
-    _, read_result = complete_upload_across_loss(is_control)
+    """The key's shard has the possible loss too."""
+    _, read_result = complete_upload_across_loss(is_control, has_separate_replicas=False)
+    assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
+
+
+@pytest.mark.xfail(reason="the delayed manifest applies after the loss of its chunks", strict=False)
+def test_manifest_reaches_intact_shard_after_chunk_loss(is_control):
+    _, read_result = complete_upload_across_loss(is_control, has_separate_replicas=True)
     assert read_result.returncode == 0, f"expected a readable value; got {describe_result(read_result)}"
 
 
@@ -49,38 +58,65 @@ def has_dropped_packet():
     return re.search(r"packets [1-9]", subprocess.check_output(["nft", "list", "ruleset"], text=True))
 
 
-def complete_upload_across_loss(is_control):
-    """Returns the responses to the completion and to its retry at a new gateway, and the result of a later `get`."""
-    with Pool("--labs=6", "--nodes-per-lab=1", "--limit=split_record_count=40", is_text=False) as pool:
+def start_upload(pool):
+    client, upload = start_client(pool), {"Bucket": "raw", "Key": "scan"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    return client, upload
+
+
+def upload_part(client, upload):
+    """Returns the arguments of the completion."""
+    etag = client.upload_part(**upload, PartNumber=1, Body=os.urandom(100 * MIB))["ETag"]
+    return upload | {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+
+
+def start_delayed_completion(pool, client, completion):
+    """Returns the future of a completion whose manifest is dropped until `heal_partitions`."""
+    # Only the manifest of 100 chunks exceeds this packet length.
+    ports = ", ".join(str(pool.get_port(node)) for node in pool.list_lab_nodes("lab-00"))
+    run_nft(
+        "add table inet faults",
+        "add chain inet faults drops { type filter hook output priority 0; }",
+        f"add rule inet faults drops meta skgid 0 tcp dport {{ {ports} }} meta length > 5000 counter drop",
+    )
+    call = ThreadPoolExecutor().submit(call_s3, client.complete_multipart_upload, **completion)
+    require_within(has_dropped_packet, 60, "the manifest's write")
+    return call
+
+
+@contextlib.contextmanager
+def start_pool(has_separate_replicas):
+    """Yields a pool in which `ADDRESS` has a value, and is in another shard than `_chunks`."""
+    # The owner's second node causes exactly one division of its group, and no other lab can balance replicas.
+    layout = ["--labs=16", "--first-lab-nodes=2"] if has_separate_replicas else ["--labs=6"]
+    split_record_count, key_count = (300, 300) if has_separate_replicas else (40, 90)
+    limit = f"--limit=split_record_count={split_record_count}"
+    with Pool(*layout, "--nodes-per-lab=1", limit, is_text=False) as pool:
         assign_group_ids(pool)
         pool.start_all()
         pool.run_checked("namespace", "create", "raw")
-        # Splits then separate `_chunks` from the key.
-        for index in range(90):
-            pool.save_value(f"lab-00:raw/a{index:02}", "value")
+        client = jesper.Client(pool.get_config(), timeout=60)
+        client.put_many((f"lab-00:raw/a{index:03}", b"value") for index in range(key_count))
         pool.save_value(ADDRESS, "readable")
+        if has_separate_replicas and not wait_until(lambda: is_separate_from_chunks(pool, ADDRESS), 60):
+            raise MissedTriggerError("the shards of the key and the chunks share a replica")
         time.sleep(6)
         pool.wait_until_healthy()
+        yield pool
 
-        client, upload = start_client(pool), {"Bucket": "raw", "Key": "scan"}
-        upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
-        survivors, lost_nodes = pool.nodes[1:3], pool.nodes[3:]
+
+def complete_upload_across_loss(is_control, has_separate_replicas):
+    """Returns the responses to the completion and to its retry at a new gateway, and the result of a later `get`."""
+    with start_pool(has_separate_replicas) as pool:
+        client, upload = start_upload(pool)
+        replicas = pool.locate_key(CHUNK_ADDRESS)["replicas"]
         time.sleep(1)
         if not is_control:
-            pool.stop_nodes(survivors)
-        etag = client.upload_part(**upload, PartNumber=1, Body=os.urandom(100 * MIB))["ETag"]
-        upload["MultipartUpload"] = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+            pool.stop_nodes(replicas[:2])
+        completion = upload_part(client, upload)
         time.sleep(4)
-        # Only the manifest of 100 chunks exceeds this packet length.
-        port = pool.get_port(pool.nodes[0])
-        run_nft(
-            "add table inet faults",
-            "add chain inet faults drops { type filter hook output priority 0; }",
-            f"add rule inet faults drops meta skgid 0 tcp dport {port} meta length > 5000 counter drop",
-        )
-        first_call = ThreadPoolExecutor().submit(call_s3, client.complete_multipart_upload, **upload)
-        require_within(has_dropped_packet, 60, "the manifest's write")
-        erase_disks_and_accept_loss(pool, lost_nodes)
+        first_call = start_delayed_completion(pool, client, completion)
+        erase_disks_and_accept_loss(pool, replicas[2:])
 
         def accept_loss_of_key():
             """The forced seal of the key's shard can follow the first acceptance."""
@@ -90,5 +126,5 @@ def complete_upload_across_loss(is_control):
 
         require_within(accept_loss_of_key, 60, "the acceptance of the key's possible loss")
         heal_partitions()
-        responses = [first_call.result(), call_s3(start_client(pool).complete_multipart_upload, **upload)]
+        responses = [first_call.result(), call_s3(start_client(pool).complete_multipart_upload, **completion)]
         return responses, pool.run_command("get", ADDRESS, config=pool.create_client("lab-00"), is_json=False)

@@ -1,7 +1,6 @@
 """A large put that ends after an accepted loss of its chunks must fail, or else its value must be readable.
 
-The control keeps the two surviving replicas up during the upload, so the possible loss loses no chunk.
-A user without `read` cannot verify that, so that control has no loss. Both require a successful put.
+The control has no loss, and requires a successful put.
 """
 
 import os
@@ -15,7 +14,7 @@ from regressions.harness.support import MIB, describe_result, require_within
 
 ADDRESS, CHUNK_COUNT = "lab-00:raw/scan", 2
 # By exit code. If a lost chunk shares the marker's shard, the session's watermark detects the loss first.
-ERROR_PATTERNS = {4: "can have removed one of its chunks", 6: "does not extend the watermark"}
+ERROR_PATTERNS = {4: "can have removed one of its chunks|start a new upload", 6: "does not extend the watermark"}
 
 
 def test_upload_saves_lost_chunks(is_control):
@@ -53,8 +52,7 @@ def check_upload(is_control, permissions):
         if not is_control:
             pool.stop_nodes(survivors)
         send_chunks(CHUNK_COUNT)
-        time.sleep(0.5 * is_control)
-        if not is_control or "read" in permissions:
+        if not is_control:
             erase_disks_and_accept_loss(pool, lost_nodes)
         error = put.communicate(b"", 120)[1].decode()
         if put.returncode != 0:

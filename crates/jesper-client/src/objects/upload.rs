@@ -35,7 +35,7 @@ pub struct Upload {
     pub(super) chunk_keys: ChunkKeys,
     pub(super) cipher: RecordCipher,
     marker: Marker,
-    /// The shard that has confirmed or returned `marker`.
+    /// The shard that saved the first version of `marker`.
     pub(super) marker_shard: ShardId,
     metadata: Metadata,
 }
@@ -79,11 +79,12 @@ impl Client {
             return Err(ObjectError::UploadNotOpen(id));
         }
         let cipher = self.create_cipher(key, marker.get_salt().as_ref())?;
-        let stored =
-            page.find_version(OPEN_VERSION).and_then(|record| record.value.clone()).unwrap_or_default();
+        let open_record = page.find_version(OPEN_VERSION).ok_or(ObjectError::UploadNotOpen(id))?;
+        let stored = open_record.value.clone().unwrap_or_default();
         let metadata =
             Metadata::decrypt(stored, &cipher).ok_or_else(|| ObjectError::NoDataKey(key.clone()))?;
-        Ok(self.attach_upload(marker, page.shard.id, cipher, metadata))
+        let marker_shard = self.records.find_committing_shard(page.shard.id, &open_record.header);
+        Ok(self.attach_upload(marker, marker_shard, cipher, metadata))
     }
 
     /// Lists this lab's upload markers for `namespace`, or for every namespace. Some can belong to ended uploads.
@@ -241,6 +242,13 @@ impl Upload {
                 return find_manifest(&history, self.id()).map_or(Ok(()), |_| Err(not_open));
             }
         }
+    }
+
+    /// Returns whether this client knows a possible loss of the marker's shard since the upload started. It can have
+    /// undone an abort whose purges are still to come, which no read of the chunks shows.
+    fn has_marker_loss(&self) -> bool {
+        let records = &self.client.records;
+        records.find_known_loss(&self.build_marker_key()) != records.find_last_loss(&self.marker_shard)
     }
 
     pub(super) fn build_marker_key(&self) -> Key {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use jesper_types::{
-    Counter, Key, KeyRange, NodeId, Operation, PossibleLoss, QUORUM_SIZE, Query, RECEIPTS_NAMESPACE,
-    SNAPSHOTS_NAMESPACE, Shard, ShardId, Timestamp, awaits_acceptance, list_possible_losses,
+    Counter, Hash, Key, KeyRange, NodeId, Operation, PossibleLoss, QUORUM_SIZE, Query, RECEIPTS_NAMESPACE,
+    RecordHeader, SNAPSHOTS_NAMESPACE, Shard, ShardId, Timestamp, awaits_acceptance, list_possible_losses,
     wire::{Condition, Content, MAX_PROBED_WRITERS, Refusal, Request, Response, WriteRequest},
 };
 
@@ -68,15 +68,30 @@ impl<E: Environment> RecordClient<E> {
         // Another client can have received the confirmation. Without the lineage, no range is known to be intact.
         let Some(shard) = self.view().get_shard(&id) else { return Ok(vec![KeyRange::full()]) };
         self.fetch_descendants(&shard).await?;
-        let find_last_loss = |id| {
-            let loss = list_possible_losses(&self.get_lineage(id)).pop();
-            loss.map(|loss| loss.succession.certificate.head().batch_root)
-        };
         let (owner, range) = (&shard.descriptor.owner, &shard.descriptor.range);
         let shards = self.view().read_directory(|directory| directory.list_shards(owner, range));
-        let known_loss = find_last_loss(&id);
-        let affected = shards.iter().filter(|current| find_last_loss(&current.id) != known_loss);
+        let known_loss = self.find_last_loss(&id);
+        let affected = shards.iter().filter(|current| self.find_last_loss(&current.id) != known_loss);
         Ok(affected.map(|current| current.descriptor.range.clone()).collect())
+    }
+
+    /// Returns the hash of the seal of the last possible loss in the lineage of shard `id`.
+    pub(crate) fn find_last_loss(&self, id: &ShardId) -> Option<Hash> {
+        let loss = list_possible_losses(&self.get_lineage(id)).pop();
+        loss.map(|loss| loss.succession.certificate.head().batch_root)
+    }
+
+    /// As [`Self::find_last_loss`], for the latest known shard of this lab's `key`. It sends no request.
+    pub(crate) fn find_known_loss(&self, key: &Key) -> Option<Hash> {
+        self.find_last_loss(&self.find_known_shard(self.lab(), key)?.id)
+    }
+
+    /// Returns the shard that committed `header`: shard `id`, which holds it, or an ancestor.
+    pub(crate) fn find_committing_shard(&self, id: ShardId, header: &RecordHeader) -> ShardId {
+        let mut successions = self.get_lineage(&id).into_iter();
+        let seal =
+            successions.find(|succession| succession.certificate.head().counter >= header.counter.commit);
+        seal.map_or(id, |succession| succession.parent())
     }
 
     /// Returns the ids of the accepted losses in `range` of this client's lab, as of the last read of that range.

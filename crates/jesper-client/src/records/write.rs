@@ -27,6 +27,19 @@ pub struct WriteOptions {
     pub is_retry: bool,
 }
 
+/// A write without an outcome, which [`RecordClient::continue_write`] sends.
+pub(crate) struct PendingWrite {
+    request: WriteRequest,
+    attempts: Attempts,
+}
+
+impl PendingWrite {
+    /// Returns `error`, or an unknown outcome if an attempt of this write may have taken effect.
+    pub fn classify_error(&self, error: Error) -> Error {
+        self.attempts.classify_error(error)
+    }
+}
+
 /// A write that is durable on a quorum of its shard's members.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
@@ -89,10 +102,19 @@ impl<E: Environment> RecordClient<E> {
         operation: Operation,
         options: WriteOptions,
     ) -> Result<Verified<SavedWrite>> {
+        let mut write = self.prepare_write(key, operation, options)?;
+        Ok(self.continue_write(&mut write, |_| true).await?.expect("every shard is permitted"))
+    }
+
+    pub(crate) fn prepare_write(
+        &self,
+        key: Key,
+        operation: Operation,
+        options: WriteOptions,
+    ) -> Result<PendingWrite> {
         check_sizes(&key, &operation).map_err(|error| Error::InvalidArgument(error.to_string()))?;
-        let mut deadline = self.compute_deadline();
         let request_id = options.request_id.unwrap_or_else(|| self.create_request_id());
-        let mut request = WriteRequest {
+        let request = WriteRequest {
             shard: Default::default(),
             key,
             operation,
@@ -100,19 +122,33 @@ impl<E: Environment> RecordClient<E> {
             condition: options.condition,
             searched_counter: None,
         };
-        let mut attempts = Attempts::new(options.is_retry);
+        Ok(PendingWrite { request, attempts: Attempts::new(options.is_retry) })
+    }
+
+    /// Sends `write` until it is saved. Returns `None` instead of sending it to a shard that fails `is_permitted`.
+    /// Each attempt names its shard, so none applies in such a shard.
+    pub(crate) async fn continue_write(
+        &self,
+        write: &mut PendingWrite,
+        is_permitted: impl Fn(&Shard) -> bool,
+    ) -> Result<Option<Verified<SavedWrite>>> {
+        let PendingWrite { request, attempts } = write;
+        let mut deadline = self.compute_deadline();
         loop {
             let route = self.find_route(self.lab(), request.key.as_bytes()).await;
             let route = route.map_err(|error| attempts.classify_error(error))?;
+            if !is_permitted(&route.shard) {
+                return Ok(None);
+            }
             request.shard = route.shard.id;
             if let Some(loss) = &route.unaccepted_loss {
-                let result = Box::pin(self.check_write_after_loss(loss, &request, deadline)).await;
+                let result = Box::pin(self.check_write_after_loss(loss, request, deadline)).await;
                 result.map_err(|error| attempts.classify_error(error))?;
             }
             if let Some(saved) =
-                Submission::new(self, &route, &request, &mut attempts, deadline).run(&mut deadline).await?
+                Submission::new(self, &route, request, attempts, deadline).run(&mut deadline).await?
             {
-                return Ok(Verified::new(saved));
+                return Ok(Some(Verified::new(saved)));
             }
         }
     }

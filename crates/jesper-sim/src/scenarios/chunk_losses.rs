@@ -57,7 +57,7 @@ pub fn hide_chunk_loss_from_uploader(simulation: &mut Simulation, roles: Roles) 
     simulation.require_object_value(OLD_VALUE)
 }
 
-/// No attempt to write the manifest reaches its shard until its chunk is lost.
+/// No attempt to write the manifest reaches its shard until its chunk is lost. The old value must then stay current.
 pub fn deliver_manifest_after_chunk_loss(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (upload, holders) = start_losable_upload(simulation)?;
     simulation.network.rewrite = Some(Box::new(|packet| {
@@ -72,11 +72,9 @@ pub fn deliver_manifest_after_chunk_loss(simulation: &mut Simulation, roles: Rol
     destroy_holders(simulation, roles, &holders)?;
     simulation.network.rewrite = None;
     let result = simulation.complete_paused_upload(upload)?;
-    ensure!(result.is_err(), Durability, "an upload was confirmed after the loss of its chunk");
-    let history = simulation
-        .retry_task(async |client| client.get_history(client.lab(), &create_object_key(0)).await)?;
-    ensure!(history.len() > 1, Convergence, "the manifest did not apply: {result:?}");
-    Ok(())
+    let is_lost = matches!(result, Err(ObjectError::LostChunk { .. }));
+    ensure!(is_lost, Durability, "expected a lost chunk; got {result:?}");
+    simulation.require_object_value(OLD_VALUE)
 }
 
 /// Another client confirms the upload. The uploader gets no valid reply to its manifest until the chunk is lost.

@@ -3,12 +3,16 @@
 //! A closed marker names the only request id with which the manifest is written. That id appears in the key's history
 //! at most once: with the manifest, or with a cancellation. After a cancellation, one compare-and-set on the marker
 //! either names a new id or deletes the marker, and only the deletion permits the removal of chunks.
+//!
+//! A possible loss of the key's shard can undo a cancellation. After one, the uploader therefore repeats its
+//! compare-and-set on the marker before it sends the manifest again. That write and the deletion exclude each other.
+//! A possible loss of the marker's shard can undo an abort or a deletion, so no manifest is sent after one.
 
 use bytes::Bytes;
 use futures::future;
 use jesper_types::fault_injection::{Rule, is_enforced};
 use jesper_types::wire::Condition;
-use jesper_types::{Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, encode};
+use jesper_types::{Hash, Key, Operation, REQUEST_ID_RETENTION_US, RecordHeader, RequestId, Shard, encode};
 
 use super::{Marker, OPEN_VERSION, State, Upload};
 use crate::objects::Envelope;
@@ -22,8 +26,27 @@ use crate::{
 const MAX_REQUEST_ID_AGE_US: u64 = REQUEST_ID_RETENTION_US / 10 * 9;
 
 enum CloseOutcome {
-    Pending { request_id: RequestId, is_retry: bool },
+    Pending(ClosedMarker),
     Completed(Box<RecordHeader>),
+}
+
+enum ManifestOutcome {
+    Saved(Box<Saved>),
+    /// The marker has changed or had a possible loss, and the key's history has this version of the upload.
+    Found(Box<RecordHeader>),
+    /// The marker has changed or had a possible loss, and no attempt of this call has applied or can still apply.
+    MarkerChanged,
+}
+
+/// The version of the marker that permits a call to write the manifest.
+#[derive(Clone, Copy)]
+struct ClosedMarker {
+    version: u64,
+    request_id: RequestId,
+    /// Another call has written this version.
+    is_retry: bool,
+    /// The last possible loss of the key's shard that is known to precede this version.
+    known_loss: Option<Hash>,
 }
 
 impl Upload {
@@ -47,25 +70,37 @@ impl Upload {
         let mut chunks: Vec<_> = parts.iter().flat_map(|part| part.chunks.clone()).collect();
         let manifest = Bytes::from(encode(&self.shorten_manifest(references, &mut chunks).await?));
 
-        let (request_id, is_retry) = match Box::pin(self.close()).await? {
-            CloseOutcome::Pending { request_id, is_retry } => (request_id, is_retry),
+        let closed = match Box::pin(self.close()).await? {
+            CloseOutcome::Pending(closed) => closed,
             CloseOutcome::Completed(header) => {
                 return Box::pin(self.confirm_completion(*header, manifest, &chunks, &options.metadata))
                     .await;
             }
         };
-        if let Err(error) = Box::pin(self.require_saved_chunks(&chunks)).await {
+        let mut result = Box::pin(self.require_saved_chunks(&chunks)).await;
+        if result.is_ok() && self.has_marker_loss() {
+            result = Err(ObjectError::UploadNotOpen(self.id()));
+        }
+        if let Err(error) = result {
             // Without a quorum, the clean-up would only wait for another timeout.
             let has_quorum = !matches!(error, ObjectError::Record(Error::Unavailable(_)));
-            if has_quorum && !self.marker.is_multipart && !is_retry {
+            if has_quorum && !self.marker.is_multipart && !closed.is_retry {
                 let _ = self.clean_up(true).await;
             }
             return Err(error);
         }
         let operation = Operation::Put { value: manifest.clone(), metadata: envelope.encode() };
-        let write_options =
-            WriteOptions { condition: options.condition, request_id: Some(request_id), is_retry };
-        let result = self.client.records.write(self.key().clone(), operation, write_options).await;
+        let result = match Box::pin(self.write_manifest(closed, operation, options.condition, &chunks)).await
+        {
+            Ok(ManifestOutcome::Saved(saved)) => Ok(*saved),
+            Ok(ManifestOutcome::Found(header)) => {
+                return Box::pin(self.confirm_completion(*header, manifest, &chunks, &options.metadata))
+                    .await;
+            }
+            Ok(ManifestOutcome::MarkerChanged) => return Box::pin(self.complete(parts, options)).await,
+            Err(ObjectError::Record(error)) => Err(error),
+            Err(error) => return Err(error),
+        };
         // The collector repeats a clean-up that fails, so its errors do not change the result.
         let _ = match &result {
             Ok(_) => Ok(Box::pin(self.finish_completion(&chunks)).await?),
@@ -80,7 +115,7 @@ impl Upload {
                     ))
                     .await;
                 }
-                if has_request(&history, request_id) {
+                if has_request(&history, closed.request_id) {
                     // Another process has cancelled this attempt, to abort the upload or to complete it.
                     return Box::pin(self.complete(parts, options)).await;
                 }
@@ -97,13 +132,49 @@ impl Upload {
         Ok(result?)
     }
 
+    /// Applies `operation` to the key. After each possible loss of its shard that can follow `closed`, it first
+    /// checks `chunks`, which that fault can have removed too, and writes the marker again.
+    async fn write_manifest(
+        &self,
+        closed: ClosedMarker,
+        operation: Operation,
+        condition: Condition,
+        chunks: &[SavedChunk],
+    ) -> ObjectResult<ManifestOutcome> {
+        let ClosedMarker { mut version, request_id, is_retry, mut known_loss } = closed;
+        let (client, records) = (&self.client, &self.client.records);
+        let options = WriteOptions { condition, request_id: Some(request_id), is_retry };
+        let mut write = records.prepare_write(self.key().clone(), operation, options)?;
+        loop {
+            let has_no_later_loss = |shard: &Shard| records.find_last_loss(&shard.id) == known_loss;
+            if let Some(saved) = records.continue_write(&mut write, has_no_later_loss).await? {
+                return Ok(ManifestOutcome::Saved(Box::new(saved)));
+            }
+            known_loss = records.find_known_loss(self.key());
+            let classify_error = |error| match error {
+                ObjectError::Record(error) => write.classify_error(error).into(),
+                error => error,
+            };
+            self.require_saved_chunks(chunks).await.map_err(classify_error)?;
+            let replace_marker = client.replace_marker(&self.marker, version, State::Closed(request_id));
+            if !replace_marker.await.map_err(classify_error)? || self.has_marker_loss() {
+                let history = client.read_saved_history(self.key()).await.map_err(classify_error)?;
+                let header = find_manifest(&history, self.id()).cloned().map(Box::new);
+                return Ok(header.map_or(ManifestOutcome::MarkerChanged, ManifestOutcome::Found));
+            }
+            version += 1;
+        }
+    }
+
     /// Selects the request id for the manifest, unless the key's history already has the manifest.
     async fn close(&self) -> ObjectResult<CloseOutcome> {
         let (client, mut version) = (&self.client, OPEN_VERSION);
         loop {
             let request_id = client.records.create_request_id();
+            let known_loss = client.records.find_known_loss(self.key());
             if client.replace_marker(&self.marker, version, State::Closed(request_id)).await? {
-                return Ok(CloseOutcome::Pending { request_id, is_retry: false });
+                let closed = ClosedMarker { version: version + 1, request_id, is_retry: false, known_loss };
+                return Ok(CloseOutcome::Pending(closed));
             }
             let (page, marker) = client.read_marker(self.key(), self.id()).await?;
             let State::Closed(current_id) = marker.state else {
@@ -116,10 +187,12 @@ impl Upload {
             if let Some(header) = find_manifest(&history, self.id()) {
                 return Ok(CloseOutcome::Completed(Box::new(header.clone())));
             }
-            if !has_request(&history, current_id) {
-                return Ok(CloseOutcome::Pending { request_id: current_id, is_retry: true });
-            }
             version = page.get_latest().map_or(version, |latest| latest.header.version);
+            if !has_request(&history, current_id) {
+                let closed =
+                    ClosedMarker { version, request_id: current_id, is_retry: true, known_loss: None };
+                return Ok(CloseOutcome::Pending(closed));
+            }
         }
     }
 
