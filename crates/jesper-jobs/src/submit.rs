@@ -378,15 +378,19 @@ impl SpecBuilder<'_> {
     }
 }
 
-/// Saves the file under its keyed hash, unless the lab already has it.
+/// Saves the file under its keyed hash, unless the lab already has it with all its chunks.
 async fn upload_file(store: &JobStore, LocalFile { hash, path, .. }: &LocalFile) -> Result<ObjectInfo> {
     let client = &store.client;
     let key = JobRecord::File(*hash).to_key();
-    match client.get_info(client.lab(), &key).await {
-        Err(ObjectError::Missing { .. }) => {}
+    let condition = match client.get_info(client.lab(), &key).await {
+        Err(ObjectError::Missing { .. }) => Condition::NotLive,
+        // An unavailable shard of the chunks proves no loss, and does not fail the submission.
+        Ok(info) if matches!(client.has_lost_chunk(&info).await, Ok(true)) => {
+            Condition::Version(info.header.version)
+        }
         result => return Ok(result?),
-    }
-    let options = PutOptions { condition: Condition::NotLive, ..Default::default() };
+    };
+    let options = PutOptions { condition, ..Default::default() };
     let staged = client.stage_stream(&key, tokio::fs::File::open(path).await?, &options).await?;
     if hash_file(store, path).await? != *hash {
         return Err(JobError::Invalid(format!("{} changed during the upload", path.display())));

@@ -7,7 +7,7 @@ use jesper_types::{CHUNKS_NAMESPACE, Key, KeyRange, RecordHeader, ShardId};
 
 use super::manifest::{ChunkKeys, ChunkReference, ManifestStep};
 use super::part::SavedChunk;
-use super::{Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectResult, Upload, UploadId};
+use super::{Client, MAX_CHUNKS_IN_FLIGHT, Object, ObjectError, ObjectInfo, ObjectResult, Upload, UploadId};
 use crate::{Consistency, Error, ReadOptions};
 
 const MAX_HEADER_READS_PER_VALUE: usize = 32;
@@ -85,6 +85,18 @@ impl Client {
         let start = Key::new(CHUNKS_NAMESPACE, "").expect("the namespace is valid");
         let shards = self.records().list_shards(self.lab(), &KeyRange::prefix(start.as_bytes())).await?;
         Ok(self.records().list_possible_losses(&shards).iter().map(|loss| loss.get_id()).collect())
+    }
+
+    /// Returns whether a possible loss in `_chunks` has removed a chunk of this lab's version `info`.
+    pub async fn has_lost_chunk(&self, info: &ObjectInfo) -> ObjectResult<bool> {
+        let Some(id) = info.upload_id else { return Ok(false) };
+        if self.list_chunk_losses().await?.is_empty() {
+            return Ok(false);
+        }
+        match Box::pin(self.require_no_lost_chunk(&info.header, id)).await {
+            Err(ObjectError::LostChunk { .. }) => Ok(true),
+            result => result.map(|()| false),
+        }
     }
 
     /// As [`Upload::require_saved_chunks`], for a version whose chunks were confirmed by unknown shards.

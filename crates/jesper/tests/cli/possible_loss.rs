@@ -1,8 +1,9 @@
 //! A range that has lost saved writes refuses what depends on its state, until its owner accepts the loss.
 
+use futures::TryStreamExt;
 use jesper_admin::DevLayout;
 use jesper_client::{Client, RecordClient};
-use jesper_types::{ClientConfig, Key, KeyRange, Operation};
+use jesper_types::{CHUNKS_NAMESPACE, ClientConfig, JOBS_NAMESPACE, Key, KeyRange, Operation};
 use serde_json::{Value, json};
 
 use crate::harness::{Output, TestPool, wait_until};
@@ -106,6 +107,36 @@ async fn snapshot_after_a_loss_requires_every_chunk() {
     run_line(&pool, 0, "rm lab-00:raw/incomplete").assert_success();
     run_line(&pool, 0, "snapshot create paper").assert_success();
     pool.run_line(0, "snapshot export paper -o paper.snapshot").assert_success();
+}
+
+#[tokio::test]
+async fn a_submission_after_a_loss_uploads_an_incomplete_file_again() {
+    let pool = start_pool_with_lost_writes();
+    delete_owner_state(&pool);
+    run_line(&pool, 0, "accept-loss").assert_success();
+    let contents = vec![2; 2 << 20];
+    std::fs::write(pool.get_path("table.bin"), &contents).unwrap();
+    let submit_job = |name: &str| {
+        run_line(&pool, 0, &format!("job submit --wrap true --file table.bin --name {name}")).assert_success()
+    };
+    submit_job("first");
+    let client = Client::connect(pool.get_client_config_path(0)).await.unwrap();
+    let find_first_key = async |namespace, prefix| {
+        let range = KeyRange::prefix(Key::new(namespace, prefix).unwrap().as_bytes());
+        client.list_headers(client.lab(), range, 1, false).try_next().await.unwrap().unwrap().key
+    };
+    let (file_key, chunk_key) =
+        (find_first_key(JOBS_NAMESPACE, "file/").await, find_first_key(CHUNKS_NAMESPACE, "").await);
+    // The purge stands for the loss of that chunk.
+    client.records().write(chunk_key, Operation::Purge, Default::default()).await.unwrap();
+
+    // Only the first of these finds the file incomplete.
+    for name in ["second", "third"] {
+        submit_job(name);
+        let file = client.get(client.lab(), &file_key).await.unwrap();
+        assert_eq!(file.info.header.version, 2);
+        assert!(file.read_all().await.unwrap() == contents);
+    }
 }
 
 #[test]
