@@ -118,6 +118,16 @@ impl ObjectError {
         Self::from_missing_state(key, MissingState::Purged, version)
     }
 
+    /// Returns this error for a read from a snapshot, which has none of the key's later versions.
+    pub fn into_snapshot_error(self) -> Self {
+        match self {
+            Self::VersionRemoved { key, version } => {
+                Self::from_missing_state(key, MissingState::Purged, version)
+            }
+            error => error,
+        }
+    }
+
     /// Returns the exit code that the `jesper` command uses for this error.
     pub fn get_exit_code(&self) -> u8 {
         match self {

@@ -113,13 +113,7 @@ impl Snapshot {
         let Some(info) = self.list(KeyRange::point(key.as_bytes())).try_next().await? else {
             return Err(ObjectError::from_missing_state(key.clone(), MissingState::Absent, 0));
         };
-        let mut object = self.0.client.open_object(info).await.map_err(|error| match error {
-            // The key's later versions are not in the snapshot.
-            ObjectError::VersionRemoved { key, version } => {
-                ObjectError::from_missing_state(key, MissingState::Purged, version)
-            }
-            error => error,
-        })?;
+        let mut object = self.0.client.open_object(info).await.map_err(ObjectError::into_snapshot_error)?;
         object.is_stale |= self.0.is_stale.load(Ordering::Relaxed);
         Ok(object)
     }

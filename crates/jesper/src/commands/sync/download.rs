@@ -1,6 +1,7 @@
 //! Copies a key prefix to a local directory. A file gets its final name only when it is verified and durable.
 
 use std::collections::{BTreeSet, HashSet};
+use std::convert::identity;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -11,7 +12,7 @@ use std::sync::{Arc, LazyLock};
 use anyhow::{Context as _, Result};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use jesper_client::{Address, Client, ObjectInfo};
+use jesper_client::{Address, Client, ObjectError, ObjectInfo};
 use jesper_types::{KeyRange, get_parent_directory};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -39,6 +40,7 @@ pub async fn download_prefix(
     let owner = client.records().resolve_lab(&address.owner).await?;
     let prefix = Address { key: build_directory_prefix(&address.key)?, ..address.clone() };
     let range = KeyRange::prefix(prefix.key.as_bytes());
+    let is_snapshot = snapshot.is_some();
     let mut objects = match snapshot {
         Some(name) => client.open_snapshot(owner, &name).await?.list(range),
         None => client.list(owner, range, u64::MAX),
@@ -56,6 +58,7 @@ pub async fn download_prefix(
     let state = SyncState::load(context, options, "download", directory, &prefix)?;
     let downloader = Arc::new(Downloader {
         client: client.clone(),
+        is_snapshot,
         directory: directory.into(),
         options,
         progress: queue.progress.clone(),
@@ -98,6 +101,7 @@ pub async fn download_prefix(
 
 struct Downloader {
     client: Client,
+    is_snapshot: bool,
     directory: PathBuf,
     options: Options,
     progress: ProgressBar,
@@ -163,7 +167,8 @@ impl Downloader {
     ) -> Result<Outcome> {
         let Download { info, key_suffix, .. } = download;
         let version_id = hex::encode(&info.header.compute_hash()[..16]);
-        let object = self.client.open_object(info).await?;
+        let convert_error = if self.is_snapshot { ObjectError::into_snapshot_error } else { identity };
+        let object = self.client.open_object(info).await.map_err(convert_error)?;
         let _permit = self.open_file_permits.acquire().await?;
         let (downloader, runtime) = (self.clone(), tokio::runtime::Handle::current());
         let (partial, offset) = run_blocking(attributes.size, move || {
@@ -171,7 +176,7 @@ impl Downloader {
             let mut partial = PartialFile::open(destination, &version_id, attributes)?;
             let offset = partial.get_size();
             let mut pieces = object.stream_range(offset..attributes.size);
-            while let Some(piece) = runtime.block_on(pieces.try_next())? {
+            while let Some(piece) = runtime.block_on(pieces.try_next()).map_err(convert_error)? {
                 partial.append_bytes(&piece)?;
                 downloader.progress.inc(piece.len() as u64);
             }

@@ -83,6 +83,17 @@ async fn a_dry_run_lists_an_interrupted_purge_and_gc_finishes_it() {
 }
 
 #[tokio::test]
+async fn a_sync_of_a_snapshot_reports_the_purge_of_a_replaced_version() {
+    let (pool, client) = start_client().await;
+    let key = Key::new("raw", "a").unwrap();
+    client.put(&key, "old").await.unwrap();
+    client.create_snapshot("first", None).await.unwrap();
+    client.purge(&key).await.unwrap();
+    client.put(&key, "new").await.unwrap();
+    pool.run_line(0, "sync lab-00:raw copy --snapshot first").assert_failure(3, "is purged");
+}
+
+#[tokio::test]
 async fn a_repeated_snapshot_deletion_removes_the_remaining_chunks() {
     let (pool, client) = start_client().await;
     client.create_snapshot("first", None).await.unwrap();
