@@ -11,3 +11,5 @@
   The header of a write that fails its condition stays until the key changes, the shard leaves or the node restarts.
 - **Limit:** A transfer still starts again for each proof of 1,024 keys that has unreadable headers.
 - **Test:** `a_transfer_fetches_each_unreadable_header_once_and_then_evicts_it`, with 6,000 keys.
+- **Rerun:** In two runs of the tester's script, the replica caught up after exactly 4,400 fetches, in 840 and 1,050 s. In an earlier run, that node stopped
+  before its first fetch. Its log was not kept, the cause is unknown, and 16 further runs of the first minute did not repeat it.
