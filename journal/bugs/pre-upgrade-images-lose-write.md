@@ -4,6 +4,8 @@
 - **Symptom:** Two of a write's three replicas returned to their state from before the upgrade, while its other holders were down. Reads returned the old value.
 - **Cause:** Such a store records no mount, so it counted as verified.
 - **Fix:** It is unverified if its last segment was changed before the machine's boot. That covers a restored virtual machine, unless its wall clock is set back too.
+- **Gap in the first fix:** Another model killed the first start after it had opened the store, which changes that time. The mark is now created before the store is opened
+  (`test_interrupted_upgrade_loses_mark`).
 - **Cost:** An upgrade from those releases that includes a reboot costs as much as any other reboot.
 - **Rejected, not built:** Marking every store without a recorded mount [stalls an ordinary upgrade](upgrade-needs-five-members.md) with two replicas down.
   The time of a mount is in the superblock, which an unprivileged node cannot read.

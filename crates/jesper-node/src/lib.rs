@@ -139,6 +139,11 @@ fn open_core(config: &NodeConfig) -> Result<Core, NodeError> {
         ..StoreConfig::default()
     };
     let file_times = store_origin::FileTimes::read(&config.data_directory).map_err(StoreError::Io)?;
+    if file_times.predates_boot {
+        // Opening changes the segment's time, so a start that is then killed would lose this sign. After an error,
+        // `Ledger::open` reports the damage, or `check_mount` sets the mark in memory.
+        let _ = jesper_store::mark_older_store_unverified(&*disk, store_mount::FIRST_FORMAT_VERSION);
+    }
     let mut ledger = match Ledger::open(disk.clone(), store_config.clone()) {
         Err(error @ (StoreError::Empty | StoreError::Damaged(_))) => {
             // The node has forgotten its receipts and promises, so it must never join a quorum as the same member again.

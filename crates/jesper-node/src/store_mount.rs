@@ -13,6 +13,8 @@ use jesper_store::Ledger;
 use jesper_types::encode;
 
 const METADATA_KEY: &[u8] = b"mount";
+/// The first store format that records its mount.
+pub const FIRST_FORMAT_VERSION: u32 = 4;
 
 /// Equal in all mount namespaces. A mount id is not, and systemd and container runtimes create one at each start.
 #[derive(BorshSerialize, Clone, Debug, PartialEq)]

@@ -16,4 +16,7 @@ pub use ledger::{
     PageReader, PrefetchStep, ReadAccount, ReadTicket, RecordLocation, ResumePoint, ShardState, StagedCommit,
     StoreStatistics, StoredRecord, TransferItem, TransferPage,
 };
-pub use log::{DiskRead, FinishedRead, WriteBatch, WriteResult, format_disk, quarantine_store};
+pub use log::{
+    DiskRead, FinishedRead, WriteBatch, WriteResult, format_disk, mark_older_store_unverified,
+    quarantine_store,
+};

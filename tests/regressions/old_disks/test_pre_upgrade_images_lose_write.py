@@ -13,10 +13,18 @@ from regressions.harness.pool import Pool
 from .support import restore_backups
 from .test_upgrade_needs_five_members import ADDRESS, extract_fixture
 
+KILL_PREFIX = ["strace", "-f", "-o/dev/null", "-P/proc/sys/kernel/random/boot_id", "-einject=openat:signal=KILL"]
+
 
 @pytest.mark.requires_device("/proc/self/ns/time")
 def test_pre_upgrade_images_lose_write_after_reboot(is_control):
     check_rollback(is_control, has_reboot=True)
+
+
+@pytest.mark.requires_device("/proc/self/ns/time")
+def test_interrupted_upgrade_loses_mark(is_control):
+    """The first start after the reboot is killed when it reads the boot id, after it has opened the store."""
+    check_rollback(is_control, has_reboot=True, is_interrupted=True)
 
 
 @pytest.mark.xfail(strict=False, reason="the start equals the first one after the upgrade")
@@ -31,7 +39,7 @@ def build_reboot_prefix():
     return ["unshare", "--time", f"--boottime=-{uptime_seconds}", "--fork", "--kill-child"]
 
 
-def check_rollback(is_control, has_reboot):
+def check_rollback(is_control, has_reboot, is_interrupted=False):
     with Pool() as pool:
         extract_fixture(pool)
         pool.start_nodes(pool.nodes)
@@ -46,6 +54,9 @@ def check_rollback(is_control, has_reboot):
         pool.stop_nodes(pool.processes)
         restore_backups(pool, [] if is_control else restored)
         prefix = build_reboot_prefix() if has_reboot else ()
+        for node in restored if is_interrupted else []:
+            pool.start_node(node, [*prefix, *KILL_PREFIX])
+            pool.processes.pop(node).wait(60)
         for node in set(pool.nodes) - set(other_holders):
             pool.start_node(node, prefix if node in restored else ())
         config = pool.get_config()

@@ -40,6 +40,7 @@ use jesper_types::status::QuarantinedData;
 pub(crate) use operation::FileOperation;
 pub use quarantine::quarantine_store;
 pub(crate) use read::{describe_corrupt_entry, describe_undecodable_entry};
+pub use recovery::mark_older_store_unverified;
 pub use replay::ReplayCursor;
 pub use segment::Extent;
 pub(crate) use segment::{SegmentName, normalize_extents, subtract_extents};

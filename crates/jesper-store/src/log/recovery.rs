@@ -233,6 +233,14 @@ impl SegmentLog {
     }
 }
 
+/// Marks the unopened store on `disk` as unverified if its format is older than `version`.
+pub fn mark_older_store_unverified(disk: &dyn Disk, version: u32) -> Result<(), StoreError> {
+    if read_identity(disk)?.version < version {
+        create_unverified_file(disk)?;
+    }
+    Ok(())
+}
+
 fn create_unverified_file(disk: &dyn Disk) -> std::io::Result<()> {
     disk.create_file(UNVERIFIED_FILE).and_then(|_| disk.sync_directory())
 }
