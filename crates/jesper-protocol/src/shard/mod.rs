@@ -188,7 +188,7 @@ impl LocalShard {
             ShardMessage::SuspicionReport { node, reason } if self.is_member_node(&from) => {
                 self.handle_suspicion_report(context, from, node, reason);
             }
-            ShardMessage::Delegate(node) if is_from_owner => self.handle_delegation(context, node),
+            ShardMessage::Delegate(node) if is_from_owner => self.handle_delegate_message(context, node),
             ShardMessage::RequestTakeover(request) if is_from_owner && self.is_owner(context) => {
                 self.handle_takeover_request(context, from, request)
             }

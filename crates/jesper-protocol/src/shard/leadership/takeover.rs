@@ -80,6 +80,20 @@ impl LocalShard {
         }
     }
 
+    /// A predecessor's announcements are more frequent than a slow campaign ends, so they must not cancel this node's
+    /// own takeover, unless it has stalled and asks for one itself.
+    pub(in crate::shard) fn handle_delegate_message(&mut self, context: &Context, node: NodeId) {
+        let me = context.me.node;
+        let is_taking_over = self.role.is_candidate()
+            && self.get_delegate(context) == Some(me)
+            && self.leadership.stall.is_none()
+            && Self::list_successor_writers(context, self.descriptor(), node)
+                .any(|successor| successor == me);
+        if !is_taking_over {
+            self.handle_delegation(context, node);
+        }
+    }
+
     /// Returns the owner's nodes that follow `writer` in failover order.
     pub fn list_successor_writers(
         context: &Context,
