@@ -10,3 +10,6 @@
 - **Cost:** up to eight more small messages per stalled shard every 700 ms. No new message type. The delegate must run 0.4.1; a successor of 0.4.0 opens the shard when it gets the message.
 - **Tests:** `test_unreachable_delegate_is_never_replaced`; the simulator's `disconnect_client_from_delegate`, with a disconnected, full or hung first node in labs of three to five nodes.
   It passed 0 of 18 seeds before and 1,000 of 1,000 after.
+- **Regression, found by another model:** each announcement cancelled the successor's own campaign if that took over 700 ms. With two partitions and log syncs of 0.4 s,
+  its script saved 3, 3, 2 and 2 of 8 puts, against 7, 8, 8 and 5 on 0.4.0. A candidate that is its own delegate now ignores a predecessor's announcement: 8, 8, 5 and 5.
+- **Open:** the two nodes still alternate there, as on 0.4.0 (`test_delegate_and_successor_alternate`, expected to fail). No fix was attempted.
