@@ -26,7 +26,7 @@ struct Arguments {
     #[arg(long, value_name = "RULE")]
     disable: Option<Rule>,
     /// Runs a scripted scenario instead of random faults.
-    #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().chain(OPEN_BUG_SCENARIOS).map(|scenario| scenario.name).chain(["all"])))]
+    #[arg(long, value_parser = PossibleValuesParser::new(SCENARIOS.iter().chain(&*OPEN_BUG_SCENARIOS).map(|scenario| scenario.name).chain(["all"])))]
     scenario: Option<String>,
     /// Destroys any number of disks, and checks that each loss is unavoidable and reported.
     #[arg(long, conflicts_with_all = ["scenario", "nodes_per_lab"])]

@@ -21,6 +21,16 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    answer_audit_with_other_record,
+    fetch_values_after_audit_deadline,
+    announce_shutdown_repeatedly,
+    seal_before_audit_fails,
+    move_before_audit_fails,
+    drain_before_audit_fails,
+    replace_full_replica,
+];
+
 type AuditInbox = Rc<RefCell<Vec<(usize, ShardId, AuditMessage)>>>;
 
 /// It answers as an honest replica does on a fork's other branch, which fails an audit only if that lasts.

@@ -17,6 +17,17 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    delegate_writers,
+    delegate_to_node_without_copy,
+    request_moves_repeatedly,
+    drain_backlog_of_hot_key,
+    hand_over_under_load,
+    finish_commit_before_promise,
+    move_replicas_to_new_node,
+    balance_replicas_by_bytes after set_small_shard_size,
+];
+
 const SHARD_COUNT: usize = 16;
 const HANDOVER_COUNT: usize = 8;
 /// The shortest retry interval of a campaign.

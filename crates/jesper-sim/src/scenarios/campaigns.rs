@@ -17,6 +17,20 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    restart_pool_on_slow_disks,
+    purge_while_former_writer_is_cut_off,
+    purge_value_of_ancestor_writer,
+    purge_value_that_standby_replayed,
+    claim_promise_on_slow_disks,
+    withhold_promise_beside_higher_one,
+    report_higher_promise_late,
+    exhaust_terms_with_replaced_replica,
+    delegate_to_node_without_source,
+    write_through_unknown_node,
+    write_through_last_of_many_nodes,
+];
+
 const PURGED_VALUE: [u8; 16] = [0xa7; 16];
 
 /// Every fsync takes 3 to 12 s, so a campaign must wait that long for its promises.

@@ -14,6 +14,9 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] =
+    list_scenarios![probe_replicas_after_lost_receipts, forge_certificate_as_replica,];
+
 /// The writer probes all its replicas within a second, and the put succeeds.
 pub fn probe_replicas_after_lost_receipts(
     simulation: &mut Simulation,

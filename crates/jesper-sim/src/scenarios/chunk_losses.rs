@@ -26,6 +26,13 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    deliver_manifest_after_chunk_loss,
+    hide_chunk_loss_from_uploader,
+    resume_confirmed_upload_after_chunk_loss,
+    complete_upload_with_minimal_quorum,
+];
+
 const OLD_VALUE: &[u8] = b"the old value, which has a chunk";
 const NEW_VALUE: &[u8] = b"the new value";
 

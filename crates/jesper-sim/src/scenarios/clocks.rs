@@ -11,6 +11,9 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] =
+    list_scenarios![write_through_wrong_writer_clock, boot_with_future_clock, resume_after_future_timestamp,];
+
 const YEAR: u64 = 365 * 86_400 * SECOND;
 const RESUME_TIMEOUT: u64 = 10 * SECOND;
 

@@ -12,6 +12,8 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![put_while_cold_reads_stall];
+
 const KEY_COUNT: usize = 4;
 
 /// Gets, a range, a history, an overwrite, a transfer, audits and scrubbing all wait for the disks. A new key does not.

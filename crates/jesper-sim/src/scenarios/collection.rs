@@ -22,6 +22,17 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    collect_under_random_faults after select_random_faults,
+    advance_all_clocks_by_a_year,
+    backdate_delete,
+    replace_all_nodes_within_retention_period,
+    report_false_ages,
+    deliver_manifest_after_collection,
+    repeat_completion_during_removal,
+    expire_versions_far_above_quota after set_small_quota,
+];
+
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 /// Longer than the time for which the marker of a closed or aborted upload stays.
 const MARKER_EXPIRY_DELAY: u64 = 660 * SECOND;

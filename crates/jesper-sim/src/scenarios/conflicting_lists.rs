@@ -11,6 +11,12 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    save_receipt_of_hidden_worker,
+    repair_beside_lab_that_drains_for_owner,
+    split_and_repair_beside_unapproved_move,
+];
+
 /// Only the owner knows the worker. Its receipt is saved with a proof of that node, and refused without one.
 pub fn save_receipt_of_hidden_worker(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let (lab, worker_key) = (simulation.nodes[roles.replicas[0]].lab, SecretKey::from_seed([1; 32]));

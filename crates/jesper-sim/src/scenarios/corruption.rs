@@ -14,6 +14,15 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    overwrite_record_headers,
+    fail_reads_of_old_heads,
+    retry_writes_beside_unreadable_records,
+    corrupt_value_on_last_two_copies,
+    corrupt_value_beside_lagging_replica,
+    omit_value_on_one_of_last_two_copies,
+];
+
 const OLD_VALUE: &[u8] = b"the value of the first version";
 
 /// The writer and four replicas each lose one link of a key. Short damage is restored in place, and long damage by a copy.

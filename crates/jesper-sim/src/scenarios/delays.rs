@@ -24,6 +24,17 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    send_index_slowly,
+    send_index_slowly_after_pause,
+    send_unsaved_commits_slowly,
+    send_values_slowly,
+    send_index_one_commit_at_a_time,
+    report_invented_head,
+    postpone_fetch_with_padded_commit,
+    report_false_promise,
+];
+
 const FAILOVER_TIMEOUT: u64 = 2 * SECOND;
 const REPAIR_TIMEOUT: u64 = 30 * SECOND;
 const STEP_INTERVAL: u64 = 10 * MILLISECOND;

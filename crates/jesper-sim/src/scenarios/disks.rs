@@ -14,6 +14,20 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    return_with_empty_disk,
+    return_with_two_empty_disks,
+    return_with_old_disk,
+    read_from_old_disk_and_liar,
+    restore_writer_from_backup,
+    run_two_copies_of_writer,
+    restart_whole_pool,
+    restore_replicas_from_before_split,
+    fill_replica_disks,
+    fill_all_disks_under_load,
+    lose_all_owner_disks,
+];
+
 /// A replica that forgot its receipt must not copy an old state from its peers and then form a quorum with them.
 pub fn return_with_empty_disk(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     simulation.start_lying(roles.replicas[4]);

@@ -20,6 +20,12 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    find_second_seal_after_partition,
+    reuse_witnesses_in_second_seal,
+    restart_one_side_of_diverged_heads,
+];
+
 /// All members continue after a split, while a directory node that missed it holds a forced seal of the same shard.
 pub fn find_second_seal_after_partition(
     simulation: &mut Simulation,

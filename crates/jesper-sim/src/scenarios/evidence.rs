@@ -15,6 +15,16 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    fork_after_filling_evidence,
+    fork_with_retired_key,
+    fork_old_term_with_retired_key,
+    fork_unreachable_term,
+    resume_below_another_writers_head,
+    hide_write_after_fork_of_unreached_term,
+    fork_with_signer_hidden_by_rotation,
+];
+
 /// More than nodes keep per offender.
 const INVENTED_FORK_COUNT: u64 = 300;
 

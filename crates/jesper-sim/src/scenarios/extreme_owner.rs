@@ -12,6 +12,12 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    fork_after_split_at_long_key,
+    prepare_with_invented_incarnations,
+    propose_to_exclude_invented_nodes,
+];
+
 /// Evidence holds two descriptors, which would then exceed its size limit.
 const LONG_SPLIT_KEY_BYTES: usize = 40 << 10;
 const INVENTED_MEMBER_COUNT: u64 = 600;

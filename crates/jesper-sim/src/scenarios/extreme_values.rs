@@ -8,6 +8,8 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![send_extreme_integers];
+
 /// Any number of members lie, so only two properties remain: nothing panics, and nobody is convicted.
 pub fn send_extreme_integers(simulation: &mut Simulation, _: Roles) -> CheckResult {
     simulation.network.mutation_probability = 0.1;

@@ -18,6 +18,14 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    truncate_saved_write,
+    truncate_saved_write_with_anchor,
+    force_seal_with_two_own_keys,
+    force_seal_with_three_own_keys,
+    seal_old_shard_again,
+];
+
 /// Sends and receives in place of the owner's stopped nodes.
 pub(super) struct ScriptedOwner {
     node_index: usize,

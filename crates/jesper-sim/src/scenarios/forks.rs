@@ -13,6 +13,16 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    fork_evenly_and_retire_fifth_replica,
+    fork_saved_commit,
+    fork_future_counter,
+    fork_into_five_branches,
+    fork_old_counter_during_outage,
+    resume_on_restarted_node,
+    start_term_without_promises,
+];
+
 /// One replica gets a longer branch than the saved one. Neither its length nor its counter may win.
 pub fn fork_saved_commit(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
     simulation.connect_only(&[writers[0], replicas[0], replicas[1], replicas[2]]);

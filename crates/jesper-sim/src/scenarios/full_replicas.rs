@@ -21,6 +21,22 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    purge_on_lagging_full_replica,
+    read_with_restarted_full_replica,
+    restart_full_replica_without_owner,
+    reboot_full_replicas_without_owner,
+    restart_full_replica_after_purge,
+    grow_shard_after_missed_purge,
+    split_shard_after_erasure,
+    write_other_shard_after_erasure,
+    grow_shard_after_erasure,
+    write_past_full_replica,
+];
+
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
+    list_scenarios![fail_over_with_two_restarted_full_replicas,];
+
 const PURGED_VALUE: [u8; 4000] = [0xa7; 4000];
 
 /// It must erase the purged values, and then count in write quorums again.

@@ -14,6 +14,13 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    use_enough_groups_for_all_nodes,
+    divide_busy_groups after set_low_split_rate,
+    change_group_repeatedly,
+    take_incarnations_between_group_changes,
+];
+
 /// Sixteen shards end in just enough groups to give each node a replica, each on one set of labs.
 pub fn use_enough_groups_for_all_nodes(
     simulation: &mut Simulation,

@@ -17,6 +17,8 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![serve_invented_ancestor_state];
+
 /// A seal certifies the earlier heads of its term, so a learner needs no receipts for an ancestor's state.
 pub fn serve_invented_ancestor_state(simulation: &mut Simulation, roles: Roles) -> CheckResult {
     let is_member = |index: &usize| roles.writers.contains(index) || roles.replicas.contains(index);

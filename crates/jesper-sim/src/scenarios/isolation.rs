@@ -18,6 +18,14 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    send_arbitrary_messages after add_lying_lab,
+    send_arbitrary_messages_during_faults after add_lying_lab,
+    flood_with_expensive_reads,
+    expire_oldest_versions,
+    exhaust_gossip_requests after add_large_lab,
+];
+
 const LYING_LAB: usize = 1;
 const STEP_COUNT: usize = 300;
 const STEP_DURATION: u64 = 20 * MILLISECOND;

@@ -5,6 +5,10 @@ use jesper_types::KeyRange;
 use super::Roles;
 use crate::{checkers::CheckResult, config::Config, scheduler::SECOND, simulation::Simulation};
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    replace_replica_of_failed_lab after create_large_labs,
+];
+
 const GRACE_SECONDS: u64 = 30;
 
 pub fn create_large_labs(config: &mut Config) {

@@ -16,6 +16,21 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    return_stale_replica_to_new_disks,
+    return_stale_replica_during_outage,
+    return_stale_replica_to_learners,
+    retire_all_holders_of_forked_shard,
+    drain_all_holders_of_forked_shard,
+    keep_uncertified_tail_through_split,
+    fork_term_of_last_copy,
+    replace_forked_tail_after_split,
+    repair_from_two_forked_tails,
+    replace_abandoned_tail_after_split,
+    displace_last_learner,
+    erase_donor_after_offer,
+];
+
 /// Four replicas have new disks with complete copies. The stale fifth needs longer than a campaign to copy from them.
 pub fn return_stale_replica_to_new_disks(
     simulation: &mut Simulation,

@@ -15,6 +15,23 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    retire_three_replicas,
+    withhold_witness,
+    retire_four_replicas,
+    replace_all_replicas_with_owner_offline,
+    destroy_every_copy,
+    retire_holders_of_split,
+    retire_holders_of_split_and_index,
+    refuse_after_loss_through_split_and_move,
+    hide_write_of_three_removed_members,
+    repair_without_last_writer after set_short_grace_period,
+    disconnect_standby_from_writer_of_three_replicas after set_short_grace_period,
+    hide_write_of_stopped_writer after set_short_grace_period,
+    resume_fork_by_lossless_forced_seal,
+    restart_while_forced_seal_certifies_split,
+];
+
 /// Only one of the remaining replicas holds the last saved write.
 pub fn retire_three_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
     simulation.connect_only(&[writers[0], replicas[1], replicas[2], replicas[3]]);

@@ -16,6 +16,13 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    pad_promise_to_frame_limit,
+    send_endless_empty_pages,
+    occupy_all_exports,
+    replace_own_audit,
+];
+
 /// The limit of the real transport. The simulated network has none.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 const FAILOVER_TIMEOUT: u64 = 90 * SECOND;

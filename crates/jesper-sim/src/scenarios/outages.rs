@@ -17,6 +17,18 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    power_off_writer after create_four_sites,
+    power_off_first_three_writers after create_four_sites,
+    pause_two_replicas after create_four_sites,
+    pause_writer_and_replica after create_four_sites,
+    pause_three_replicas after create_four_sites,
+    partition_remote_site after create_four_sites,
+    partition_owner_site after create_four_sites,
+    restart_pool_under_load after create_four_sites,
+    get_from_new_process after create_four_sites,
+];
+
 const CALL_INTERVAL: u64 = 20 * MILLISECOND;
 const KEY_COUNT: usize = 64;
 const MAX_USUAL_LATENCY: u64 = 250 * MILLISECOND;

@@ -13,6 +13,8 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![recover_with_delayed_input];
+
 /// A restarted replica whose input is delayed does not keep repeating its probes.
 pub fn recover_with_delayed_input(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     let (restarted, probe_count) = (Endpoint::Node(replicas[0]), Rc::new(Cell::new(0)));

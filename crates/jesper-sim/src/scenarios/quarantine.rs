@@ -17,6 +17,9 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] =
+    list_scenarios![abandon_write_on_intact_disks, drain_to_small_disk];
+
 /// The three holders of a saved write take new incarnations with their data intact. The other two never get it,
 /// and the operator forces the seal while the holders are cut off.
 pub fn abandon_write_on_intact_disks(

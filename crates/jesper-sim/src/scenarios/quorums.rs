@@ -6,6 +6,19 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    save_with_three_members,
+    hide_write_from_three_replicas,
+    use_deposed_writer,
+    interleave_unfinished_terms,
+    truncate_uncertified_commit,
+    restart_writer_with_three_replicas,
+    complete_unfinished_failover,
+    read_with_owner_offline,
+    diverge_with_two_liars,
+    write_with_future_clock,
+];
+
 /// Three receipts can share only the liar with the next term's quorum.
 pub fn save_with_three_members(
     simulation: &mut Simulation,

@@ -18,6 +18,20 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    exceed_quota_with_tombstones after set_small_quota,
+    exceed_quota_with_upload_markers after set_small_quota,
+    hide_size_with_invalid_certificates after set_small_quota,
+    fill_memory_without_splitting after set_small_quota,
+    send_empty_commit,
+    send_too_many_mutations,
+    certify_only_oldest_commits,
+    pad_uncertified_term_starts,
+    start_terms_without_end after set_small_quota,
+    pin_purged_values_with_slow_transfer after set_small_quota,
+    remove_records_far_above_quota after set_small_quota,
+];
+
 const QUOTA_BYTES: u64 = 1 << 20;
 const SPLIT_BYTE_COUNT: u64 = 2 << 20;
 /// A commit of this many long keys adds about 0.1 MB to the owner's usage.

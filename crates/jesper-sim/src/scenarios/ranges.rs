@@ -13,6 +13,8 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![read_page_beside_pending_write];
+
 /// A page of two records waits for an uncertified write to one of its keys or to the next key, but not to a later one.
 pub fn read_page_beside_pending_write(
     simulation: &mut Simulation,

@@ -20,6 +20,33 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    restore_two_replicas,
+    restore_two_random_holders,
+    restore_two_replicas_beside_former_writer,
+    restore_two_replicas_without_promise,
+    restore_two_replicas_during_campaign,
+    restore_former_writer_during_campaign,
+    restore_replica_before_last_receipt,
+    restore_two_replicas_without_distant_promise,
+    restore_two_replicas_without_promise_to_new_incarnation,
+    report_promises_to_invented_incarnations,
+    report_invented_writer_to_rebooted_replicas,
+    reboot_replicas_in_turn_beside_invented_writer,
+    open_shard_after_second_restart,
+    move_two_replicas_to_rebooted_nodes,
+    restore_two_learners_after_move,
+    restart_two_rebooted_learners_at_move,
+    restore_two_replicas_beside_uncertified_seal,
+    verify_disks_with_fewest_members,
+    verify_disks_after_unfinished_failover,
+    restart_retired_replicas,
+    restart_replicas_with_owner_offline,
+];
+
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] =
+    list_scenarios![restart_minimal_quorum_with_two_unverified_stores,];
+
 /// Two replicas of a saved write return from backups, while its other holders are unreachable.
 pub fn restore_two_replicas(simulation: &mut Simulation, Roles { writers, replicas }: Roles) -> CheckResult {
     let holders = [replicas[0], replicas[1], replicas[2], writers[0]];

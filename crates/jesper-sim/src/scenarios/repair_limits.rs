@@ -20,6 +20,12 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    drain_repair_budget after set_small_repair_budget,
+    take_incarnations_repeatedly,
+    propose_move_without_change,
+];
+
 const REPAIR_BYTES_PER_SECOND: u64 = 50_000;
 const TRANSFER_SECONDS: u64 = 40;
 const INCARNATION_COUNT: usize = 40;

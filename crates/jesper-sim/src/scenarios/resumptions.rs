@@ -16,6 +16,12 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    restart_writer_without_evidence,
+    fork_term_after_failover,
+    resume_with_uncertified_split,
+];
+
 /// The owner's whole lab is down during the fork, and its writer campaigns before the evidence reaches it.
 pub fn restart_writer_without_evidence(
     simulation: &mut Simulation,

@@ -16,6 +16,12 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    restart_owner_after_revocation,
+    isolate_owner_during_revocation,
+    publish_under_lost_membership_lock,
+];
+
 const OUTAGE_DURATION: u64 = 5 * SECOND;
 
 pub fn restart_owner_after_revocation(simulation: &mut Simulation, roles: Roles) -> CheckResult {

@@ -12,6 +12,13 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    fail_over_after_uncertified_seal,
+    restart_signer_in_successor,
+    certify_seal_in_two_terms,
+    read_from_replaced_replicas,
+];
+
 /// The next term adopts the seal, and certifying its term start certifies the seal.
 pub fn fail_over_after_uncertified_seal(
     simulation: &mut Simulation,

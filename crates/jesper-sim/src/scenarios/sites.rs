@@ -10,6 +10,11 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    repair_with_conflicting_views after create_three_sites,
+    replace_replica_within_its_site after create_three_sites,
+];
+
 pub fn create_three_sites(config: &mut Config) {
     config.node_counts = [vec![3], vec![1; 11]].concat();
     (config.site_count, config.has_declared_sites) = (Some(3), true);

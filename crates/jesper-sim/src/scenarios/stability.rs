@@ -12,6 +12,13 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    keep_writers_without_lasting_imbalance,
+    keep_writer_with_late_pongs,
+    limit_probes_of_replaced_replica,
+    limit_probes_of_former_learner,
+];
+
 /// Neither machines that are saturated in turn nor a busy node with few updates delegate a writer.
 pub fn keep_writers_without_lasting_imbalance(
     simulation: &mut Simulation,

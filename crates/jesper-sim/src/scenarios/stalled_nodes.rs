@@ -15,6 +15,30 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    fail_reads_of_writer,
+    disconnect_writer_from_other_labs,
+    disconnect_candidate_from_two_replicas,
+    disconnect_owner_from_other_labs,
+    restart_preferred_node_with_full_disk,
+    fill_disk_of_writer,
+    fill_all_disks_of_owner,
+    hang_disk_of_next_writer,
+    hang_disk_of_writer,
+    restart_preferred_node_with_hung_disk,
+    hang_disk_of_learner after add_spare_labs,
+    hang_disk_of_replica after add_spare_labs,
+    force_seal_with_wrong_clock,
+    separate_two_writers,
+    disconnect_client_from_writer,
+    disconnect_client_from_delegate after add_owner_nodes,
+    disconnect_slow_client_from_writer,
+];
+
+pub(super) const OPEN_BUG_SCENARIOS: &[super::Scenario] = list_scenarios![
+    replace_lying_learner after add_spare_labs,
+];
+
 pub fn add_spare_labs(config: &mut Config) {
     config.node_counts.push(1);
     config.limits.repair_grace_ms = 1000;

@@ -19,6 +19,15 @@ use crate::{
     workload::create_key,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    drain_replica_under_load,
+    delay_large_commits,
+    interrupt_each_transfer,
+    fail_over_with_late_index_pages,
+    fail_over_with_late_tails,
+    queue_writes_behind_slow_uplink,
+];
+
 /// The replaced replica keeps its copy for a while, and does not follow the successor.
 pub fn drain_replica_under_load(simulation: &mut Simulation, Roles { replicas, .. }: Roles) -> CheckResult {
     require_no_fetch(simulation, replicas[0], |simulation| {

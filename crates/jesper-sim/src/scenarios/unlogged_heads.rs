@@ -16,6 +16,14 @@ use crate::{
     simulation::Simulation,
 };
 
+pub(super) const SCENARIOS: &[super::Scenario] = list_scenarios![
+    stop_holder_of_unlogged_head,
+    restart_isolated_holder_of_unlogged_head,
+    hide_fork_among_invalid_heads,
+    report_fork_after_invalid_heads,
+    report_head_to_isolated_replica,
+];
+
 /// Enough for one message to arrive and be processed.
 const PROCESSING_TIME: u64 = 20 * MILLISECOND;
 

@@ -49,7 +49,7 @@ fn scenarios_violate_no_property() {
 
 #[test]
 fn scenarios_of_open_bugs_fail() {
-    for scenario in OPEN_BUG_SCENARIOS {
+    for scenario in &*OPEN_BUG_SCENARIOS {
         let expected = match scenario.name {
             "replace_lying_learner" | "restart_minimal_quorum_with_two_unverified_stores" => {
                 Property::Convergence
