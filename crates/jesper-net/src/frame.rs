@@ -9,7 +9,7 @@ use crate::{LabBytes, NetError, Rejection};
 
 /// Both endpoints of a connection must have the same version. So that they can refuse each other, no version may
 /// change the frame header, the first field of a hello, or the encoding of [`Rejection::UnsupportedVersion`].
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 /// The largest payload of a message, request or response.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The largest payload accepted before the remote endpoint is authorized.
