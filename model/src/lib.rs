@@ -2,8 +2,9 @@
 //!
 //! The parent and its successors run together: each node learns of the seal at its own time, and failovers,
 //! puts and state transfers interleave freely in all of them. [`forced_seals`] is a second model, of destroyed replicas,
-//! and [`possible_loss`] a third, of what clients refuse afterwards. [`old_disks`] and [`two_liars`] each follow one write
-//! through two faults, and [`full_replicas`] checks the read votes of replicas that cannot catch up.
+//! and [`possible_loss`] a third, of what clients refuse afterwards. [`old_disks`] follows one write through two restored disks,
+//! [`two_liars`] checks another lab's reads against a lying owner and replica, and
+//! [`full_replicas`] the read votes of replicas that cannot catch up.
 //! [`late_promises`] checks the confirmation of promises and receipts, and [`overdue_writers`] when a repair stops waiting for a writer.
 
 pub mod forced_seals;

@@ -181,20 +181,62 @@ fn two_old_disks_hide_no_write_if_they_are_marked_and_compared_with_four_peers()
     }
 }
 
+const TWO_LIARS: two_liars::Config = two_liars::Config {
+    failover_count: 1,
+    changes: &[two_liars::Kind::Write],
+    fork_count: 0,
+    unsynced_count: 0,
+    removal_count: 0,
+    mutation: None,
+};
+
 #[test]
-fn only_quorums_that_fail_with_two_replicas_down_resist_an_owner_and_an_accomplice() {
-    for (has_fork, bits) in
-        [false, true].into_iter().flat_map(|has_fork| (0..8).map(move |bits| (has_fork, bits)))
-    {
-        let [honest_receipt_count, honest_promise_count, honest_vote_count] =
-            [0, 1, 2].map(|bit| 2 + (bits >> bit & 1));
-        let config =
-            two_liars::Config { honest_receipt_count, honest_promise_count, honest_vote_count, has_fork };
-        let is_safe =
-            honest_receipt_count == 3 || !has_fork && honest_promise_count == 3 && honest_vote_count == 3;
-        let outcome = check_model(config, !is_safe);
-        assert_eq!(outcome.violation.is_none(), is_safe, "{config:?}: {outcome:?}");
-        assert!(outcome.has_coverage || !is_safe, "{config:?} never served a later term");
+fn owner_and_accomplice_serve_no_stale_read_without_a_fork() {
+    use two_liars::{Config, Kind::*};
+    for config in [
+        Config { failover_count: 2, ..TWO_LIARS },
+        Config { changes: &[Write, Write], ..TWO_LIARS },
+        Config { changes: &[Write, Seal], ..TWO_LIARS },
+        Config { fork_count: 1, ..TWO_LIARS },
+        Config { unsynced_count: 2, ..TWO_LIARS },
+        Config { removal_count: 2, ..TWO_LIARS },
+    ] {
+        let outcome = check_model(config, false);
+        println!("{config:?}: {} states", outcome.state_count);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{config:?}");
+    }
+}
+
+#[test]
+#[ignore = "explores over 10 million states"]
+fn owner_and_accomplice_serve_no_stale_read_with_combined_faults() {
+    use two_liars::{Config, Kind::*};
+    for config in [
+        Config { failover_count: 2, changes: &[Write, Seal], ..TWO_LIARS },
+        Config { failover_count: 2, unsynced_count: 1, ..TWO_LIARS },
+        Config { failover_count: 2, removal_count: 2, ..TWO_LIARS },
+        Config { changes: &[Write, Seal], fork_count: 1, unsynced_count: 1, ..TWO_LIARS },
+    ] {
+        let outcome = check_model(config, false);
+        println!("{config:?}: {} states", outcome.state_count);
+        assert_eq!((outcome.violation, outcome.has_coverage), (None, true), "{config:?}");
+    }
+}
+
+#[test]
+fn read_barrier_mutations_cause_violations() {
+    use two_liars::{Config, Kind::*, Mutation};
+    for &mutation in Mutation::value_variants() {
+        let config = match mutation {
+            Mutation::BarrierAfterSeal => Config { changes: &[Seal], ..TWO_LIARS },
+            Mutation::SignBeforeSync => Config { unsynced_count: 1, ..TWO_LIARS },
+            Mutation::ThreePromisesAfterOneRemoval => Config { removal_count: 1, ..TWO_LIARS },
+            Mutation::ExpectNoStaleRead => Config { fork_count: 1, ..TWO_LIARS },
+            _ => TWO_LIARS,
+        };
+        let violation = check_model(Config { mutation: Some(mutation), ..config }, true).violation;
+        println!("{mutation:?}: {violation:?}");
+        assert!(violation.is_some(), "{mutation:?} was not detected");
     }
 }
 
